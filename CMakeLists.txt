@@ -1,0 +1,49 @@
+cmake_minimum_required(VERSION 3.25)
+project(rowan VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+
+# Builds src/NAME as the library rowan_NAME. DEPENDS lists the layers that it may include.
+function(add_layer name)
+  cmake_parse_arguments(LAYER "" "" "DEPENDS;LIBRARIES" ${ARGN})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
+  list(TRANSFORM LAYER_DEPENDS PREPEND rowan_)
+  if(sources)
+    add_library(rowan_${name} STATIC ${sources})
+    target_include_directories(rowan_${name} PUBLIC src)
+    target_link_libraries(rowan_${name} PUBLIC ${LAYER_DEPENDS} ${LAYER_LIBRARIES})
+  else()
+    add_library(rowan_${name} INTERFACE)
+    target_link_libraries(rowan_${name} INTERFACE ${LAYER_DEPENDS} ${LAYER_LIBRARIES})
+  endif()
+endfunction()
+
+add_layer(base LIBRARIES Boost::headers fmt::fmt spdlog::spdlog PkgConfig::xxhash PkgConfig::isal
+          absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::inlined_vector absl::strings)
+add_layer(runtime DEPENDS base LIBRARIES OpenSSL::SSL PkgConfig::rocksdb PkgConfig::uring Threads::Threads)
+add_layer(rpc DEPENDS runtime)
+add_layer(simulator DEPENDS runtime)
+
+add_layer(cluster DEPENDS rpc)
+add_layer(raft DEPENDS rpc)
+add_layer(volume DEPENDS rpc)
+add_layer(payload DEPENDS cluster)
+add_layer(catalog DEPENDS cluster raft)
+
+add_layer(store DEPENDS payload)
+add_layer(meta DEPENDS catalog payload raft volume)
+add_layer(gateway DEPENDS payload)
+add_layer(site DEPENDS payload volume)
+add_layer(client DEPENDS rpc)
+add_layer(node DEPENDS gateway meta site store LIBRARIES PkgConfig::toml)
+
+add_layer(fuse DEPENDS client LIBRARIES PkgConfig::fuse)
+add_layer(nbd DEPENDS client)
+add_layer(bench DEPENDS client LIBRARIES nlohmann_json::nlohmann_json)
+add_layer(cli DEPENDS bench fuse nbd node LIBRARIES CLI11::CLI11)
+
+add_executable(rowan src/main.cc)
+target_link_libraries(rowan PRIVATE rowan_cli)
+
+add_subdirectory(tests EXCLUDE_FROM_ALL)

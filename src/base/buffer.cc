@@ -1,0 +1,68 @@
+#include "base/buffer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace rowan {
+
+Buffer Buffer::Allocate(size_t size) {
+  if (size == 0) return {};
+  auto allocation = std::make_shared_for_overwrite<char[]>(size);
+  char* first_byte = allocation.get();
+  return {std::shared_ptr<char>(std::move(allocation), first_byte), size};
+}
+
+Buffer Buffer::AllocateZeroed(size_t size) {
+  Buffer buffer = Allocate(size);
+  std::fill_n(buffer.data_.get(), size, '\0');
+  return buffer;
+}
+
+Buffer Buffer::Copy(std::string_view bytes) {
+  Buffer buffer = Allocate(bytes.size());
+  bytes.copy(buffer.data_.get(), bytes.size());
+  return buffer;
+}
+
+Buffer Buffer::Slice(size_t offset, size_t length) const {
+  ROWAN_CHECK(offset <= size_ && length <= size_ - offset);
+  return {std::shared_ptr<char>(data_, data_.get() + offset), length};
+}
+
+void BufferList::Append(Buffer buffer) {
+  if (buffer.empty()) return;
+  size_ += buffer.size();
+  buffers_.push_back(std::move(buffer));
+}
+
+void BufferList::Append(const BufferList& other) {
+  for (const Buffer& buffer : other.buffers_) Append(buffer);
+}
+
+BufferList BufferList::Slice(size_t offset, size_t length) const {
+  ROWAN_CHECK(offset <= size_ && length <= size_ - offset);
+  BufferList slice;
+  for (const Buffer& buffer : buffers_) {
+    if (slice.size() == length) break;
+    if (offset < buffer.size())
+      slice.Append(buffer.Slice(offset, std::min(length - slice.size(), buffer.size() - offset)));
+    offset -= std::min(offset, buffer.size());
+  }
+  return slice;
+}
+
+void BufferList::CopyTo(std::span<char> destination) const {
+  ROWAN_CHECK(destination.size() >= size_);
+  char* cursor = destination.data();
+  for (const Buffer& buffer : buffers_) cursor += buffer.view().copy(cursor, buffer.size());
+}
+
+Buffer BufferList::Flatten() const {
+  if (buffers_.size() == 1) return buffers_.front();
+  Buffer flat = Buffer::Allocate(size_);
+  CopyTo(flat.mutable_span());
+  return flat;
+}
+
+}  // namespace rowan

@@ -1,0 +1,82 @@
+#include "base/codec.h"
+
+#include <utility>
+
+#include "base/units.h"
+
+namespace rowan {
+namespace {
+
+// Below this size a copy is cheaper than another reference count and gather element.
+constexpr size_t kMinReferencedSize = 2 * kKiB;
+// Memory that decoded containers may take: kBaseAllocationBudget plus kMaxExpansion per input byte.
+constexpr size_t kBaseAllocationBudget = 4 * kMiB;
+constexpr size_t kMaxExpansion = 64;
+
+}  // namespace
+
+void Encoder::WriteBuffer(const Buffer& buffer) {
+  if (buffer.size() < kMinReferencedSize) return WriteBytes(buffer.view());
+  finished_.Append(Buffer::Copy(pending_));
+  pending_.clear();
+  finished_.Append(buffer);
+}
+
+BufferList Encoder::TakeBuffers() {
+  finished_.Append(Buffer::Copy(pending_));
+  pending_.clear();
+  return std::exchange(finished_, {});
+}
+
+std::string Encoder::TakeString() {
+  return finished_.empty() ? std::exchange(pending_, {}) : std::string(TakeBuffers().Flatten().view());
+}
+
+Decoder::Decoder(std::string_view input, const Buffer* owner)
+    : input_(input), owner_(owner), allocation_budget_(kBaseAllocationBudget + input.size() * kMaxExpansion) {}
+
+uint64_t Decoder::ReadLongVarint() {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
+    const auto byte = static_cast<uint8_t>(input_.front());
+    input_.remove_prefix(1);
+    if (shift == 63 && byte > 1) break;
+    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
+  }
+  Fail();
+  return 0;
+}
+
+std::string_view Decoder::ReadBytes(uint64_t length) {
+  if (length > input_.size()) {
+    Fail();
+    return {};
+  }
+  const std::string_view bytes = input_.substr(0, length);
+  input_.remove_prefix(length);
+  return bytes;
+}
+
+Buffer Decoder::ReadBuffer(uint64_t length) {
+  const std::string_view bytes = ReadBytes(length);
+  if (owner_ == nullptr || bytes.empty()) return Buffer::Copy(bytes);
+  return owner_->Slice(bytes.data() - owner_->data(), bytes.size());
+}
+
+size_t Decoder::ReadElementCount(size_t element_size) {
+  const uint64_t count = ReadVarint();
+  if (count > input_.size() || count > allocation_budget_ / element_size) {
+    Fail();
+    return 0;
+  }
+  allocation_budget_ -= count * element_size;
+  return count;
+}
+
+void Decoder::Fail() {
+  failed_ = true;
+  input_ = {};
+}
+
+}  // namespace rowan

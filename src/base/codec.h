@@ -1,0 +1,311 @@
+// The binary encoding of all messages and stored records, derived from plain aggregates with Boost.PFR.
+//
+// Integers are varints. A struct is its field count followed by its fields, and a variant is its index followed by the
+// alternative. A decoder gives absent trailing fields their default values, so a format stays readable as long as
+// fields, alternatives and enumerators are only appended. Decoding is safe on untrusted input, and a decoded Buffer is
+// a slice of the input, not a copy.
+#pragma once
+
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace rowan {
+
+// The encodable type with no content, for responses that carry only success.
+struct Empty {
+  bool operator==(const Empty&) const = default;
+};
+
+class Encoder {
+ public:
+  void WriteVarint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) pending_.push_back(static_cast<char>(value | 0x80));
+    pending_.push_back(static_cast<char>(value));
+  }
+  void WriteBytes(std::string_view bytes) { pending_.append(bytes); }
+  // References a large buffer instead of copying it.
+  void WriteBuffer(const Buffer& buffer);
+
+  size_t size() const { return finished_.size() + pending_.size(); }
+  // Both leave the encoder empty.
+  BufferList TakeBuffers();
+  std::string TakeString();
+
+ private:
+  BufferList finished_;
+  std::string pending_;
+};
+
+// After the first malformed value, failed() stays true and every read returns zero or empty.
+class Decoder {
+ public:
+  // `owner`, if not null, contains `input`; decoded Buffers then share it.
+  explicit Decoder(std::string_view input, const Buffer* owner = nullptr);
+
+  uint64_t ReadVarint() {
+    if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) return ReadLongVarint();
+    const auto value = static_cast<uint8_t>(input_.front());
+    input_.remove_prefix(1);
+    return value;
+  }
+  std::string_view ReadBytes(uint64_t length);
+  Buffer ReadBuffer(uint64_t length);
+  // Fails if the input cannot hold that many elements, or if they would take far more memory than the input.
+  size_t ReadElementCount(size_t element_size);
+
+  void Fail();
+  bool failed() const { return failed_; }
+  std::string_view remaining() const { return input_; }
+
+ private:
+  uint64_t ReadLongVarint();
+
+  std::string_view input_;
+  const Buffer* owner_;
+  size_t allocation_budget_;
+  bool failed_ = false;
+};
+
+// Specialize for a type that is not an aggregate.
+template <typename T>
+struct Codec;
+
+template <typename T>
+void EncodeValue(Encoder& encoder, const T& value) {
+  Codec<T>::Encode(encoder, value);
+}
+template <typename T>
+void DecodeValue(Decoder& decoder, T& value) {
+  Codec<T>::Decode(decoder, value);
+}
+
+template <typename T>
+struct Codec {
+  static_assert(std::is_aggregate_v<T>);
+  static constexpr size_t kFieldCount = boost::pfr::tuple_size_v<T>;
+
+  static void Encode(Encoder& encoder, const T& value) {
+    encoder.WriteVarint(kFieldCount);
+    if constexpr (kFieldCount > 0) {
+      std::apply([&](const auto&... fields) { (EncodeValue(encoder, fields), ...); }, boost::pfr::structure_tie(value));
+    }
+  }
+  static void Decode(Decoder& decoder, T& value) {
+    const uint64_t field_count = decoder.ReadVarint();
+    if (field_count > kFieldCount) return decoder.Fail();
+    if constexpr (kFieldCount > 0) {
+      size_t index = 0;
+      std::apply([&](auto&... fields) { ((index++ < field_count ? DecodeValue(decoder, fields) : void()), ...); },
+                 boost::pfr::structure_tie(value));
+    }
+  }
+};
+
+template <std::unsigned_integral T>
+struct Codec<T> {
+  static void Encode(Encoder& encoder, T value) { encoder.WriteVarint(value); }
+  static void Decode(Decoder& decoder, T& value) {
+    const uint64_t wide = decoder.ReadVarint();
+    value = static_cast<T>(wide);
+    if (static_cast<uint64_t>(value) != wide) decoder.Fail();
+  }
+};
+
+// Zigzag encoding keeps small negative values short.
+template <std::signed_integral T>
+struct Codec<T> {
+  static void Encode(Encoder& encoder, int64_t value) {
+    encoder.WriteVarint((static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63));
+  }
+  static void Decode(Decoder& decoder, T& value) {
+    const uint64_t zigzag = decoder.ReadVarint();
+    const auto wide = static_cast<int64_t>((zigzag >> 1) ^ -(zigzag & 1));
+    value = static_cast<T>(wide);
+    if (value != wide) decoder.Fail();
+  }
+};
+
+// An enumerator is not range-checked: code that switches on a decoded one needs a default branch.
+template <typename T>
+  requires std::is_enum_v<T>
+struct Codec<T> {
+  static void Encode(Encoder& encoder, T value) { EncodeValue(encoder, static_cast<std::underlying_type_t<T>>(value)); }
+  static void Decode(Decoder& decoder, T& value) {
+    std::underlying_type_t<T> number{};
+    DecodeValue(decoder, number);
+    value = static_cast<T>(number);
+  }
+};
+
+template <typename Tag>
+struct Codec<Id<Tag>> {
+  static void Encode(Encoder& encoder, Id<Tag> id) { encoder.WriteVarint(id.value()); }
+  static void Decode(Decoder& decoder, Id<Tag>& id) { id = Id<Tag>(decoder.ReadVarint()); }
+};
+
+template <>
+struct Codec<std::chrono::nanoseconds> {
+  static void Encode(Encoder& encoder, std::chrono::nanoseconds value) { EncodeValue(encoder, value.count()); }
+  static void Decode(Decoder& decoder, std::chrono::nanoseconds& value) {
+    int64_t count = 0;
+    DecodeValue(decoder, count);
+    value = std::chrono::nanoseconds(count);
+  }
+};
+
+template <>
+struct Codec<std::string> {
+  static void Encode(Encoder& encoder, std::string_view value) {
+    encoder.WriteVarint(value.size());
+    encoder.WriteBytes(value);
+  }
+  static void Decode(Decoder& decoder, std::string& value) { value = decoder.ReadBytes(decoder.ReadVarint()); }
+};
+
+template <>
+struct Codec<Buffer> {
+  static void Encode(Encoder& encoder, const Buffer& value) {
+    encoder.WriteVarint(value.size());
+    encoder.WriteBuffer(value);
+  }
+  static void Decode(Decoder& decoder, Buffer& value) { value = decoder.ReadBuffer(decoder.ReadVarint()); }
+};
+
+template <>
+struct Codec<BufferList> {
+  static void Encode(Encoder& encoder, const BufferList& value) {
+    encoder.WriteVarint(value.size());
+    for (const Buffer& buffer : value.buffers()) encoder.WriteBuffer(buffer);
+  }
+  static void Decode(Decoder& decoder, BufferList& value) { value = decoder.ReadBuffer(decoder.ReadVarint()); }
+};
+
+template <typename T>
+struct Codec<std::optional<T>> {
+  static void Encode(Encoder& encoder, const std::optional<T>& value) {
+    EncodeValue(encoder, value.has_value());
+    if (value) EncodeValue(encoder, *value);
+  }
+  static void Decode(Decoder& decoder, std::optional<T>& value) {
+    value.reset();
+    if (decoder.ReadVarint() != 0) DecodeValue(decoder, value.emplace());
+  }
+};
+
+template <typename T>
+struct Codec<Result<T>> {
+  static void Encode(Encoder& encoder, const Result<T>& result) {
+    EncodeValue(encoder, result.code());
+    result.ok() ? EncodeValue(encoder, *result) : EncodeValue(encoder, result.status().message);
+  }
+  static void Decode(Decoder& decoder, Result<T>& result) {
+    Status status;
+    DecodeValue(decoder, status.code);
+    if (status.ok()) return DecodeValue(decoder, *(result = T{}));
+    DecodeValue(decoder, status.message);
+    result = std::move(status);
+  }
+};
+
+template <typename First, typename Second>
+struct Codec<std::pair<First, Second>> {
+  static void Encode(Encoder& encoder, const std::pair<First, Second>& pair) {
+    EncodeValue(encoder, pair.first);
+    EncodeValue(encoder, pair.second);
+  }
+  static void Decode(Decoder& decoder, std::pair<First, Second>& pair) {
+    DecodeValue(decoder, pair.first);
+    DecodeValue(decoder, pair.second);
+  }
+};
+
+template <typename... Alternatives>
+struct Codec<std::variant<Alternatives...>> {
+  static void Encode(Encoder& encoder, const std::variant<Alternatives...>& variant) {
+    encoder.WriteVarint(variant.index());
+    std::visit([&](const auto& alternative) { EncodeValue(encoder, alternative); }, variant);
+  }
+  static void Decode(Decoder& decoder, std::variant<Alternatives...>& variant) {
+    const uint64_t encoded_index = decoder.ReadVarint();
+    if (encoded_index >= sizeof...(Alternatives)) return decoder.Fail();
+    size_t index = 0;
+    ((index++ == encoded_index ? DecodeValue(decoder, variant.template emplace<Alternatives>()) : void()), ...);
+  }
+};
+
+// `Element` is the container's value type without const.
+template <typename Container, typename Element>
+struct ContainerCodec {
+  static void Encode(Encoder& encoder, const Container& container) {
+    encoder.WriteVarint(container.size());
+    for (const auto& element : container) EncodeValue(encoder, element);
+  }
+  static void Decode(Decoder& decoder, Container& container) {
+    container.clear();
+    size_t count = decoder.ReadElementCount(sizeof(Element));
+    if constexpr (requires { container.reserve(count); }) container.reserve(count);
+    for (; count > 0 && !decoder.failed(); --count) {
+      Element element{};
+      DecodeValue(decoder, element);
+      container.insert(container.end(), std::move(element));
+    }
+  }
+};
+
+template <typename T>
+struct Codec<std::vector<T>> : ContainerCodec<std::vector<T>, T> {};
+template <typename T, typename Compare>
+struct Codec<std::set<T, Compare>> : ContainerCodec<std::set<T, Compare>, T> {};
+template <typename Key, typename Value, typename Compare>
+struct Codec<std::map<Key, Value, Compare>> : ContainerCodec<std::map<Key, Value, Compare>, std::pair<Key, Value>> {};
+
+template <typename T>
+BufferList EncodeToBuffers(const T& value) {
+  Encoder encoder;
+  EncodeValue(encoder, value);
+  return encoder.TakeBuffers();
+}
+
+template <typename T>
+Buffer EncodeToBuffer(const T& value) {
+  return EncodeToBuffers(value).Flatten();
+}
+
+template <typename T>
+std::string EncodeToString(const T& value) {
+  Encoder encoder;
+  EncodeValue(encoder, value);
+  return encoder.TakeString();
+}
+
+// Returns kCorrupt unless `input` is exactly one T. `owner` is as for Decoder.
+template <typename T>
+Result<T> Decode(std::string_view input, const Buffer* owner = nullptr) {
+  Decoder decoder(input, owner);
+  T value{};
+  DecodeValue(decoder, value);
+  if (decoder.failed() || !decoder.remaining().empty()) {
+    return MakeError(ErrorCode::kCorrupt, "malformed encoding of {} bytes", input.size());
+  }
+  return value;
+}
+
+template <typename T>
+Result<T> Decode(const Buffer& input) {
+  return Decode<T>(input.view(), &input);
+}
+
+}  // namespace rowan

@@ -1,0 +1,35 @@
+#include "base/log.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace rowan {
+namespace {
+
+spdlog::level::level_enum ConvertLevel(LogLevel level) {
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err,
+                                  spdlog::level::off};
+  return kLevels.at(static_cast<size_t>(level));
+}
+
+spdlog::logger& GetLogger() {
+  static const auto logger = [] {
+    auto created = spdlog::stderr_logger_mt("rowan");
+    created->set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %v");
+    return created;
+  }();
+  return *logger;
+}
+
+}  // namespace
+
+void SetLogLevel(LogLevel level) { GetLogger().set_level(ConvertLevel(level)); }
+
+void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  if (GetLogger().should_log(ConvertLevel(level)))
+    GetLogger().log(ConvertLevel(level), fmt::vformat(format, arguments));
+}
+
+}  // namespace rowan

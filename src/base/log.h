@@ -1,0 +1,33 @@
+// Process-wide logging to standard error. Pass users' text with {:?}, which escapes control characters.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string_view>
+
+namespace rowan {
+
+enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kOff };
+
+void SetLogLevel(LogLevel level);
+void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments);
+
+template <typename... Arguments>
+void LogDebug(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  WriteLog(LogLevel::kDebug, format, fmt::make_format_args(arguments...));
+}
+template <typename... Arguments>
+void LogInfo(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  WriteLog(LogLevel::kInfo, format, fmt::make_format_args(arguments...));
+}
+template <typename... Arguments>
+void LogWarning(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  WriteLog(LogLevel::kWarning, format, fmt::make_format_args(arguments...));
+}
+template <typename... Arguments>
+void LogError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  WriteLog(LogLevel::kError, format, fmt::make_format_args(arguments...));
+}
+
+}  // namespace rowan

@@ -1,0 +1,80 @@
+#include "base/status.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+namespace rowan {
+namespace {
+
+struct ErrorDescription {
+  ErrorCode code;
+  std::string_view name;
+  int error_number;
+};
+
+// Where several codes share an errno, MakeSystemError selects the first.
+constexpr auto kErrors = std::to_array<ErrorDescription>({
+    {ErrorCode::kOk, "ok", 0},
+    {ErrorCode::kIoError, "I/O error", EIO},
+    {ErrorCode::kUnavailable, "unavailable", EIO},
+    {ErrorCode::kOutcomeUnknown, "outcome unknown", EIO},
+    {ErrorCode::kNotLeader, "not the leader", EIO},
+    {ErrorCode::kFenced, "gateway is fenced", EIO},
+    {ErrorCode::kSessionExpired, "session expired", EIO},
+    {ErrorCode::kVolumeMoved, "volume moved", EIO},
+    {ErrorCode::kStaleEpoch, "stale placement epoch", EIO},
+    {ErrorCode::kCorrupt, "corrupt data", EIO},
+    {ErrorCode::kConflict, "conflicting update", EIO},
+    {ErrorCode::kStale, "stale handle", ESTALE},
+    {ErrorCode::kInvalidArgument, "invalid argument", EINVAL},
+    {ErrorCode::kNotFound, "not found", ENOENT},
+    {ErrorCode::kAlreadyExists, "already exists", EEXIST},
+    {ErrorCode::kNotDirectory, "not a directory", ENOTDIR},
+    {ErrorCode::kIsDirectory, "is a directory", EISDIR},
+    {ErrorCode::kNotEmpty, "directory not empty", ENOTEMPTY},
+    {ErrorCode::kNameTooLong, "name too long", ENAMETOOLONG},
+    {ErrorCode::kTooManyLinks, "too many links", EMLINK},
+    {ErrorCode::kTooLarge, "too large", EFBIG},
+    {ErrorCode::kNoAttribute, "no such attribute", ENODATA},
+    {ErrorCode::kOutOfRange, "offset out of range", ENXIO},
+    {ErrorCode::kPermissionDenied, "permission denied", EACCES},
+    {ErrorCode::kNotPermitted, "operation not permitted", EPERM},
+    {ErrorCode::kReadOnly, "read-only", EROFS},
+    {ErrorCode::kNoSpace, "no space left", ENOSPC},
+    {ErrorCode::kQuotaExceeded, "quota exceeded", EDQUOT},
+    {ErrorCode::kWouldBlock, "lock is held", EAGAIN},
+    {ErrorCode::kBusy, "busy", EBUSY},
+    {ErrorCode::kInterrupted, "interrupted", EINTR},
+    {ErrorCode::kNotSupported, "not supported", EOPNOTSUPP},
+});
+
+// A peer of a later version may send a code that is not listed.
+ErrorDescription DescribeError(ErrorCode code) {
+  const auto* found = std::ranges::find(kErrors, code, &ErrorDescription::code);
+  return found != kErrors.end() ? *found : ErrorDescription{code, "unknown error", EIO};
+}
+
+}  // namespace
+
+std::string_view GetErrorName(ErrorCode code) { return DescribeError(code).name; }
+
+int ConvertToErrno(ErrorCode code) { return DescribeError(code).error_number; }
+
+bool IsRetryable(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader ||
+         code == ErrorCode::kFenced || code == ErrorCode::kVolumeMoved || code == ErrorCode::kStaleEpoch;
+}
+
+std::string Status::ToString() const {
+  return message.empty() || code == ErrorCode::kNotLeader ? std::string(GetErrorName(code)) : message;
+}
+
+Status MakeSystemError(int error_number, std::string_view context) {
+  const auto* found = std::ranges::find(kErrors, error_number, &ErrorDescription::error_number);
+  const ErrorCode code = found != kErrors.end() && error_number != 0 ? found->code : ErrorCode::kIoError;
+  return MakeError(code, "{}: {}", context, std::generic_category().message(error_number));
+}
+
+}  // namespace rowan

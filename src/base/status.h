@@ -1,0 +1,139 @@
+// Status and Result<T>: how every expected failure is returned.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "base/check.h"
+
+namespace rowan {
+
+// Values are part of the wire and disk formats: append only.
+enum class ErrorCode : uint8_t {
+  kOk,
+  kUnavailable,     // This attempt had no effect and never will; another server or a later attempt may succeed.
+  kOutcomeUnknown,  // Timeout, lost connection or lost leadership: this attempt may have applied, or may apply later.
+  kNotLeader,       // This attempt had no effect. The message is the leader's address, or empty if it is unknown.
+  kFenced,          // The request's attachment generation is not current. This attempt had no effect.
+  kSessionExpired,
+  kVolumeMoved,  // The shard no longer holds the volume: ask the catalog.
+  kStaleEpoch,   // The request's placement epoch is not the store's: refresh the topology.
+  kStale,        // The inode, snapshot, pin or release no longer exists (ESTALE).
+  kCorrupt,
+  kIoError,
+  kInvalidArgument,
+  kNotFound,
+  kAlreadyExists,
+  kNotDirectory,
+  kIsDirectory,
+  kNotEmpty,
+  kNameTooLong,
+  kTooManyLinks,
+  kTooLarge,
+  kNoAttribute,
+  kOutOfRange,  // Offset at or past the end of the file (ENXIO).
+  kPermissionDenied,
+  kNotPermitted,
+  kReadOnly,
+  kNoSpace,
+  kQuotaExceeded,
+  kWouldBlock,
+  kBusy,
+  kInterrupted,
+  kNotSupported,
+  kConflict,  // The condition of a conditional update did not hold.
+};
+
+std::string_view GetErrorName(ErrorCode code);
+int ConvertToErrno(ErrorCode code);
+// True for errors that describe the route to the data, not the request: another attempt may succeed.
+bool IsRetryable(ErrorCode code);
+
+struct [[nodiscard]] Status {
+  ErrorCode code = ErrorCode::kOk;
+  std::string message;
+
+  bool ok() const { return code == ErrorCode::kOk; }
+  // The message, or the error name if there is none.
+  std::string ToString() const;
+  bool operator==(const Status&) const = default;
+};
+
+inline Status MakeError(ErrorCode code) { return {code, {}}; }
+
+template <typename... Arguments>
+Status MakeError(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {code, fmt::vformat(format, fmt::make_format_args(arguments...))};
+}
+
+// "CONTEXT: strerror(error_number)", with the nearest ErrorCode.
+Status MakeSystemError(int error_number, std::string_view context);
+
+template <typename T>
+class [[nodiscard]] Result {
+ public:
+  Result() : status_(MakeError(ErrorCode::kUnavailable)) {}
+  Result(Status status) : status_(std::move(status)) { ROWAN_CHECK(!status_.ok()); }
+  Result(T&& value) : value_(std::move(value)) {}
+  Result(const T& value) : value_(value) {}
+
+  bool ok() const { return value_.has_value(); }
+  ErrorCode code() const { return status_.code; }
+  const Status& status() const { return status_; }
+
+  T& operator*() & { return *operator->(); }
+  const T& operator*() const& { return *operator->(); }
+  T&& operator*() && { return std::move(*operator->()); }
+  T* operator->() {
+    ROWAN_CHECK(value_.has_value());
+    return &*value_;
+  }
+  const T* operator->() const {
+    ROWAN_CHECK(value_.has_value());
+    return &*value_;
+  }
+
+ private:
+  Status status_;
+  std::optional<T> value_;
+};
+
+inline const Status& GetStatus(const Status& status) { return status; }
+template <typename T>
+const Status& GetStatus(const Result<T>& result) {
+  return result.status();
+}
+
+}  // namespace rowan
+
+template <>
+struct fmt::formatter<rowan::Status> : fmt::formatter<fmt::string_view> {
+  auto format(const rowan::Status& status, fmt::format_context& context) const {
+    return fmt::formatter<fmt::string_view>::format(status.ToString(), context);
+  }
+};
+
+// Error propagation for a Status or Result expression. The CO_ forms are for coroutines.
+#define ROWAN_RETURN_IF_ERROR(...) ROWAN_INTERNAL_PROPAGATE(return, __VA_ARGS__)
+#define ROWAN_CO_RETURN_IF_ERROR(...) ROWAN_INTERNAL_PROPAGATE(co_return, __VA_ARGS__)
+#define ROWAN_ASSIGN_OR_RETURN(target, ...) \
+  ROWAN_INTERNAL_ASSIGN(return, ROWAN_INTERNAL_JOIN(result_, __LINE__), target, __VA_ARGS__)
+#define ROWAN_CO_ASSIGN_OR_RETURN(target, ...) \
+  ROWAN_INTERNAL_ASSIGN(co_return, ROWAN_INTERNAL_JOIN(result_, __LINE__), target, __VA_ARGS__)
+
+#define ROWAN_INTERNAL_PASTE(left, right) left##right
+#define ROWAN_INTERNAL_JOIN(left, right) ROWAN_INTERNAL_PASTE(left, right)
+#define ROWAN_INTERNAL_PROPAGATE(keyword, ...)                                                      \
+  do {                                                                                              \
+    if (const auto& checked_ = (__VA_ARGS__); !checked_.ok()) keyword ::rowan::GetStatus(checked_); \
+  } while (false)
+#define ROWAN_INTERNAL_ASSIGN(keyword, result, target, ...) \
+  auto result = (__VA_ARGS__);                              \
+  if (!result.ok()) keyword result.status();                \
+  target = *std::move(result)

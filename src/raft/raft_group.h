@@ -1,0 +1,46 @@
+// One member of one Raft group, as its user sees it. RaftHost creates it.
+#pragma once
+
+#include <any>
+#include <vector>
+
+#include "base/status.h"
+#include "raft/state_machine.h"
+#include "rpc/schema/group_status.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+class RaftGroup {
+ public:
+  virtual ~RaftGroup() = default;
+
+  virtual GroupId id() const = 0;
+  // Replaced when a snapshot is installed: do not keep the reference across a co_await.
+  virtual StateMachine& state_machine() = 0;
+  // Not ok after a failed read of the state machine's store. Check it after reading and before answering; the group
+  // then rebuilds itself from its peers.
+  virtual Status GetStorageStatus() const = 0;
+
+  // The current term if this member leads and has applied an entry of that term; otherwise Term().
+  virtual Term GetLeaderTerm() const = 0;
+  // Notified when GetLeaderTerm() changes, before any state machine replacement.
+  virtual WaitQueue& leadership_changed() = 0;
+  // kNotLeader with the leader's address, if known.
+  virtual Status MakeNotLeaderError() const = 0;
+
+  // Appends `command` when the task starts, and completes with StateMachine::Apply's result. Concurrent proposals
+  // share flushes and messages. Errors: kNotLeader, kUnavailable (too much is uncommitted), kOutcomeUnknown.
+  virtual Task<Result<std::any>> Propose(Buffer command) = 0;
+  // ReadIndex: succeeds once a quorum round that began after this call has confirmed the term, and everything that
+  // was committed before the call is applied. Concurrent calls share rounds. Errors: kNotLeader, kUnavailable.
+  virtual Task<Status> ConfirmLeadership() = 0;
+
+  // On the leader: converges the membership to `members`, one change at a time, each new member first as a learner.
+  virtual void SetDesiredMembers(std::vector<GroupMember> members) = 0;
+  // To the most up-to-date voter if `target` is NodeId().
+  virtual Task<Status> TransferLeadership(NodeId target) = 0;
+  virtual GroupStatus GetStatus() const = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,43 @@
+// Runs all Raft groups of one meta server: their logs, stores, timers and messages.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "raft/raft_group.h"
+#include "raft/raft_options.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/write_behind_store.h"
+
+namespace rowan {
+
+struct GroupConfig {
+  GroupId id;
+  // The members to contact while this node has no state of the group. The first is the preferred leader.
+  std::vector<GroupMember> members;
+  // True only if the group has never run: this node then formats itself as a voter, if it has no state. Otherwise a
+  // node without state joins as a learner (I15).
+  bool is_bootstrap = false;
+  std::function<std::unique_ptr<StateMachine>(WriteBehindStore&)> create_state_machine;
+};
+
+class RaftHost {
+ public:
+  // The addresses of the gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
+  using WitnessLister = std::function<std::vector<Address>()>;
+
+  RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self, RaftOptions options,
+           WitnessLister list_witnesses);
+  ~RaftHost();
+
+  // Recovers the group from disk and starts it, without waiting for a leader. The group lives as long as the host.
+  Task<Result<RaftGroup*>> OpenGroup(GroupConfig config);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,54 @@
+// Calls to any number of servers, over one connection per address, which is opened on demand.
+//
+// Requests to one address are sent in call order, and those made in one event loop iteration share one write. A call
+// is never resent. Besides the handler's own errors it fails with kUnavailable if the request was certainly not sent
+// (at once while the address is known to refuse connections), or with kOutcomeUnknown after a timeout or a lost
+// connection. A connection that stays silent while calls time out is replaced.
+#pragma once
+
+#include <memory>
+
+#include "rpc/method.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+class RpcClient {
+ public:
+  explicit RpcClient(Runtime& runtime);
+  ~RpcClient();
+
+  // Encodes `request` before it returns, so the arguments need not outlive the task.
+  template <typename Request>
+  Task<Result<typename Request::Response>> Call(const Address& address, const Request& request, Duration timeout) {
+    return DecodeResponse<typename Request::Response>(
+        CallEncoded(address, Request::kMethod, EncodeToBuffers(request), timeout));
+  }
+
+  // One-way and best effort: the message is dropped if the connection fails or its queue is full.
+  template <typename Message>
+  void Send(const Address& address, const Message& message) {
+    SendEncoded(address, Message::kMethod, EncodeToBuffers(message));
+  }
+
+  // Does not refer to `address` after it returns.
+  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList request, Duration timeout);
+  void SendEncoded(const Address& address, Method method, BufferList message);
+
+  // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
+  TimePoint GetLastReceiveTime(const Address& address) const;
+
+  Runtime& runtime() const;
+
+  template <typename Response>
+  static Task<Result<Response>> DecodeResponse(Task<Result<Buffer>> call) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer response, co_await call);
+    co_return Decode<Response>(response);
+  }
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rowan

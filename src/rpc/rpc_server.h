@@ -1,0 +1,60 @@
+// Accepts connections and dispatches their requests.
+//
+// Handlers start in the order in which one connection's requests arrive, run concurrently, and run to completion even
+// if the connection closes. A caller below Method::required_role gets kPermissionDenied. A malformed or oversized frame
+// closes its connection only. When the requests in progress reach their bound, the server stops reading.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "rpc/method.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+class RpcServer {
+ public:
+  // `peer` outlives the returned task.
+  using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
+
+  explicit RpcServer(Runtime& runtime);
+  ~RpcServer();
+
+  // A request for a method that is not registered (yet) gets kUnavailable.
+  Status Listen(const Address& address);
+  // Closes all connections and cancels all handlers. Call it before destroying what the handlers use.
+  void Stop();
+  // Closes the connections whose peer satisfies `predicate`, and from now on refuses such peers.
+  void SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate);
+
+  // `handler` is callable as Task<Result<Request::Response>>(const PeerIdentity&, Request).
+  template <typename Request, typename Handler>
+  void Register(Handler handler) {
+    RegisterEncoded(Request::kMethod, [handler = std::move(handler)](const PeerIdentity& peer, Buffer request) {
+      return Dispatch<Request>(handler, peer, std::move(request));
+    });
+  }
+
+  template <typename Request, typename Service>
+  void Register(Service* service,
+                Task<Result<typename Request::Response>> (Service::*handler)(const PeerIdentity&, Request)) {
+    Register<Request>(std::bind_front(handler, service));
+  }
+
+  // A one-way message arrives as a request whose result is discarded.
+  void RegisterEncoded(Method method, EncodedHandler handler);
+
+ private:
+  template <typename Request, typename Handler>
+  static Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Request request, Decode<Request>(encoded));
+    ROWAN_CO_ASSIGN_OR_RETURN(const typename Request::Response response, co_await handler(peer, std::move(request)));
+    co_return EncodeToBuffers(response);
+  }
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rowan

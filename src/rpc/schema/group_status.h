@@ -1,0 +1,45 @@
+// Raft group membership and progress, as nodes outside the group see them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rpc/method.h"
+
+namespace rowan {
+
+struct GroupMember {
+  NodeId node;
+  Address address;
+
+  bool operator==(const GroupMember&) const = default;
+};
+
+// Evidence that a group has committed `commit_index` in `term`. Replies of leaders carry one (I15).
+struct CommitPoint {
+  Term term;
+  LogIndex commit_index;
+
+  auto operator<=>(const CommitPoint&) const = default;
+};
+
+struct GroupStatus {
+  GroupId group;
+  NodeId leader;
+  CommitPoint commit_point;
+  LogIndex applied_index;
+  std::vector<NodeId> voters;
+  std::vector<NodeId> learners;
+  // Why this member does not vote or answer; empty if it does.
+  std::string blocked_reason;
+};
+
+// Served by gateways and stores: the highest CommitPoint of `group` that they have seen.
+struct GetWitnessRecordRequest {
+  static constexpr Method kMethod{700, "GetWitnessRecord", Role::kServer};
+  using Response = CommitPoint;
+
+  GroupId group;
+};
+
+}  // namespace rowan

@@ -1,0 +1,58 @@
+// A node's data directory. Nothing is durable until it has been synced: a crash may lose, reorder or tear unsynced
+// writes at 512-byte granularity. A cancelled operation may still take effect.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "runtime/key_value_store.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+enum class Durability : uint8_t { kBuffered, kSynced };
+
+// Operations may overlap; those on overlapping ranges are unordered.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  virtual Task<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
+  // With kSynced, this write and all completed ones are durable on success. Returns kNoSpace on a full disk.
+  virtual Task<Status> Write(uint64_t offset, BufferList data, Durability durability) = 0;
+  // Makes completed writes durable. After a failure their state is unknown, and a retry proves nothing.
+  virtual Task<Status> Sync() = 0;
+  virtual Task<Status> Truncate(uint64_t size) = 0;
+  virtual uint64_t GetSize() const = 0;
+};
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// Creating, renaming and removing a file are durable on success.
+class Disk {
+ public:
+  enum class OpenMode : uint8_t { kExisting, kCreateIfMissing };
+
+  virtual ~Disk() = default;
+
+  // kCreateIfMissing also creates parent directories. kExisting returns kNotFound.
+  virtual Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) = 0;
+  virtual Task<Status> Rename(std::string source_path, std::string target_path) = 0;
+  // Removes a file, a directory tree or a closed KeyValueStore. A missing path is not an error.
+  virtual Task<Status> Remove(std::string path) = 0;
+  // Sorted entry names; empty for a missing directory.
+  virtual Task<Result<std::vector<std::string>>> ListDirectory(std::string path) = 0;
+  virtual Task<Result<DiskSpace>> GetSpace() = 0;
+  // Creates the store if it is missing. Returns kCorrupt if it is damaged.
+  virtual Task<Result<std::unique_ptr<KeyValueStore>>> OpenKeyValueStore(std::string path,
+                                                                         KeyValueStoreOptions options) = 0;
+};
+
+}  // namespace rowan

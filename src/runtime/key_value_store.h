@@ -1,0 +1,52 @@
+// An ordered map on disk (RocksDB). Reads are synchronous; writes run off the event loop.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+struct KeyValueStoreOptions {
+  size_t cache_bytes = 32 * kMiB;
+  size_t write_buffer_bytes = 16 * kMiB;
+};
+
+struct KeyValueUpdate {
+  std::string key;
+  std::optional<std::string> value;  // nullopt deletes the key.
+};
+
+// Visits a key range in ascending order. Check status() when is_valid() turns false: an error also ends iteration.
+class KeyValueIterator {
+ public:
+  virtual ~KeyValueIterator() = default;
+  virtual bool is_valid() const = 0;
+  virtual std::string_view key() const = 0;
+  virtual std::string_view value() const = 0;
+  virtual void Next() = 0;
+  virtual Status status() const = 0;
+};
+
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  virtual Result<std::optional<std::string>> Get(std::string_view key) = 0;
+  // Keys in [begin, end); an empty `end` is unbounded. The iterator sees the store as it is at this call, and must be
+  // destroyed before the store.
+  virtual std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) = 0;
+
+  // Applies `updates` atomically, in call order. After a crash the store holds a prefix of the batches, which includes
+  // every batch that completed before the last successful Sync began.
+  virtual Task<Status> Write(std::vector<KeyValueUpdate> updates) = 0;
+  virtual Task<Status> Sync() = 0;
+};
+
+}  // namespace rowan

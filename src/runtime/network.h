@@ -1,0 +1,55 @@
+// Authenticated byte streams between nodes. Every operation may be cancelled by destroying its task.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/status.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+// "HOST:PORT".
+using Address = std::string;
+
+enum class Role : uint8_t { kClient, kServer, kAdmin };
+
+// What the peer's certificate says.
+struct PeerIdentity {
+  std::string name;
+  Role role = Role::kClient;
+  std::string certificate_serial;
+};
+
+// Destroying a Connection closes it. One Read and one Write may be pending at a time.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Completes the TLS handshake of an accepted connection. Call it once, before anything else.
+  virtual Task<Status> CompleteHandshake() = 0;
+  virtual const PeerIdentity& peer() const = 0;
+
+  // Reads at least one byte. The end of the stream is an error.
+  virtual Task<Result<size_t>> Read(std::span<char> destination) = 0;
+  // Completes when the transport has accepted every byte.
+  virtual Task<Status> Write(BufferList data) = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual Task<Result<std::unique_ptr<Connection>>> Accept() = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Includes the handshake, and fails unless the peer has Role::kServer. The caller applies a timeout.
+  virtual Task<Result<std::unique_ptr<Connection>>> Connect(Address address) = 0;
+  virtual Result<std::unique_ptr<Listener>> Listen(const Address& address) = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,58 @@
+// The Runtime of a real process: an event loop on the calling thread, mutual TLS 1.3, and worker threads for the disk.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::string ca_certificate;
+  std::string certificate;
+  std::string private_key;
+};
+
+struct PosixRuntimeOptions {
+  // Created if missing, and locked against other processes. If empty, disk() must not be used.
+  std::string data_directory;
+  // If absent, network() must not be used.
+  std::optional<TlsFiles> tls;
+};
+
+// Readiness of a non-blocking file descriptor that the caller owns and keeps open. Wait only after a call has
+// returned EAGAIN.
+class DescriptorWatcher {
+ public:
+  virtual ~DescriptorWatcher() = default;
+  virtual Task<> WaitUntilReadable() = 0;
+  virtual Task<> WaitUntilWritable() = 0;
+};
+
+class PosixRuntime : public Runtime {
+ public:
+  static Result<std::unique_ptr<PosixRuntime>> Create(const PosixRuntimeOptions& options);
+
+  // Runs the event loop until `task` completes.
+  virtual void Run(Task<> task) = 0;
+  template <typename T>
+  T Run(Task<T> task) {
+    std::optional<T> result;
+    Run(internal::StoreResult(std::move(task), result));
+    ROWAN_CHECK(result.has_value());
+    return *std::move(result);
+  }
+
+  virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
+  // Runs `function` on a worker thread. It continues if the task is cancelled, so it must own what it uses.
+  virtual Task<> RunBlocking(std::function<void()> function) = 0;
+  // Completes with the signal number at the next SIGINT or SIGTERM.
+  virtual Task<int> WaitForTerminationSignal() = 0;
+};
+
+}  // namespace rowan

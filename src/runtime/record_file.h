@@ -1,0 +1,28 @@
+// Small files that hold one checksummed value and are replaced atomically: identities, floors, witness records.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "runtime/disk.h"
+
+namespace rowan {
+
+// Durable on success. Calls for one path must not overlap.
+Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes);
+// Returns kNotFound if the file is missing, kCorrupt if it is damaged, and kNotSupported for an unknown format version.
+Task<Result<std::string>> LoadRecordBytes(Disk& disk, std::string path);
+
+template <typename T>
+Task<Status> SaveRecord(Disk& disk, std::string path, const T& value) {
+  return SaveRecordBytes(disk, std::move(path), EncodeToString(value));
+}
+
+template <typename T>
+Task<Result<T>> LoadRecord(Disk& disk, std::string path) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string bytes, co_await LoadRecordBytes(disk, std::move(path)));
+  co_return Decode<T>(bytes);
+}
+
+}  // namespace rowan

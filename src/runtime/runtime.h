@@ -1,0 +1,68 @@
+// Everything nondeterministic that a node can observe: clock, randomness, network and disk. PosixRuntime implements it
+// on the operating system and SimulatedRuntime from a seed. One Runtime belongs to one node and one thread.
+//
+// Code above this interface stays deterministic: it uses no other clock or random source, and never lets the iteration
+// order of a hash table (which Abseil seeds per process) decide the order of messages or log entries.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/units.h"
+#include "runtime/metrics.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+class Disk;
+class Network;
+
+class Runtime {
+ public:
+  using TimerId = uint64_t;
+
+  virtual ~Runtime() = default;
+
+  // Reads the clock on every call, so that it is valid for lease checks after a pause.
+  virtual TimePoint Now() = 0;
+  virtual WallTime GetWallTime() = 0;
+  virtual uint64_t GetRandom() = 0;
+
+  virtual Network& network() = 0;
+  // Paths are relative to the node's data directory.
+  virtual Disk& disk() = 0;
+  Metrics& metrics() { return metrics_; }
+
+  // Prefer Timer. CancelTimer ignores a timer that has fired.
+  virtual TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
+  virtual void CancelTimer(TimerId id) = 0;
+
+  // Resumes after the I/O events that are ready now have been handled, without sleeping: the point at which a batch
+  // is closed.
+  virtual Task<> Yield() = 0;
+  Task<> Sleep(Duration duration);
+
+  // Uniform in [0, bound); 0 if bound is 0.
+  uint64_t GetRandomBelow(uint64_t bound) { return bound == 0 ? 0 : GetRandom() % bound; }
+  Duration GetRandomDuration(Duration bound) { return Duration(GetRandomBelow(bound.count())); }
+
+ private:
+  Metrics metrics_;
+};
+
+// Calls `callback` at `deadline`, unless it is destroyed first.
+class Timer {
+ public:
+  Timer(Runtime& runtime, TimePoint deadline, std::function<void()> callback)
+      : runtime_(runtime), id_(runtime.StartTimer(deadline, std::move(callback))) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { runtime_.CancelTimer(id_); }
+
+ private:
+  Runtime& runtime_;
+  Runtime::TimerId id_;
+};
+
+}  // namespace rowan

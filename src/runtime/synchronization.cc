@@ -1,0 +1,50 @@
+#include "runtime/synchronization.h"
+
+#include <algorithm>
+
+namespace rowan {
+
+std::optional<Semaphore::Permit> Semaphore::TryAcquire(size_t count) {
+  count = std::min(count, capacity_);
+  Release(0);  // A cancelled request may have been blocking smaller ones.
+  if (!requests_.empty() || count > available_) return std::nullopt;
+  available_ -= count;
+  return Permit(*this, count);
+}
+
+Task<Semaphore::Permit> Semaphore::Acquire(size_t count) {
+  Request request;
+  request.permit = TryAcquire(count);
+  if (!request.permit) {
+    request.count = std::min(count, capacity_);
+    requests_.push_back(request);
+  }
+  while (!request.permit) co_await request.granted.Wait();
+  co_return *std::move(request.permit);
+}
+
+void Semaphore::Release(size_t count) {
+  available_ += count;
+  while (!requests_.empty() && requests_.front().count <= available_) {
+    Request& request = requests_.front();
+    requests_.pop_front();
+    available_ -= request.count;
+    request.permit.emplace(*this, request.count);
+    request.granted.NotifyAll();
+  }
+}
+
+Task<bool> WaitUntil(Runtime& runtime, WaitQueue& queue, TimePoint deadline) {
+  WaitQueue::Awaiter awaiter(queue);
+  const Timer timer(runtime, deadline, [&awaiter] { awaiter.Schedule(); });
+  co_await awaiter;
+  co_return runtime.Now() < deadline;
+}
+
+Task<> Backoff::Wait() {
+  const Duration jittered = delay_ / 2 + runtime_.GetRandomDuration(delay_ / 2);
+  delay_ = std::min(delay_ * 2, max_delay_);
+  return runtime_.Sleep(jittered);
+}
+
+}  // namespace rowan

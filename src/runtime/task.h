@@ -1,0 +1,177 @@
+// Coroutines on one event loop thread.
+//
+// A Task starts when it is awaited or spawned. Destroying a suspended Task cancels it: its frame and the frames that it
+// awaits are destroyed, and every awaiter unregisters itself. So a component ends its background work by destroying its
+// TaskGroup, which must be its last member. Notification never resumes a coroutine inline; it appends the coroutine to
+// the thread's ready queue. State can therefore change only at a co_await.
+//
+// A spawned coroutine takes its parameters by value, and is never a lambda with captures.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <coroutine>
+#include <exception>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+
+namespace rowan {
+
+template <typename T = void>
+class Task;
+
+namespace internal {
+
+using ListHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <typename T>
+using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+
+struct PromiseBase {
+  struct FinalAwaiter : std::suspend_always {
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) noexcept {
+      return handle.promise().continuation;
+    }
+  };
+
+  std::suspend_always initial_suspend() noexcept { return {}; }
+  FinalAwaiter final_suspend() noexcept { return {}; }
+  void unhandled_exception() noexcept { std::terminate(); }
+
+  std::coroutine_handle<> continuation;
+};
+
+template <typename T>
+struct TaskPromise : PromiseBase {
+  Task<T> get_return_object();
+  void return_value(T result) { value.emplace(std::move(result)); }
+  T TakeValue() {
+    ROWAN_CHECK(value.has_value());
+    return *std::move(value);
+  }
+
+  std::optional<T> value;
+};
+
+template <>
+struct TaskPromise<void> : PromiseBase {
+  Task<> get_return_object();
+  void return_void() {}
+  void TakeValue() {}
+};
+
+}  // namespace internal
+
+template <typename T>
+class [[nodiscard]] Task {
+ public:
+  using promise_type = internal::TaskPromise<T>;
+
+  explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Task& operator=(Task&& other) noexcept {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Task() {
+    if (handle_) handle_.destroy();
+  }
+
+  bool await_ready() const noexcept { return false; }
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) noexcept {
+    handle_.promise().continuation = continuation;
+    return handle_;
+  }
+  T await_resume() { return handle_.promise().TakeValue(); }
+
+ private:
+  std::coroutine_handle<promise_type> handle_;
+};
+
+template <typename T>
+Task<T> internal::TaskPromise<T>::get_return_object() {
+  return Task<T>(std::coroutine_handle<TaskPromise>::from_promise(*this));
+}
+
+inline Task<> internal::TaskPromise<void>::get_return_object() {
+  return Task<>(std::coroutine_handle<TaskPromise>::from_promise(*this));
+}
+
+namespace internal {
+
+template <typename T>
+Task<> StoreResult(Task<T> task, std::optional<T>& result) {
+  result.emplace(co_await task);
+}
+
+}  // namespace internal
+
+// A suspended coroutine, linked into a WaitQueue, into the ready queue, or into neither.
+struct Waiter : internal::ListHook {
+  // Moves the waiter to the back of the ready queue.
+  void Schedule();
+
+  std::coroutine_handle<> handle;
+};
+
+// Resumes ready coroutines until none is left. The event loop calls it after each event.
+void RunReadyTasks();
+
+// A condition variable: `while (!condition) co_await queue.Wait();`.
+class WaitQueue {
+ public:
+  class [[nodiscard]] Awaiter : public Waiter {
+   public:
+    explicit Awaiter(WaitQueue& queue) : queue_(queue) {}
+    bool await_ready() const noexcept { return false; }
+    void await_suspend(std::coroutine_handle<> suspended) noexcept {
+      handle = suspended;
+      queue_.waiters_.push_back(*this);
+    }
+    void await_resume() const noexcept {}
+
+   private:
+    WaitQueue& queue_;
+  };
+
+  Awaiter Wait() { return Awaiter(*this); }
+  void NotifyAll() {
+    while (!waiters_.empty()) waiters_.front().Schedule();
+  }
+  bool empty() const { return waiters_.empty(); }
+
+ private:
+  internal::IntrusiveList<Waiter> waiters_;
+};
+
+// Owns concurrently running tasks. It must not be destroyed or cancelled by one of them.
+class TaskGroup {
+ public:
+  TaskGroup() = default;
+  TaskGroup(const TaskGroup&) = delete;
+  TaskGroup& operator=(const TaskGroup&) = delete;
+  ~TaskGroup() { Cancel(); }
+
+  // Tasks start in spawn order, after the caller suspends.
+  void Spawn(Task<> task);
+  // Completes when no task is left.
+  Task<> Join();
+  // Destroys all tasks.
+  void Cancel();
+  size_t size() const { return size_; }
+
+ private:
+  struct Member;
+  struct MemberLink : internal::ListHook {
+    Waiter start;
+  };
+
+  static Member RunMember(Task<> task);
+
+  internal::IntrusiveList<MemberLink> members_;
+  size_t size_ = 0;
+  WaitQueue emptied_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,46 @@
+// A KeyValueStore with synchronous writes: updates go to memory at once, and Checkpoint moves them to disk atomically.
+//
+// Reads do not return errors. A failed read yields "absent" and sets status(), which then stays set: the owner checks
+// status() before it lets anything computed from reads leave the process, and Checkpoint refuses to write after it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "runtime/key_value_store.h"
+
+namespace rowan {
+
+class WriteBehindStore {
+ public:
+  // Returns false to end the scan. It may read the store but not update it.
+  using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  explicit WriteBehindStore(KeyValueStore& backing_store);
+  ~WriteBehindStore();
+
+  std::optional<std::string> Get(std::string_view key);
+  // Visits keys in [begin, end) in ascending order; an empty `end` is unbounded.
+  void Scan(std::string_view begin, std::string_view end, const Visitor& visitor);
+  void Put(std::string_view key, std::string value);
+  void Delete(std::string_view key);
+
+  const Status& status() const;
+  // For an owner that finds a value undecodable.
+  void SetError(Status error);
+
+  // Bytes of the updates that no Checkpoint has taken.
+  size_t GetDirtyBytes() const;
+  // Writes the updates made before this call as one batch; later updates may continue meanwhile. It does not sync the
+  // backing store. One Checkpoint runs at a time. After a failed write, the next Checkpoint includes its updates.
+  Task<Status> Checkpoint();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rowan

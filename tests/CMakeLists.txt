@@ -1,0 +1,21 @@
+find_package(GTest REQUIRED)
+find_library(rapidcheck_library rapidcheck REQUIRED)
+
+add_custom_target(tests)
+
+# Builds DIRECTORY/*.cc as build/<type>/tests/NAME_test, linked with the remaining arguments.
+function(add_test_program name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${name}_test ${sources})
+    target_include_directories(${name}_test PRIVATE .)
+    target_link_libraries(${name}_test PRIVATE ${ARGN} rowan_simulator GTest::gmock_main ${rapidcheck_library})
+    add_dependencies(tests ${name}_test)
+  endif()
+endfunction()
+
+foreach(layer base runtime rpc simulator cluster raft volume payload catalog store meta gateway site client node
+              fuse nbd bench cli)
+  add_test_program(${layer} unit/${layer} rowan_${layer})
+endforeach()
+add_test_program(simulation simulation rowan_node rowan_client rowan_bench)
