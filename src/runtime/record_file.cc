@@ -1,0 +1,45 @@
+// Layout: magic, checksum of the remainder (8 bytes, little-endian), format version (1 byte), value.
+#include "runtime/record_file.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/checksum.h"
+
+namespace rowan {
+namespace {
+
+constexpr std::string_view kMagic = "ROWANREC";
+constexpr size_t kChecksumSize = sizeof(uint64_t);
+constexpr uint8_t kFormatVersion = 1;
+
+std::string EncodeHeader(std::string_view body) {
+  const uint64_t checksum = boost::endian::native_to_little(ComputeChecksum(body));
+  return std::string(kMagic).append(reinterpret_cast<const char*>(&checksum), kChecksumSize);
+}
+
+}  // namespace
+
+Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes) {
+  bytes.insert(bytes.begin(), static_cast<char>(kFormatVersion));
+  const std::string temporary_path = path + ".tmp";
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.OpenFile(temporary_path, Disk::OpenMode::kCreateIfMissing));
+  if (file->GetSize() > 0) ROWAN_CO_RETURN_IF_ERROR(co_await file->Truncate(0));
+  ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(0, Buffer::Copy(EncodeHeader(bytes) + bytes), Durability::kSynced));
+  co_return co_await disk.Rename(temporary_path, path);
+}
+
+Task<Result<std::string>> LoadRecordBytes(Disk& disk, std::string path) {
+  constexpr size_t kHeaderSize = kMagic.size() + kChecksumSize;
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.OpenFile(path, Disk::OpenMode::kExisting));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer content, co_await file->Read(0, file->GetSize()));
+  if (content.size() <= kHeaderSize || !content.view().starts_with(EncodeHeader(content.view().substr(kHeaderSize)))) {
+    co_return MakeError(ErrorCode::kCorrupt, "record file {:?} is corrupt: wrong magic or checksum", path);
+  }
+  if (const auto version = static_cast<uint8_t>(content.view()[kHeaderSize]); version != kFormatVersion) {
+    co_return MakeError(ErrorCode::kNotSupported, "record file {:?} has format version {}; this build reads version {}",
+                        path, version, kFormatVersion);
+  }
+  co_return std::string(content.view().substr(kHeaderSize + 1));
+}
+
+}  // namespace rowan
