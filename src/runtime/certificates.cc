@@ -8,7 +8,7 @@
 #include <array>
 #include <ctime>
 
-#include "runtime/openssl_support.h"
+#include "runtime/posix/openssl_support.h"
 
 namespace rowan {
 namespace {

@@ -1,4 +1,5 @@
 // The Runtime of a real process: an event loop on the calling thread, mutual TLS 1.3, and worker threads for the disk.
+// It must outlive the connections, files, stores and watchers that it creates. Its destructor waits for its workers.
 #pragma once
 
 #include <functional>
@@ -51,7 +52,8 @@ class PosixRuntime : public Runtime {
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   // Runs `function` on a worker thread. It continues if the task is cancelled, so it must own what it uses.
   virtual Task<> RunBlocking(std::function<void()> function) = 0;
-  // Completes with the signal number at the next SIGINT or SIGTERM.
+  // Completes with the signal number at the next SIGINT or SIGTERM. From the first call on, these signals no longer
+  // end the process, and one that arrives between calls completes the next call.
   virtual Task<int> WaitForTerminationSignal() = 0;
 };
 

@@ -1,0 +1,35 @@
+// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one Asio io_context. Only Post may be
+// called from another thread. Ready tasks run after every event.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+// Methods without a comment are as in PosixRuntime.
+class EventLoop {
+ public:
+  static std::unique_ptr<EventLoop> Create();
+  static TimePoint Now();
+
+  virtual ~EventLoop() = default;
+
+  virtual void Run(Task<> task) = 0;
+  virtual Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
+  virtual void CancelTimer(Runtime::TimerId id) = 0;
+  virtual Task<> Yield() = 0;
+  // Waits are level-triggered: they also complete if the descriptor was ready before the call.
+  virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
+  virtual Task<int> WaitForTerminationSignal() = 0;
+
+  // Runs `callback` on the loop's thread.
+  virtual void Post(std::function<void()> callback) = 0;
+  // Accounts for I/O that completes without suspending. Returns true if the current event has done so much of it that
+  // the caller must Yield, so that a task which streams cached data cannot starve the others.
+  virtual bool ChargeInlineIo(size_t byte_count) = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,178 @@
+#include "runtime/posix/posix_network.h"
+
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+#include "runtime/posix/tls_connection.h"
+#include "runtime/posix/worker_pool.h"
+
+namespace rowan {
+namespace {
+
+// These only free the connections of a dead peer. Failover uses the much shorter timeouts of the RPC layer.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kUnacknowledgedTimeoutMilliseconds = 60'000;
+constexpr size_t kResolverThreadCount = 8;
+
+using Endpoints = std::shared_ptr<const addrinfo>;
+
+// Blocks unless `flags` has AI_NUMERICHOST.
+Result<Endpoints> ResolveAddress(const Address& address, int flags) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == 0 || colon == Address::npos || !absl::SimpleAtoi(address.substr(colon + 1), &port) ||
+      port > UINT16_MAX) {
+    return MakeError(ErrorCode::kInvalidArgument, "address {:?} is not HOST:PORT with a port up to 65535", address);
+  }
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* endpoints = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &endpoints); error != 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot resolve host {:?}: {}", host, gai_strerror(error));
+  }
+  return Endpoints(endpoints, freeaddrinfo);
+}
+
+Address FormatAddress(const sockaddr_storage& address, socklen_t size) {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(reinterpret_cast<const sockaddr*>(&address), size, host.data(), host.size(), port.data(), port.size(),
+              NI_NUMERICHOST | NI_NUMERICSERV);
+  if (address.ss_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
+  return fmt::format("{}:{}", host.data(), port.data());
+}
+
+// Invalid on failure, with errno set. Accepted sockets inherit these options from their listener.
+FileDescriptor CreateSocket(const addrinfo& endpoint) {
+  FileDescriptor created(socket(endpoint.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!created.is_valid()) return created;
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(created.get(), level, name, &value, sizeof(value));
+  };
+  // Also on outgoing sockets, so that one whose ephemeral port is a stopped node's port does not block its restart.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds);
+  return created;
+}
+
+Status MakeNetworkError(int error_number, std::string_view operation, const Address& address) {
+  return {ErrorCode::kUnavailable,
+          MakeSystemError(error_number, fmt::format("cannot {} {}", operation, address)).message};
+}
+
+class PosixListener final : public Listener {
+ public:
+  PosixListener(TlsEnvironment& environment, FileDescriptor socket, Address address)
+      : environment_(environment),
+        socket_(std::move(socket)),
+        watcher_(environment.loop.Watch(socket_.get())),
+        address_(std::move(address)) {}
+
+  // One connection per turn of the loop, so that a burst of handshakes does not stall the established connections.
+  Task<Result<std::unique_ptr<Connection>>> Accept() override {
+    while (true) {
+      co_await watcher_->WaitUntilReadable();
+      sockaddr_storage peer{};
+      socklen_t peer_size = sizeof(peer);
+      FileDescriptor accepted(
+          accept4(socket_.get(), reinterpret_cast<sockaddr*>(&peer), &peer_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (accepted.is_valid()) {
+        co_return CreateTlsConnection(environment_, std::move(accepted), TlsSide::kAccepting,
+                                      FormatAddress(peer, peer_size));
+      }
+      if (errno != EAGAIN && errno != ECONNABORTED) co_return MakeNetworkError(errno, "accept on", address_);
+    }
+  }
+
+ private:
+  TlsEnvironment& environment_;
+  const FileDescriptor socket_;
+  const std::unique_ptr<DescriptorWatcher> watcher_;
+  const Address address_;
+};
+
+class PosixNetwork final : public Network {
+ public:
+  PosixNetwork(EventLoop& loop, TlsContext context)
+      : environment_{loop, std::move(context)}, resolvers_(loop, "resolver", kResolverThreadCount) {}
+
+  Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Endpoints endpoints, co_await Resolve(address));
+    Status failure;
+    for (const addrinfo* endpoint = endpoints.get(); endpoint != nullptr; endpoint = endpoint->ai_next) {
+      FileDescriptor socket = CreateSocket(*endpoint);
+      const int error_number = socket.is_valid() ? co_await ConnectSocket(socket.get(), *endpoint) : errno;
+      if (error_number == 0) {
+        auto connection = CreateTlsConnection(environment_, std::move(socket), TlsSide::kConnecting, address);
+        ROWAN_CO_RETURN_IF_ERROR(co_await connection->CompleteHandshake());
+        co_return connection;
+      }
+      failure = MakeNetworkError(error_number, "connect to", address);
+    }
+    co_return failure;
+  }
+
+  Result<std::unique_ptr<Listener>> Listen(const Address& address) override {
+    ROWAN_ASSIGN_OR_RETURN(const Endpoints endpoints, ResolveAddress(address, AI_PASSIVE));
+    Status failure;
+    for (const addrinfo* endpoint = endpoints.get(); endpoint != nullptr; endpoint = endpoint->ai_next) {
+      FileDescriptor socket = CreateSocket(*endpoint);
+      if (socket.is_valid() && bind(socket.get(), endpoint->ai_addr, endpoint->ai_addrlen) == 0 &&
+          listen(socket.get(), SOMAXCONN) == 0) {
+        return std::unique_ptr<Listener>(std::make_unique<PosixListener>(environment_, std::move(socket), address));
+      }
+      const int error_number = errno;
+      failure = MakeNetworkError(error_number, "listen on", address);
+      // Clients would reach the port's owner at this endpoint before they try the next one.
+      if (error_number == EADDRINUSE) break;
+    }
+    return failure;
+  }
+
+ private:
+  Task<Result<Endpoints>> Resolve(Address address) {
+    Result<Endpoints> numeric = ResolveAddress(address, AI_NUMERICHOST);
+    if (numeric.code() != ErrorCode::kUnavailable) co_return numeric;
+    // A cancelled lookup is skipped, so that retries do not pile up while the name server is down.
+    const auto request = std::make_shared<Address>(std::move(address));
+    co_return co_await resolvers_.Run([weak_request = std::weak_ptr(request)] {
+      const auto pending = weak_request.lock();
+      return pending ? ResolveAddress(*pending, 0) : MakeError(ErrorCode::kInterrupted);
+    });
+  }
+
+  // Completes with 0 or an errno value.
+  Task<int> ConnectSocket(int socket, const addrinfo& endpoint) {
+    if (connect(socket, endpoint.ai_addr, endpoint.ai_addrlen) == 0) co_return 0;
+    if (errno != EINPROGRESS) co_return errno;
+    const auto watcher = environment_.loop.Watch(socket);
+    co_await watcher->WaitUntilWritable();
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    co_return getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number : errno;
+  }
+
+  TlsEnvironment environment_;
+  WorkerPool resolvers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> CreatePosixNetwork(EventLoop& loop, const TlsFiles& files) {
+  ROWAN_ASSIGN_OR_RETURN(TlsContext context, TlsContext::Load(files));
+  return std::unique_ptr<Network>(std::make_unique<PosixNetwork>(loop, std::move(context)));
+}
+
+}  // namespace rowan

@@ -1,0 +1,13 @@
+// The Network on TCP sockets and TLS. Addresses are "HOST:PORT", with an IPv6 host in brackets.
+#pragma once
+
+#include <memory>
+
+#include "runtime/network.h"
+#include "runtime/posix/event_loop.h"
+
+namespace rowan {
+
+Result<std::unique_ptr<Network>> CreatePosixNetwork(EventLoop& loop, const TlsFiles& files);
+
+}  // namespace rowan

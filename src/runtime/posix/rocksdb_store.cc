@@ -1,0 +1,165 @@
+#include "runtime/posix/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+#include "base/log.h"
+#include "runtime/posix/worker_pool.h"
+
+namespace rowan {
+namespace {
+
+Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorrupt;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  return MakeError(code, "key-value store {:?}: {}", directory, status.ToString());
+}
+
+// Replaces RocksDB's LOG file, which grows with every flush.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, kKiB> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    LogWarning("RocksDB: {:?}", std::string_view(line.data()));
+  }
+};
+
+rocksdb::BlockBasedTableOptions MakeTableOptions(const KeyValueStoreOptions& store_options) {
+  rocksdb::BlockBasedTableOptions options;
+  // One shard: only the loop and the background jobs use the cache.
+  options.block_cache = rocksdb::NewLRUCache(store_options.cache_bytes, /*num_shard_bits=*/0);
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
+  options.checksum = rocksdb::kXXH3;
+  // Indexes and filters count against the cache, in small partitions, so memory does not grow with the store.
+  options.cache_index_and_filter_blocks = true;
+  options.pin_l0_filter_and_index_blocks_in_cache = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  return options;
+}
+
+rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(store_options)));
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.write_buffer_size = store_options.write_buffer_bytes;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  // Scans step over deletions until a compaction drops them.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(/*sliding_window_size=*/4096, /*deletion_trigger=*/3072));
+  // Spreads writeback, so that a large table does not delay the log syncs on the same disk.
+  options.bytes_per_sync = kMiB;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.max_file_opening_threads = 1;
+  options.info_log = std::make_shared<ErrorLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+class RocksDbIterator final : public KeyValueIterator {
+ public:
+  RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end)
+      : database_(database), end_(end), upper_bound_(end_) {
+    rocksdb::ReadOptions options;
+    if (!end_.empty()) options.iterate_upper_bound = &upper_bound_;
+    iterator_.reset(database.NewIterator(options));
+    iterator_->Seek(begin);
+  }
+
+  bool is_valid() const override { return iterator_->Valid(); }
+  std::string_view key() const override { return iterator_->key().ToStringView(); }
+  std::string_view value() const override { return iterator_->value().ToStringView(); }
+  void Next() override { iterator_->Next(); }
+  Status status() const override { return ConvertStatus(iterator_->status(), database_.GetName()); }
+
+ private:
+  rocksdb::DB& database_;
+  const std::string end_;
+  const rocksdb::Slice upper_bound_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database)
+      : database_(std::move(database)), writer_(loop, "rocksdb-write", 1), flusher_(loop, "rocksdb-sync", 1) {}
+
+  Result<std::optional<std::string>> Get(std::string_view key) override {
+    std::optional<std::string> value(std::in_place);
+    const rocksdb::Status status = database_->Get(read_options_, key, &*value);
+    if (status.IsNotFound()) return std::optional<std::string>();
+    ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
+    return value;
+  }
+
+  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
+    return std::make_unique<RocksDbIterator>(*database_, begin, end);
+  }
+
+  Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
+    return writer_.Run([this, updates = std::move(updates)] { return WriteUpdates(updates); });
+  }
+
+  Task<Status> Sync() override {
+    return flusher_.Run([this] { return RunWithRecovery([this] { return database_->Flush({}); }); });
+  }
+
+ private:
+  Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
+    rocksdb::WriteBatch batch;
+    for (const auto& [key, value] : updates) {
+      ROWAN_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key), database_->GetName()));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return RunWithRecovery([&] { return database_->Write(options, &batch); });
+  }
+
+  // After a flush has found the disk full, RocksDB refuses everything until it is resumed.
+  Status RunWithRecovery(const std::function<rocksdb::Status()>& operation) {
+    rocksdb::Status status = operation();
+    if (status.IsNoSpace() && database_->Resume().ok()) status = operation();
+    return ConvertStatus(status, database_->GetName());
+  }
+
+  const std::unique_ptr<rocksdb::DB> database_;
+  const rocksdb::ReadOptions read_options_;
+  WorkerPool writer_;
+  WorkerPool flusher_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const std::string& directory,
+                                                        std::span<const std::string> file_names,
+                                                        const KeyValueStoreOptions& options) {
+  // RocksDB would take this for a new store, and delete the tables.
+  if (std::ranges::any_of(file_names, [](const std::string& name) { return name.ends_with(".sst"); }) &&
+      std::ranges::find(file_names, "CURRENT") == file_names.end()) {
+    return MakeError(ErrorCode::kCorrupt, "key-value store {:?} has tables but no CURRENT file", directory);
+  }
+  rocksdb::DB* database = nullptr;
+  ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(MakeOptions(options), directory, &database), directory));
+  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(loop, std::unique_ptr<rocksdb::DB>(database)));
+}
+
+}  // namespace rowan

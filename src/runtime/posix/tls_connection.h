@@ -1,0 +1,32 @@
+// A Connection over a TCP socket. OpenSSL works on memory, so one system call moves many records, and the large
+// buffers belong to the loop: an idle connection holds none. Every failure is kUnavailable, and is permanent.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/network.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/tls_context.h"
+
+namespace rowan {
+
+// What the connections of one loop share. It must outlive them.
+struct TlsEnvironment {
+  EventLoop& loop;
+  TlsContext context;
+  // These two are never held across a suspension.
+  Buffer received_ciphertext;
+  std::string coalesced_plaintext;
+  // A connection takes this allocation until its output has been sent.
+  std::string spare_output;
+};
+
+enum class TlsSide : uint8_t { kConnecting, kAccepting };
+
+// `socket` is connected and non-blocking. The caller completes the handshake. `peer_address` is for error messages.
+std::unique_ptr<Connection> CreateTlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side,
+                                                Address peer_address);
+
+}  // namespace rowan
