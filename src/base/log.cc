@@ -8,6 +8,8 @@
 namespace rowan {
 namespace {
 
+thread_local std::function<std::string()> get_log_prefix;
+
 spdlog::level::level_enum ConvertLevel(LogLevel level) {
   constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err,
                                   spdlog::level::off};
@@ -27,9 +29,11 @@ spdlog::logger& GetLogger() {
 
 void SetLogLevel(LogLevel level) { GetLogger().set_level(ConvertLevel(level)); }
 
+void SetLogPrefix(std::function<std::string()> get_prefix) { get_log_prefix = std::move(get_prefix); }
+
 void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
-  if (GetLogger().should_log(ConvertLevel(level)))
-    GetLogger().log(ConvertLevel(level), fmt::vformat(format, arguments));
+  if (!GetLogger().should_log(ConvertLevel(level))) return;
+  GetLogger().log(ConvertLevel(level), (get_log_prefix ? get_log_prefix() : "") + fmt::vformat(format, arguments));
 }
 
 }  // namespace rowan

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <functional>
+#include <string>
 #include <string_view>
 
 namespace rowan {
@@ -11,6 +13,8 @@ namespace rowan {
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kOff };
 
 void SetLogLevel(LogLevel level);
+// Prepends the result of `get_prefix` to the calling thread's messages. An empty function removes the prefix.
+void SetLogPrefix(std::function<std::string()> get_prefix);
 void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 
 template <typename... Arguments>

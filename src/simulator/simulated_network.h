@@ -1,0 +1,60 @@
+// TCP with mutual authentication, in virtual time.
+//
+// A host's kernel keeps working while its process is paused: it accepts connections and fills socket buffers. Data for
+// a blocked link or a host without power is retransmitted with exponential backoff, until the sender gives up.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "runtime/network.h"
+#include "simulator/host_clock.h"
+
+namespace rowan::simulator {
+
+class SimulatedNetwork;
+
+// What all hosts share.
+struct NetworkFabric {
+  Scheduler& scheduler;
+  Duration max_latency = 500us;
+  absl::flat_hash_map<std::string, SimulatedNetwork*> hosts;
+  // Source and destination.
+  absl::flat_hash_set<std::pair<const SimulatedNetwork*, const SimulatedNetwork*>> blocked_links;
+};
+
+// One host's view of the network.
+class SimulatedNetwork final : public Network {
+ public:
+  SimulatedNetwork(NetworkFabric& fabric, HostClock& clock, Role role);
+  ~SimulatedNetwork() override;
+
+  // Both turn the power on, for test code that acts as the host without a Program.
+  Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override;
+  Result<std::unique_ptr<Listener>> Listen(const Address& address) override;
+
+  // Closes every socket and listener. Peers are told only if the host has power.
+  void CloseAll();
+  void SetPower(bool has_power) { has_power_ = has_power; }
+
+ private:
+  class Socket;
+  class SocketConnection;
+  class SocketListener;
+
+  bool CanReach(const SimulatedNetwork& destination) const;
+  Duration DrawLatency() const { return fabric_.scheduler.DrawLatency(fabric_.max_latency); }
+
+  NetworkFabric& fabric_;
+  HostClock& clock_;
+  PeerIdentity identity_;
+  bool has_power_ = true;
+  uint64_t last_socket_id_ = 0;
+  std::map<uint64_t, Socket*> open_sockets_;
+  // By port.
+  std::map<std::string, SocketListener*> listeners_;
+};
+
+}  // namespace rowan::simulator
