@@ -9,13 +9,14 @@
 #include <memory>
 
 #include "rpc/method.h"
+#include "rpc/rpc_options.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
 
 class RpcClient {
  public:
-  explicit RpcClient(Runtime& runtime);
+  explicit RpcClient(Runtime& runtime, const RpcClientOptions& options = {});
   ~RpcClient();
 
   // Encodes `request` before it returns, so the arguments need not outlive the task.

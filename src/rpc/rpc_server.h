@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "rpc/method.h"
+#include "rpc/rpc_options.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
@@ -18,7 +19,7 @@ class RpcServer {
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
 
-  explicit RpcServer(Runtime& runtime);
+  explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
   ~RpcServer();
 
   // A request for a method that is not registered (yet) gets kUnavailable.

@@ -1,0 +1,52 @@
+// The bounds and timeouts of the RPC layer.
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace rowan {
+
+struct RpcClientOptions {
+  // Includes the TLS handshake. It doubles after a timeout, so that an overloaded server can still be reached.
+  Duration connect_timeout = 1s;
+  Duration max_connect_timeout = 3s;
+  // After a failed connection attempt, calls fail at once for up to this long. It doubles with each failure.
+  Duration reconnect_delay = 5ms;
+  Duration max_reconnect_delay = 100ms;
+  // How long a connection that is in use may receive nothing before it is pinged, and the same for an idle one.
+  Duration ping_interval = 100ms;
+  Duration keepalive_interval = 15s;
+  // A connection that receives nothing for this long after a ping is closed.
+  Duration silence_timeout = 3s;
+  // Per address: requests that wait for the connection.
+  size_t max_queued_bytes = 128 * kMiB;
+};
+
+struct RpcServerOptions {
+  Duration handshake_timeout = 5s;
+  // At this bound, the oldest handshake is aborted once it is `handshake_eviction_age` old.
+  size_t max_handshakes = 1024;
+  Duration handshake_eviction_age = 1s;
+  // How long a connection may receive nothing: inside a frame, and at all.
+  Duration partial_frame_timeout = 30s;
+  Duration idle_timeout = 120s;
+
+  // A request in progress costs its size plus `request_overhead_bytes`. Clients share one budget, and servers and
+  // administrators another. A connection may use as much as remains free in its budget, so N busy ones get 1/(N+1)
+  // each, and it may always use `reserved_bytes_per_connection`.
+  size_t request_budget_bytes = 1 * kGiB;
+  size_t request_overhead_bytes = 32 * kKiB;
+  size_t reserved_bytes_per_connection = 1 * kMiB;
+  // A request that has waited this long for the budget gets kUnavailable.
+  Duration admission_timeout = 1s;
+  // How often a client that cannot get a ping through is told that the server is alive.
+  Duration heartbeat_interval = 100ms;
+
+  // Unsent responses per connection: above the first bound the server stops reading, and above the second it replaces
+  // responses with kOutcomeUnknown.
+  size_t response_backlog_bytes = 16 * kMiB;
+  size_t max_response_backlog_bytes = 1 * kGiB;
+};
+
+}  // namespace rowan

@@ -1,0 +1,126 @@
+#include "rpc/rpc_server.h"
+
+#include "base/log.h"
+#include "rpc/server_session.h"
+
+namespace rowan {
+namespace {
+
+// Accept fails while the process has no free file descriptor.
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+struct PendingHandshake : internal::ListHook {
+  Semaphore::Permit permit;
+  TimePoint start_time;
+  Future<Status> eviction;
+};
+
+}  // namespace
+
+struct RpcServer::State {
+  Task<> AcceptConnections(std::unique_ptr<Listener> listener);
+  Task<Semaphore::Permit> AcquireHandshakePermit();
+  Task<> ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit);
+  Task<Status> RunEvictableHandshake(Connection& connection, Semaphore::Permit permit);
+  Task<Status> RunHandshake(Connection& connection);
+  bool IsRejected(const PeerIdentity& peer) const { return rejection_predicate && rejection_predicate(peer); }
+
+  ServerContext context;
+  std::function<bool(const PeerIdentity&)> rejection_predicate;
+  Semaphore handshake_permits{context.options.max_handshakes};
+  // Oldest first.
+  internal::IntrusiveList<PendingHandshake> handshakes;
+  internal::IntrusiveList<ServerSession> sessions;
+  TaskGroup tasks;
+};
+
+Task<> RpcServer::State::AcceptConnections(std::unique_ptr<Listener> listener) {
+  while (true) {
+    Result<std::unique_ptr<Connection>> connection = co_await listener->Accept();
+    if (connection.ok()) {
+      Semaphore::Permit permit = co_await AcquireHandshakePermit();
+      tasks.Spawn(ServeConnection(*std::move(connection), std::move(permit)));
+    } else {
+      LogWarning("cannot accept a connection: {}", connection.status());
+      co_await context.runtime.Sleep(kAcceptRetryDelay);
+    }
+  }
+}
+
+// Peers that connect and stay silent delay others by at most handshake_eviction_age, and a burst of real ones waits in
+// the listen queue without evicting each other.
+Task<Semaphore::Permit> RpcServer::State::AcquireHandshakePermit() {
+  if (std::optional<Semaphore::Permit> permit = handshake_permits.TryAcquire()) co_return *std::move(permit);
+  const TimePoint oldest_start_time = handshakes.empty() ? context.runtime.Now() : handshakes.front().start_time;
+  const Timer timer(context.runtime, oldest_start_time + context.options.handshake_eviction_age, [this] {
+    if (handshakes.empty()) return;
+    handshakes.front().eviction.Set(
+        MakeError(ErrorCode::kUnavailable, "{} handshakes are in progress", context.options.max_handshakes));
+  });
+  co_return co_await handshake_permits.Acquire();
+}
+
+Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit) {
+  const Status status = co_await RunEvictableHandshake(*connection, std::move(permit));
+  if (!status.ok()) {
+    ++context.runtime.metrics().GetValue("rpc_handshake_failures_total");
+    if (status.code == ErrorCode::kNotSupported) {
+      LogWarning("refused a connection from {:?}: {}", connection->peer().name, status);
+    } else {
+      LogDebug("refused a connection: {}", status);
+    }
+    co_return;
+  }
+  if (IsRejected(connection->peer())) co_return;  // The predicate may have changed since the handshake.
+  ServerSession session(context, std::move(connection));
+  sessions.push_back(session);
+  co_await session.Run();
+}
+
+Task<Status> RpcServer::State::RunEvictableHandshake(Connection& connection, Semaphore::Permit permit) {
+  PendingHandshake handshake{{}, std::move(permit), context.runtime.Now()};
+  handshakes.push_back(handshake);
+  co_return co_await RunUntilFirstCompletes(
+      RunWithTimeout(context.runtime, context.options.handshake_timeout, RunHandshake(connection)),
+      handshake.eviction.Get());
+}
+
+Task<Status> RpcServer::State::RunHandshake(Connection& connection) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await connection.CompleteHandshake());
+  ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadPreamble(connection));
+  // A refused client gets the preamble too, and so can report the reason.
+  const bool is_rejected = IsRejected(connection.peer());
+  ROWAN_CO_RETURN_IF_ERROR(co_await WritePreamble(connection, {.is_rejected = is_rejected}));
+  if (is_rejected) co_return MakeError(ErrorCode::kPermissionDenied, "{:?} is rejected", connection.peer().name);
+  co_return ValidatePreamble(preamble);
+}
+
+RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options) : state_(new State{{runtime, options}}) {}
+
+RpcServer::~RpcServer() = default;
+
+Status RpcServer::Listen(const Address& address) {
+  ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, state_->context.runtime.network().Listen(address));
+  state_->tasks.Spawn(state_->AcceptConnections(std::move(listener)));
+  return {};
+}
+
+void RpcServer::Stop() { state_->tasks.Cancel(); }
+
+void RpcServer::SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate) {
+  state_->rejection_predicate = std::move(predicate);
+  for (ServerSession& session : state_->sessions) {
+    if (state_->IsRejected(session.peer())) session.Close(MakeError(ErrorCode::kPermissionDenied));
+  }
+}
+
+void RpcServer::RegisterEncoded(Method method, EncodedHandler handler) {
+  const auto get_counter = [&](std::string_view name) {
+    return &state_->context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
+  };
+  ServerContext::RegisteredMethod& registered = state_->context.methods[method.id];
+  ROWAN_CHECK(!registered.handler || registered.method.name == method.name);
+  registered = {method, std::move(handler), get_counter("rpc_requests_total"), get_counter("rpc_errors_total")};
+}
+
+}  // namespace rowan

@@ -1,0 +1,74 @@
+// One authenticated connection of an RpcServer, and the handlers that it has started.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "rpc/frame_stream.h"
+#include "rpc/rpc_server.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+// What the sessions of one server share.
+struct ServerContext {
+  struct RegisteredMethod {
+    Method method;
+    RpcServer::EncodedHandler handler;
+    uint64_t* request_count = nullptr;
+    uint64_t* error_count = nullptr;
+  };
+
+  Runtime& runtime;
+  RpcServerOptions options;
+  absl::node_hash_map<uint16_t, RegisteredMethod> methods;
+  // The used parts of the two request budgets.
+  size_t client_request_bytes = 0;
+  size_t server_request_bytes = 0;
+};
+
+class ServerSession : public internal::ListHook {
+ public:
+  ServerSession(ServerContext& context, std::unique_ptr<Connection> connection);
+  ~ServerSession();
+
+  // Completes when the connection has closed and every handler has completed.
+  Task<> Run();
+  void Close(Status reason) { close_reason_.Set(std::move(reason)); }
+  const PeerIdentity& peer() const { return peer_; }
+
+ private:
+  Task<Status> ReadFrames();
+  Task<Status> WriteFrames();
+  Task<Status> EnforceTimeouts();
+
+  bool HasBudget() const;
+  bool HasResponseBacklog() const { return stream_->GetQueuedBytes() > context_.options.response_backlog_bytes; }
+  Task<> WaitForBudget();
+  void StartRequest(Frame request);
+  Task<> RunHandler(const ServerContext::RegisteredMethod& method, Frame request, size_t cost);
+  void QueueResponse(const FrameHeader& request, const Result<BufferList>& result);
+  void QueuePong();
+
+  ServerContext& context_;
+  PeerIdentity peer_;
+  // Absent once the connection has closed.
+  std::optional<FrameStream> stream_;
+  Future<Status> close_reason_;
+  WaitQueue frame_queued_;
+  WaitQueue backlog_taken_;
+
+  // The cost of the requests in progress: of this session, and of all that share its budget.
+  size_t request_bytes_ = 0;
+  size_t& shared_request_bytes_;
+  WaitQueue handler_completed_;
+  // Set by an admission timeout. Requests are then refused without waiting, until one is admitted.
+  bool is_shedding_ = false;
+
+  // Since the reader last made progress, in whole periods of EnforceTimeouts.
+  Duration silence_{};
+  TimePoint last_pong_time_;
+
+  TaskGroup handlers_;
+};
+
+}  // namespace rowan
