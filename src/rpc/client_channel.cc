@@ -11,6 +11,7 @@ namespace {
 // What a queue entry counts for besides its body, so that empty messages are bounded too.
 constexpr size_t kQueueEntryBytes = 256;
 constexpr size_t kMaxRetainedQueueCapacity = 1024;
+constexpr Duration kSilenceCheckInterval = 20ms;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -30,7 +31,8 @@ ClientChannel::~ClientChannel() {
   FailSentCalls(error);
 }
 
-Task<Result<Buffer>> ClientChannel::Call(uint16_t method_id, BufferList request, Duration timeout) {
+Task<Result<Buffer>> ClientChannel::Call(uint16_t method_id, BufferList request, Duration timeout,
+                                         Duration silence_timeout) {
   const TimePoint now = runtime_.Now();
   if (Status status = CheckAdmission(request.size(), now); !status.ok()) {
     co_await runtime_.Yield();  // A caller that retries at once must not block the event loop.
@@ -39,7 +41,8 @@ Task<Result<Buffer>> ClientChannel::Call(uint16_t method_id, BufferList request,
   PendingCall call;
   call.channel = this;
   call.id = ++last_call_id_;
-  call.timeout = timeout;
+  call.start_time = now;
+  call.silence_timeout = silence_timeout;
   call.deadline = now + std::min(timeout, TimePoint::max() - now);
   call.queue_index = queue_.size();
   calls_by_id_.emplace(call.id, &call);
@@ -117,13 +120,15 @@ void ClientChannel::ExpireCalls() {
   while (!calls_by_deadline_.empty()) {
     PendingCall& call = *calls_by_deadline_.begin();
     if (call.deadline > now) return ArmDeadlineTimer(call.deadline);
-    const bool was_sent = !call.queue_index;
-    if (was_sent && last_receive_time_ <= call.deadline - call.timeout) RequestPing();
-    ++runtime_.metrics().GetValue("rpc_timeouts_total");
-    CompleteCall(call,
-                 MakeError(was_sent ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, "{} {} within {:g} s",
-                           was_sent ? "no response from" : "cannot send to", address_, ConvertToSeconds(call.timeout)));
+    if (!call.queue_index && last_receive_time_ <= call.start_time) RequestPing();
+    ExpireCall(call, "response", call.deadline - call.start_time);
   }
+}
+
+void ClientChannel::ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout) {
+  ++runtime_.metrics().GetValue("rpc_timeouts_total");
+  CompleteCall(call, MakeError(call.queue_index ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
+                               "no {} from {} within {:g} s", awaited, address_, ConvertToSeconds(timeout)));
 }
 
 Task<> ClientChannel::MaintainConnection() {
@@ -153,6 +158,9 @@ Task<> ClientChannel::MaintainConnection() {
 }
 
 Task<Result<std::unique_ptr<Connection>>> ClientChannel::Connect() {
+  std::optional<bool> has_received;
+  TaskGroup silence_monitor;
+  silence_monitor.Spawn(internal::StoreResult(WaitForReceive(0s, Duration::max()), has_received));
   ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<Connection> connection, co_await runtime_.network().Connect(address_));
   ROWAN_CO_RETURN_IF_ERROR(co_await WritePreamble(*connection, {}));
   ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadPreamble(*connection));
@@ -218,16 +226,29 @@ Task<Status> ClientChannel::MonitorLiveness() {
       continue;
     }
     RequestPing();
-    // Counts intervals instead of reading the clock, so that a pause of this process is not taken for the server's.
-    const TimePoint receive_time = last_receive_time_;
-    for (Duration silence{}; last_receive_time_ == receive_time; silence += options_.ping_interval) {
-      if (silence >= options_.silence_timeout) {
-        co_return MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s", ConvertToSeconds(silence));
-      }
-      co_await runtime_.Sleep(options_.ping_interval);
+    if (!co_await WaitForReceive(options_.ping_interval, options_.ping_interval + options_.ping_timeout)) {
+      co_return MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
+                          ConvertToSeconds(options_.ping_timeout));
     }
     quiet_since = last_receive_time_;
   }
+}
+
+// Counts intervals instead of reading the clock, so that a stall of this process is not taken for the server's.
+Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_silence) {
+  const TimePoint receive_time = last_receive_time_;
+  for (Duration silence = initial_silence; silence < max_silence;) {
+    co_await runtime_.Sleep(kSilenceCheckInterval);
+    if (last_receive_time_ != receive_time) co_return true;
+    silence += kSilenceCheckInterval;
+    const TimePoint now = runtime_.Now();
+    for (auto next = calls_by_deadline_.begin(); next != calls_by_deadline_.end();) {
+      PendingCall& call = *next++;
+      if (std::min(silence, now - call.start_time) >= call.silence_timeout)
+        ExpireCall(call, "data", call.silence_timeout);
+    }
+  }
+  co_return false;
 }
 
 void ClientChannel::RequestPing() {

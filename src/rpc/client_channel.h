@@ -20,7 +20,7 @@ class ClientChannel {
   ClientChannel(Runtime& runtime, const RpcClientOptions& options, Address address);
   ~ClientChannel();
 
-  Task<Result<Buffer>> Call(uint16_t method_id, BufferList request, Duration timeout);
+  Task<Result<Buffer>> Call(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout);
   void Send(uint16_t method_id, BufferList message);
   TimePoint last_receive_time() const { return last_receive_time_; }
 
@@ -34,8 +34,9 @@ class ClientChannel {
 
     ClientChannel* channel = nullptr;
     uint64_t id = 0;
-    Duration timeout{};
+    TimePoint start_time;
     TimePoint deadline;
+    Duration silence_timeout{};
     // Absent once the request has been sent.
     std::optional<size_t> queue_index;
     Result<Buffer> result;
@@ -57,6 +58,7 @@ class ClientChannel {
   void FailQueuedCalls(const Status& error);
   void ArmDeadlineTimer(TimePoint deadline);
   void ExpireCalls();
+  void ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout);
 
   Task<> MaintainConnection();
   Task<Result<std::unique_ptr<Connection>>> Connect();
@@ -64,6 +66,8 @@ class ClientChannel {
   Task<Status> WriteFrames(FrameStream& stream);
   Task<Status> ReadFrames(FrameStream& stream);
   Task<Status> MonitorLiveness();
+  // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
+  Task<bool> WaitForReceive(Duration initial_silence, Duration max_silence);
   void RequestPing();
 
   Runtime& runtime_;

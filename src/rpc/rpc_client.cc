@@ -33,9 +33,9 @@ RpcClient::RpcClient(Runtime& runtime, const RpcClientOptions& options) : state_
 
 RpcClient::~RpcClient() = default;
 
-Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, Method method, BufferList request,
-                                            Duration timeout) {
-  return state_->PrepareCall(address, method).Call(method.id, std::move(request), timeout);
+Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, Method method, BufferList request, Duration timeout,
+                                            Duration silence_timeout) {
+  return state_->PrepareCall(address, method).Call(method.id, std::move(request), timeout, silence_timeout);
 }
 
 void RpcClient::SendEncoded(const Address& address, Method method, BufferList message) {

@@ -19,11 +19,14 @@ class RpcClient {
   explicit RpcClient(Runtime& runtime, const RpcClientOptions& options = {});
   ~RpcClient();
 
-  // Encodes `request` before it returns, so the arguments need not outlive the task.
+  // Encodes `request` before it returns, so the arguments need not outlive the task. The call also fails, as on a
+  // timeout, once nothing (not even the answer to a ping) has arrived from `address` for `silence_timeout` since the
+  // call began. A stall of this process does not count. Values from 200 ms up detect a paused or unreachable server.
   template <typename Request>
-  Task<Result<typename Request::Response>> Call(const Address& address, const Request& request, Duration timeout) {
+  Task<Result<typename Request::Response>> Call(const Address& address, const Request& request, Duration timeout,
+                                                Duration silence_timeout = Duration::max()) {
     return DecodeResponse<typename Request::Response>(
-        CallEncoded(address, Request::kMethod, EncodeToBuffers(request), timeout));
+        CallEncoded(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout));
   }
 
   // One-way and best effort: the message is dropped if the connection fails or its queue is full.
@@ -33,7 +36,8 @@ class RpcClient {
   }
 
   // Does not refer to `address` after it returns.
-  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList request, Duration timeout);
+  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList request, Duration timeout,
+                                   Duration silence_timeout = Duration::max());
   void SendEncoded(const Address& address, Method method, BufferList message);
 
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.

@@ -18,7 +18,7 @@ struct RpcClientOptions {
   Duration ping_interval = 100ms;
   Duration keepalive_interval = 15s;
   // A connection that receives nothing for this long after a ping is closed.
-  Duration silence_timeout = 3s;
+  Duration ping_timeout = 3s;
   // Per address: requests that wait for the connection.
   size_t max_queued_bytes = 128 * kMiB;
 };
