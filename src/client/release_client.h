@@ -1,0 +1,41 @@
+// A host's view of one channel, through a ServerPool of sites. Read a release's volumes with ViewReader.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/server_pool.h"
+#include "rpc/schema/release.h"
+
+namespace rowan {
+
+struct ReleaseClientOptions {
+  std::string channel;
+  std::string host_name;
+  // A file on Runtime::disk() for the floor.
+  std::string state_path;
+  Duration report_interval = 5s;
+};
+
+class ReleaseClient {
+ public:
+  // kNotFound if the channel has no release.
+  static Task<Result<std::unique_ptr<ReleaseClient>>> Open(ServerPool& pool, ReleaseClientOptions options);
+  virtual ~ReleaseClient() = default;
+
+  // A fresh read, never below the floor; a higher floor is flushed before this completes (I11).
+  virtual Task<Result<ReleaseNumber>> ResolveCurrent() = 0;
+  // kNotFound if the release is not active yet or has been retired.
+  virtual Task<Result<Release>> GetRelease(ReleaseNumber number) = 0;
+  // The active releases that are not retired, in ascending order.
+  virtual Task<Result<std::vector<ReleaseNumber>>> ListReleases() = 0;
+
+  // `lister` returns the releases that the host still uses, which are then not retired (I14). It is called for each
+  // report, with the releases that are waiting to be retired, so that the host can drop its idle references to them.
+  virtual void SetUsedReleaseLister(
+      std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>& retiring_releases)> lister) = 0;
+  virtual Task<Status> Close() = 0;
+};
+
+}  // namespace rowan

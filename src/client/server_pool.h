@@ -1,0 +1,83 @@
+// The gateways or the sites that a client may use, and failover between them (I8).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rpc/rpc_client.h"
+#include "rpc/schema/gateway.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+struct ServerPoolOptions {
+  NodeKind kind = NodeKind::kGateway;
+  // From the configuration; the pool learns the others from them.
+  std::vector<Endpoint> servers;
+  // The name of the first choice; a random server if empty.
+  std::string preferred_server;
+  bool allows_failover = true;
+  // How long one operation keeps trying; zero is forever.
+  Duration io_timeout = 60s;
+  // A server that sends nothing for this long, not even a reply to a ping, is passed over.
+  Duration silence_timeout = 700ms;
+};
+
+class ServerPool {
+ public:
+  // The attempts of one operation: `do { ...Call(...) } while (co_await attempts.PrepareRetry(error));`.
+  class Attempts {
+   public:
+    explicit Attempts(ServerPool& pool);
+
+    // The server of this attempt.
+    const Address& address() const { return address_; }
+    template <typename Request>
+    Task<Result<typename Request::Response>> Call(const Request& request) {
+      return pool_.rpc_client_.Call(address_, request, kAttemptTimeout, pool_.options_.silence_timeout);
+    }
+    // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
+    Task<bool> PrepareRetry(const Status& error);
+
+   private:
+    static constexpr Duration kAttemptTimeout = 10s;
+
+    ServerPool& pool_;
+    TimePoint start_time_;
+    Address address_;
+    size_t failure_count_ = 0;
+    Backoff backoff_;
+  };
+
+  ServerPool(RpcClient& rpc_client, ServerPoolOptions options);
+
+  // Learns the cluster's servers. Fails within a few seconds, with one clear line, if none answers or if
+  // `preferred_server` does not exist.
+  Task<Status> Connect();
+
+  // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
+  template <typename Request>
+  Task<Result<typename Request::Response>> Call(Request request) {
+    for (Attempts attempts(*this);;) {
+      auto result = co_await attempts.Call(request);
+      if (result.ok() || !co_await attempts.PrepareRetry(result.status())) co_return result;
+    }
+  }
+
+  Runtime& runtime() const { return rpc_client_.runtime(); }
+  const ServerPoolOptions& options() const { return options_; }
+
+ private:
+  Task<Status> RefreshServers(Address address);
+  Task<> ReturnToPreferredServer();
+  void ReportFailure(const Address& address);
+
+  RpcClient& rpc_client_;
+  ServerPoolOptions options_;
+  std::vector<Endpoint> servers_;
+  Address preferred_address_;
+  Address current_address_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,42 @@
+// Reads of one View, through a ServerPool. Every operation may be cancelled by destroying its task.
+#pragma once
+
+#include <string_view>
+
+#include "client/server_pool.h"
+
+namespace rowan {
+
+class ViewReader {
+ public:
+  ViewReader(ServerPool& pool, View view) : pool_(pool), view_(view) {}
+
+  template <typename TypedQuery>
+  Task<Result<typename TypedQuery::Answer>> Ask(TypedQuery query) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, co_await AskUntyped(std::move(query)));
+    auto* typed_answer = std::get_if<typename TypedQuery::Answer>(&answer);
+    if (typed_answer == nullptr) co_return MakeError(ErrorCode::kCorrupt, "answer has type index {}", answer.index());
+    co_return std::move(*typed_answer);
+  }
+
+  // One version of at most kMaxIoBytes (I6); short only at the end of the file.
+  Task<Result<BufferList>> Read(InodeId inode, ByteRange range);
+  // Walks `path` from the root without following symlinks.
+  Task<Result<Attributes>> ResolvePath(std::string path);
+
+  View view() const { return view_; }
+  // The highest version seen. Every request carries it, and a reply below it is rejected (I7).
+  Version floor() const { return floor_; }
+  void RaiseFloor(Version version) { floor_ = std::max(floor_, version); }
+
+ private:
+  Task<Result<Answer>> AskUntyped(Query query);
+  // Checks a reply's version against the floor that its request carried, and raises the floor.
+  Status AcceptVersion(Version version, Version request_floor);
+
+  ServerPool& pool_;
+  View view_;
+  Version floor_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,54 @@
+// One session on one volume: mutations that apply exactly once across failover (I3, I4), and fresh reads.
+//
+// Cancelling a mutation abandons it: it may still apply, but never after a later one. When the session has expired the
+// client opens another, unless it was exclusive. Mutations whose outcome was unknown then fail, pins are gone, and a
+// file whose locks were lost refuses changes until ForgetLocks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/view_reader.h"
+
+namespace rowan {
+
+struct VolumeClientOptions {
+  std::string volume_name;
+  // If set, the client reads that snapshot and cannot write.
+  std::string snapshot_name;
+  std::string host_name;
+  bool is_writer = true;
+  bool is_exclusive = false;
+  // A file on Runtime::disk() for the session id and floor, so that a restarted client closes its predecessor. If
+  // empty, nothing is saved.
+  std::string state_path;
+  Duration renewal_interval = 5s;
+};
+
+class VolumeClient {
+ public:
+  static Task<Result<std::unique_ptr<VolumeClient>>> Open(ServerPool& pool, VolumeClientOptions options);
+  virtual ~VolumeClient() = default;
+
+  virtual const VolumeInfo& volume() const = 0;
+  virtual SessionId session() const = 0;
+  virtual ViewReader& reader() = 0;
+
+  // Any operation but OpenSession, CloseSession and WriteData. Concurrent mutations apply in any order.
+  virtual Task<Result<MutationResult>> Mutate(Operation operation) = 0;
+  // From 1 to kMaxIoBytes bytes, as one commit. `write.payload` is ignored.
+  virtual Task<Result<MutationResult>> Write(WriteData write, BufferList data) = 0;
+
+  // `lister` returns the inodes that must outlive an unlink: those that are open, or that were looked up so recently
+  // that an open may follow (I14). It is called for each renewal.
+  virtual void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) = 0;
+  // Call it after the last close of an inode that was locked.
+  virtual void ForgetLocks(InodeId inode) = 0;
+
+  // Ends the session, trying for a few seconds at most.
+  virtual Task<Status> Close() = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,83 @@
+// A server's link to the rest of the cluster: heartbeats to the catalog, the topology that they bring back (kept on
+// disk, so that a node starts and serves without the catalog), volume locations, and the witness record (I15).
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rpc/group_client.h"
+#include "rpc/rpc_server.h"
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+struct ClusterViewOptions {
+  // Used until a topology is known.
+  std::vector<Address> catalog_addresses;
+  Duration heartbeat_interval = 500ms;
+};
+
+enum class Access : uint8_t { kRead, kWrite };
+
+class ClusterView {
+ public:
+  ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, NodeInfo self,
+              ClusterViewOptions options);
+  ~ClusterView();
+
+  // Loads the saved state and starts heartbeats, without waiting for the catalog. Registers GetWitnessRecordRequest
+  // and ListServersRequest.
+  Task<Status> Start();
+
+  const NodeInfo& self() const;
+  // Random, and chosen when the data directory is first used.
+  DiskId disk_id() const;
+
+  // Empty until one has been loaded or received. Do not keep references into it across a co_await.
+  const Topology& topology() const;
+  WaitQueue& topology_changed();
+  // True once this process has received a topology from a confirmed catalog leader, not just loaded one from disk.
+  bool is_topology_confirmed() const;
+  // Sends the next heartbeat now: after kStaleEpoch, or when the report has news.
+  void RequestHeartbeat();
+  // Called for each heartbeat.
+  void SetReportFiller(std::function<void(NodeReport&)> filler);
+  // Logical bytes that the stores can still take, as of the last heartbeat.
+  uint64_t GetAvailableBytes() const;
+
+  // Valid as long as this object, and follows membership changes.
+  GroupClient& GetGroupClient(GroupId group);
+
+  // From the cache, without waiting; null on a miss. Valid until the next co_await.
+  const VolumeInfo* FindCachedVolume(VolumeId volume);
+  // From the cache or else the catalog. kStale if the volume was deleted, kUnavailable without a catalog.
+  Task<Result<VolumeInfo>> FindVolume(VolumeId volume);
+  // A fresh read of the catalog. kNotFound names the volume.
+  Task<Result<VolumeInfo>> FindVolumeByName(std::string name);
+  // After kVolumeMoved.
+  void ForgetVolume(VolumeId volume);
+
+  // Servers and administrators pass; a client needs a grant. Cheap enough for every request.
+  Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
+
+  // Raises the witness record, which is flushed within 100 ms.
+  void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// What every server is built from. A server has a constructor (NodeContext, Options) and `Task<Status> Start()`, which
+// recovers its state and registers its handlers without waiting for other nodes. The RpcServer is stopped before the
+// server is destroyed.
+struct NodeContext {
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  RpcServer& rpc_server;
+  ClusterView& cluster;
+};
+
+}  // namespace rowan

@@ -1,0 +1,73 @@
+// The types that queries and mutations share.
+#pragma once
+
+#include <limits>
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "rpc/schema/object.h"
+
+namespace rowan {
+
+// A file volume's root directory, or a block volume's only file.
+inline constexpr InodeId kRootInode{1};
+inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr size_t kMaxSymlinkBytes = 4095;
+inline constexpr uint64_t kMaxFileBytes = std::numeric_limits<int64_t>::max();
+// The largest read or write that is one request, and therefore atomic.
+inline constexpr size_t kMaxIoBytes = kMaxObjectBytes;
+
+// What a read names: a snapshot or pin of a volume, or the live volume if `snapshot` is Version().
+struct View {
+  VolumeId volume;
+  Version snapshot;
+
+  auto operator<=>(const View&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const View& view) {
+    return Hash::combine(std::move(hash), view.volume, view.snapshot);
+  }
+};
+
+struct Attributes {
+  InodeId inode;
+  uint32_t mode = 0;  // As st_mode.
+  uint32_t link_count = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint64_t size = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t device = 0;
+  WallTime access_time{};
+  WallTime modification_time{};
+  WallTime change_time{};
+  // The version of the last change to data, attributes, xattrs or directory entries; compaction leaves it alone. So
+  // (volume, inode, content_version) names immutable content.
+  Version content_version;
+  bool has_xattrs = false;
+
+  bool operator==(const Attributes&) const = default;
+};
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
+
+// An advisory lock, held by (session, owner). flock and fcntl locks do not conflict with each other.
+struct FileLock {
+  LockType type = LockType::kUnlocked;
+  bool is_flock = false;
+  uint64_t owner = 0;
+  uint64_t first_offset = 0;
+  uint64_t last_offset = kMaxFileBytes;  // Inclusive.
+  uint32_t process_id = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,85 @@
+// What clients ask of gateways. Sites answer QueryRequest and ReadRequest too, for the snapshots of their releases.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rpc/method.h"
+#include "rpc/schema/mutation.h"
+#include "rpc/schema/query.h"
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+struct Endpoint {
+  std::string name;
+  Address address;
+};
+
+struct ServerList {
+  std::vector<Endpoint> gateways;
+  std::vector<Endpoint> sites;
+};
+
+// Answered by gateways and sites, so that a client needs only one of them in its configuration.
+struct ListServersRequest {
+  static constexpr Method kMethod{500, "ListServers", Role::kClient};
+  using Response = ServerList;
+};
+
+struct FindVolumeRequest {
+  static constexpr Method kMethod{501, "FindVolume", Role::kClient};
+  using Response = VolumeInfo;
+
+  std::string name;
+};
+
+// The gateway's current generation on the volume's shard. kFenced while an administrator's fence holds.
+struct GetGenerationRequest {
+  static constexpr Method kMethod{502, "GetGeneration", Role::kClient};
+  using Response = Generation;
+
+  VolumeId volume;
+};
+
+struct QueryRequest {
+  static constexpr Method kMethod{503, "Query", Role::kClient};
+  using Response = VersionedAnswer;
+
+  ViewQuery query;
+};
+
+struct ReadResponse {
+  Version version;
+  BufferList data;  // Shorter than requested only at the end of the file.
+};
+
+struct ReadRequest {
+  static constexpr Method kMethod{504, "Read", Role::kClient};
+  using Response = ReadResponse;
+
+  View view;
+  Version floor;
+  InodeId inode;
+  ByteRange range;  // At most kMaxIoBytes long.
+};
+
+struct MutateRequest {
+  static constexpr Method kMethod{505, "Mutate", Role::kClient};
+  using Response = MutationResult;
+
+  // The client stamps it, so a request that waited in a socket through a fence cannot be given a newer one (I3).
+  Generation generation;
+  Mutation mutation;
+  BufferList data;  // Of WriteData: from 1 to kMaxIoBytes bytes.
+};
+
+// Returns the volume's version, or kSessionExpired.
+struct RenewSessionRequest {
+  static constexpr Method kMethod{506, "RenewSession", Role::kClient};
+  using Response = Version;
+
+  SessionReport report;
+};
+
+}  // namespace rowan

@@ -1,0 +1,169 @@
+// Changes to one volume. Each applies atomically and at most once (I2, I4). The host checks file permissions.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "rpc/schema/file_types.h"
+
+namespace rowan {
+
+// The only operation without a session, so a retry may open a second session, which then expires. The state machine
+// chooses the id: a delayed duplicate can never revive a closed session.
+struct OpenSession {
+  std::string host_name;
+  SessionId predecessor;  // Closed first, as if it had expired.
+  bool is_writer = false;
+  // Every other session's later mutations of files fail with kReadOnly. While this session lasts, opening another
+  // writer that is not exclusive is kBusy.
+  bool is_exclusive = false;
+};
+
+// Releases the session's locks and pins. Files that it has not closed count as having lost their host.
+struct CloseSession {};
+
+// Creates a file, directory, symlink or special file. It applies the parent's setgid bit, and the parent's default
+// ACL or else `umask`. An existing name is kAlreadyExists.
+struct CreateInode {
+  InodeId directory;
+  std::string name;
+  uint32_t mode = 0;
+  uint32_t umask = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  uint64_t device = 0;
+  std::string symlink_target;
+  bool is_open_for_writing = false;  // See CloseFile.
+};
+
+struct CreateLink {
+  InodeId inode;
+  InodeId directory;
+  std::string name;
+};
+
+// An inode that loses its last link stays usable until no session holds it (I14).
+struct RemoveEntry {
+  InodeId directory;
+  std::string name;
+  bool is_directory = false;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct RenameEntry {
+  InodeId source_directory;
+  std::string source_name;
+  InodeId target_directory;
+  std::string target_name;
+  RenameMode mode = RenameMode::kReplace;
+};
+
+struct SetAttributes {
+  InodeId inode;
+  std::optional<uint32_t> mode;  // Permission bits; also updates the access ACL.
+  std::optional<uint32_t> user_id;
+  std::optional<uint32_t> group_id;
+  std::optional<uint64_t> size;
+  std::optional<WallTime> access_time;
+  std::optional<WallTime> modification_time;
+  bool sets_access_time_to_now = false;
+  bool sets_modification_time_to_now = false;
+  bool is_open_for_writing = false;  // The size changes through an open file: see CloseFile.
+};
+
+struct WriteData {
+  InodeId inode;
+  uint64_t offset = 0;
+  bool is_append = false;  // The state machine then chooses the offset.
+  StoredRange payload;     // Set by the gateway.
+};
+
+// fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the
+// map.
+struct AllocateRange {
+  InodeId inode;
+  ByteRange range;
+  bool punches_hole = false;
+  bool extends_size = false;
+};
+
+// Shares extents. It may copy less than asked; MutationResult::range says how much.
+struct CopyRange {
+  InodeId source_inode;
+  ByteRange source_range;
+  InodeId target_inode;
+  uint64_t target_offset = 0;
+};
+
+enum class XattrMode : uint8_t { kSet, kCreate, kReplace, kRemove };
+
+// system.posix_acl_access also updates the mode.
+struct SetXattr {
+  InodeId inode;
+  std::string name;
+  std::string value;
+  XattrMode mode = XattrMode::kSet;
+  bool clears_setgid = false;
+};
+
+// Acquires, converts or releases. A conflict is kWouldBlock.
+struct SetLock {
+  InodeId inode;
+  FileLock lock;
+};
+
+// A file that a session has created, truncated or written is unfinished, and blocks releases, until that session
+// sends this. It also clears the marks of sessions that were lost. Block volumes have no such marks.
+struct CloseFile {
+  InodeId inode;
+};
+
+// A pin is a snapshot that lasts as long as its session. MutationResult::version is its version.
+struct CreatePin {};
+
+struct DeletePin {
+  Version version;
+};
+
+// An unfinished import of `path` blocks releases, even after its session is lost, until an import of it finishes.
+struct MarkImport {
+  std::string path;
+  bool is_finished = false;
+};
+
+using Operation =
+    std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
+                 AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport>;
+
+struct Mutation {
+  VolumeId volume;
+  Version floor;
+  SessionId session;
+  uint64_t sequence = 0;  // From 1.
+  // The client has finished or abandoned every lower sequence: the state machine forgets and refuses them.
+  uint64_t lowest_unfinished_sequence = 0;
+  Operation operation;
+};
+
+struct MutationResult {
+  Version version;
+  // Of the inode that was created or changed.
+  std::optional<Attributes> attributes;
+  // The bytes that WriteData or CopyRange wrote.
+  ByteRange range;
+  SessionId session;  // Of OpenSession.
+};
+
+// Keeps a session alive, and tells the leader which unlinked inodes it still needs (I14).
+struct SessionReport {
+  VolumeId volume;
+  SessionId session;
+  // The client has stopped using every inode that was unlinked at or before this version, except `held_inodes`.
+  Version as_of_version;
+  std::vector<InodeId> held_inodes;
+};
+
+}  // namespace rowan

@@ -1,0 +1,143 @@
+// Read-only questions about one View. Each is answered at exactly one version. A missing inode is kStale.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/status.h"
+#include "rpc/schema/file_types.h"
+
+namespace rowan {
+
+// An unlinked inode that has not been reclaimed still answers, with link_count 0.
+struct GetAttributesQuery {
+  using Answer = Attributes;
+  InodeId inode;
+};
+
+// An absent name is kNotFound.
+struct LookupQuery {
+  using Answer = Attributes;
+  InodeId directory;
+  std::string name;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  // Stable while the entry exists, increasing along the listing, and between 3 and 2^63 - 1.
+  uint64_t cookie = 0;
+  Attributes attributes;
+};
+
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;  // Without "." and "..".
+  bool is_last = false;
+  InodeId parent;
+};
+
+struct ReadDirectoryQuery {
+  using Answer = DirectoryPage;
+  InodeId directory;
+  uint64_t after_cookie = 0;
+  uint32_t max_entry_count = 256;  // The server caps it at 4096.
+};
+
+struct ReadSymlinkQuery {
+  using Answer = std::string;
+  InodeId inode;
+};
+
+struct GetXattrQuery {
+  using Answer = std::string;
+  InodeId inode;
+  std::string name;
+};
+
+struct ListXattrsQuery {
+  using Answer = std::vector<std::string>;
+  InodeId inode;
+};
+
+struct ExtentMap {
+  uint64_t file_size = 0;
+  // True if the range's extents are those at `cached_version`; `extents` is then empty. `file_size` is always set.
+  bool is_unchanged = false;
+  // Sorted, disjoint and clipped to the range and the file size. Gaps are holes.
+  std::vector<Extent> extents;
+};
+
+struct GetExtentsQuery {
+  using Answer = ExtentMap;
+  InodeId inode;
+  ByteRange range;  // At most 2 * kMaxIoBytes long.
+  Version cached_version;
+};
+
+struct DataRanges {
+  uint64_t file_size = 0;
+  std::vector<ByteRange> ranges;  // Sorted, merged, and clipped to the queried range.
+  // The ranges describe the file up to here. It is past the queried offset, unless that is at or past `file_size`.
+  uint64_t end_offset = 0;
+};
+
+// For SEEK_DATA, SEEK_HOLE and NBD_CMD_BLOCK_STATUS. The server bounds its work by stopping early.
+struct FindDataQuery {
+  using Answer = DataRanges;
+  InodeId inode;
+  ByteRange range;
+};
+
+// Answers a lock that conflicts with `lock`, or one of type kUnlocked.
+struct TestLockQuery {
+  using Answer = FileLock;
+  InodeId inode;
+  SessionId session;
+  FileLock lock;
+};
+
+struct VolumeUsage {
+  uint64_t used_bytes = 0;   // Allocated bytes of all files.
+  uint64_t quota_bytes = 0;  // 0 is unlimited.
+  uint64_t inode_count = 0;
+  uint64_t session_count = 0;
+  uint64_t snapshot_count = 0;
+  // Logical bytes that the stores can still take; filled in by the gateway.
+  uint64_t cluster_available_bytes = 0;
+};
+
+struct GetUsageQuery {
+  using Answer = VolumeUsage;
+};
+
+struct SnapshotInfo {
+  std::string name;
+  Version version;
+  WallTime creation_time{};
+};
+
+// Named snapshots, oldest first.
+struct ListSnapshotsQuery {
+  using Answer = std::vector<SnapshotInfo>;
+};
+
+using Query =
+    std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery, ListXattrsQuery,
+                 GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery>;
+using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
+                            FileLock, VolumeUsage, std::vector<SnapshotInfo>>;
+
+struct ViewQuery {
+  View view;
+  // The highest version of the volume that the client has seen. A live view below it is kUnavailable (I7).
+  Version floor;
+  Query query;
+};
+
+struct VersionedAnswer {
+  // The version that `answer` reflects, also when it is an error such as kNotFound.
+  Version version;
+  Result<Answer> answer;
+};
+
+}  // namespace rowan

@@ -1,0 +1,81 @@
+// What gateways ask of a shard's leader. All of it is safe to retry.
+#pragma once
+
+#include <vector>
+
+#include "rpc/schema/group_status.h"
+#include "rpc/schema/mutation.h"
+#include "rpc/schema/query.h"
+
+namespace rowan {
+
+// Fences the node's previous attachment and returns a new generation. kFenced while an administrator's fence holds.
+struct AttachRequest {
+  static constexpr Method kMethod{300, "Attach", Role::kServer};
+  using Response = Generation;
+
+  GroupId group;
+  NodeId node;
+};
+
+// Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. It fails with
+// kConflict unless the live map still has exactly those mappings.
+struct Relocation {
+  InodeId inode;
+  std::vector<Extent> expected_extents;
+  StoredRange payload;
+};
+
+struct CommitResponse {
+  CommitPoint commit_point;
+  std::vector<Result<MutationResult>> mutation_results;
+  std::vector<Status> relocation_results;
+};
+
+// One log entry. Each mutation is deduplicated first; a new one then fails with kFenced unless `generation` is the
+// node's current one (I3), and with kUnavailable if its object is not of that generation or is below the watermark.
+struct CommitRequest {
+  static constexpr Method kMethod{301, "Commit", Role::kServer};
+  using Response = CommitResponse;
+
+  GroupId group;
+  NodeId node;
+  Generation generation;
+  // No later commit names an object of this generation with a lower sequence (I13).
+  uint64_t object_watermark = 0;
+  std::vector<Mutation> mutations;
+  std::vector<Relocation> relocations;
+};
+
+struct ValidateResponse {
+  CommitPoint commit_point;
+  std::vector<VersionedAnswer> answers;
+};
+
+// Answered after a quorum round that began after it arrived (I5). Sites also use it, for snapshots.
+struct ValidateRequest {
+  static constexpr Method kMethod{302, "Validate", Role::kServer};
+  using Response = ValidateResponse;
+
+  GroupId group;
+  std::vector<ViewQuery> queries;
+};
+
+struct RenewResponse {
+  CommitPoint commit_point;
+  // Per report: the volume's version, or kSessionExpired.
+  std::vector<Result<Version>> session_results;
+};
+
+// Keeps an attachment and its clients' sessions alive. kFenced if `generation` is not current.
+struct RenewRequest {
+  static constexpr Method kMethod{303, "Renew", Role::kServer};
+  using Response = RenewResponse;
+
+  GroupId group;
+  NodeId node;
+  Generation generation;
+  std::vector<SessionReport> session_reports;
+};
+
+}  // namespace rowan

@@ -1,0 +1,170 @@
+// What the catalog, sites, stores and administrators ask of a shard's leader. All of it is safe to retry.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/schema/group_status.h"
+#include "rpc/schema/query.h"
+
+namespace rowan {
+
+// Succeeds if the volume already exists.
+struct CreateShardVolumeRequest {
+  static constexpr Method kMethod{310, "CreateShardVolume", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  uint64_t block_size_bytes = 0;  // The size of a block volume; 0 for a file volume.
+  uint64_t quota_bytes = 0;
+  uint32_t root_user_id = 0;
+  uint32_t root_group_id = 0;
+};
+
+// The volume is gone at once; its records and objects are reclaimed in the background.
+struct DeleteShardVolumeRequest {
+  static constexpr Method kMethod{311, "DeleteShardVolume", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+};
+
+struct ResizeShardVolumeRequest {
+  static constexpr Method kMethod{312, "ResizeShardVolume", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  std::optional<uint64_t> block_size_bytes;  // Only grows.
+  std::optional<uint64_t> quota_bytes;
+};
+
+// Stops the volume's mutations until ResumeVolumeRequest or `timeout`. kBusy while another hold lasts, or while a file
+// or import is unfinished; the message then names path and host.
+struct HoldVolumeRequest {
+  static constexpr Method kMethod{313, "HoldVolume", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+  Duration timeout{};
+};
+
+// Ends the hold `hold_id`, if it still lasts.
+struct ResumeVolumeRequest {
+  static constexpr Method kMethod{314, "ResumeVolume", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+};
+
+// Several names may share one version, which lasts until the last is deleted. Names that contain '/' belong to
+// releases.
+struct CreateSnapshotRequest {
+  static constexpr Method kMethod{315, "CreateSnapshot", Role::kServer};
+  using Response = SnapshotInfo;
+
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  // Random. An existing name is a success if it has this id, and otherwise kAlreadyExists.
+  uint64_t request_id = 0;
+  uint64_t hold_id = 0;     // If set, kConflict unless that hold still lasts.
+  Version source_snapshot;  // If set, names that snapshot instead of the live volume.
+};
+
+struct DeleteSnapshotRequest {
+  static constexpr Method kMethod{316, "DeleteSnapshot", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+};
+
+// A map record that differs between two snapshots; opaque outside src/volume.
+struct RecordChange {
+  std::string key;
+  std::optional<std::string> value;
+};
+
+struct DifferencePage {
+  std::vector<RecordChange> changes;
+  std::string next_cursor;  // Empty after the last page.
+};
+
+// Pages through what turns `base_snapshot` (Version() for an empty volume) into `target_snapshot`, in time proportional
+// to the change. kStale if either is missing. Sites answer it too, ignoring `group`; a cursor is valid only at its
+// source.
+struct ReadDifferenceRequest {
+  static constexpr Method kMethod{317, "ReadDifference", Role::kServer};
+  using Response = DifferencePage;
+
+  GroupId group;
+  VolumeId volume;
+  Version base_snapshot;
+  Version target_snapshot;
+  std::string cursor;
+};
+
+enum class ObjectState : uint8_t {
+  kUndecided,   // A later commit may name it, or the volume is not on this shard.
+  kReferenced,  // Named by the live map, a snapshot or a pin.
+  kDead,        // Nothing names it and no later commit can (I13).
+};
+
+struct CheckObjectsRequest {
+  static constexpr Method kMethod{318, "CheckObjects", Role::kServer};
+  using Response = std::vector<ObjectState>;
+
+  GroupId group;
+  std::vector<ObjectId> objects;
+};
+
+struct ObjectUsage {
+  ObjectId object;
+  uint32_t size = 0;
+  uint64_t referenced_bytes = 0;
+};
+
+// Up to 4096 referenced objects of a volume that follow `after`; empty at the end.
+struct ListVolumeObjectsRequest {
+  static constexpr Method kMethod{319, "ListVolumeObjects", Role::kServer};
+  using Response = std::vector<ObjectUsage>;
+
+  GroupId group;
+  VolumeId volume;
+  std::optional<ObjectId> after;
+};
+
+struct SetFenceRequest {
+  static constexpr Method kMethod{320, "SetFence", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  NodeId node;
+  bool is_fenced = false;
+};
+
+struct GarbageReport {
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
+  uint64_t relocated_bytes = 0;
+  bool has_more_work = false;
+};
+
+// Does a bounded amount of reclamation, compaction and deletion now, without the grace period.
+struct CollectGarbageRequest {
+  static constexpr Method kMethod{321, "CollectGarbage", Role::kAdmin};
+  using Response = GarbageReport;
+
+  GroupId group;
+};
+
+}  // namespace rowan

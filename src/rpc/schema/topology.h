@@ -1,0 +1,87 @@
+// The catalog's description of the cluster, which every server keeps a copy of, and what servers report back.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "rpc/schema/group_status.h"
+
+namespace rowan {
+
+enum class NodeKind : uint8_t { kMeta, kStore, kGateway, kSite };
+enum class NodeState : uint8_t { kActive, kDraining, kRemoved };
+
+struct NodeInfo {
+  NodeId id;
+  std::string name;
+  NodeKind kind = NodeKind::kMeta;
+  Address address;
+  std::string failure_domain;
+  uint32_t cell = 0;  // Of a meta server.
+  NodeState state = NodeState::kActive;
+  // The catalog's opinion, from heartbeats: a hint for routing, never a condition for safety.
+  bool is_live = true;
+};
+
+struct GroupInfo {
+  GroupId id;
+  uint32_t cell = 0;
+  std::vector<GroupMember> members;  // The first is the preferred leader.
+  // False until the group has had a leader. Until then its members may format themselves as voters (I15).
+  bool has_started = false;
+};
+
+struct PlacementGroup {
+  Epoch epoch;
+  std::vector<NodeId> stores;  // In distinct failure domains. Puts go here, and name `epoch`.
+  // During a change, the members of the epoch before, which differ in at most one store. Reads may need them. The
+  // catalog clears this, keeping the epoch, once every one of `stores` has reported the epoch as filled.
+  std::vector<NodeId> previous_stores;
+};
+
+enum class GrantScope : uint8_t { kVolume, kChannel };
+
+struct Grant {
+  std::string client_name;
+  GrantScope scope = GrantScope::kVolume;
+  std::string target_name;
+  bool is_writable = false;
+  bool squashes_root = false;
+};
+
+struct Topology {
+  LogIndex version;
+  std::map<NodeId, NodeInfo> nodes;
+  std::map<GroupId, GroupInfo> groups;
+  std::vector<PlacementGroup> placement_groups;  // PlacementGroupId N is at index N - 1.
+  std::vector<Grant> grants;
+  std::vector<std::string> revoked_certificate_serials;
+};
+
+struct VolumeInfo {
+  VolumeId id;
+  std::string name;
+  GroupId group;
+  bool is_block = false;
+};
+
+struct FilledEpoch {
+  PlacementGroupId placement_group;
+  Epoch epoch;
+};
+
+// The content of a heartbeat.
+struct NodeReport {
+  NodeId node;
+  DiskId disk;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  std::vector<GroupStatus> groups;  // Of a meta server.
+  // Of a store: changing groups for which it holds the union of two sealed previous members.
+  std::vector<FilledEpoch> filled_epochs;
+  // What is wrong with this node and what to do about it, one sentence each.
+  std::vector<std::string> problems;
+};
+
+}  // namespace rowan

@@ -1,0 +1,55 @@
+// The entries of a shard's log. Applying a command of type T yields a std::any that holds Result<T::Response>.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "rpc/schema/shard.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+
+// Fences a silent attachment, if `generation` is still the node's current one.
+struct ExpireAttachment {
+  using Response = Empty;
+  NodeId node;
+  Generation generation;
+};
+
+struct ExpireSessions {
+  using Response = Empty;
+  VolumeId volume;
+  std::vector<SessionId> sessions;
+};
+
+// Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
+struct ReleaseUnlinkedInodes {
+  using Response = Empty;
+  VolumeId volume;
+  Version as_of_version;
+  std::vector<InodeId> held_inodes;
+};
+
+// Does a bounded amount of deferred work: released inodes, truncated ranges, deleted snapshots and deleted volumes.
+struct ReclaimRecords {
+  using Response = Empty;
+};
+
+// Drops dead objects that have been deleted from the stores.
+struct ForgetObjects {
+  using Response = Empty;
+  std::vector<ObjectId> objects;
+};
+
+using ShardOperation = std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest,
+                                    DeleteShardVolumeRequest, ResizeShardVolumeRequest, HoldVolumeRequest,
+                                    ResumeVolumeRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ExpireAttachment,
+                                    ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords, ForgetObjects>;
+
+struct ShardCommand {
+  // The leader's wall clock, for timestamps.
+  WallTime time{};
+  ShardOperation operation;
+};
+
+}  // namespace rowan

@@ -1,0 +1,74 @@
+// The state machine of one shard: its volumes, their sessions and objects, and the gateways' attachments.
+// It is deterministic and has no clock: the leader decides when something expires, and proposes a command.
+#pragma once
+
+#include <any>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/write_behind_store.h"
+#include "volume/shard_commands.h"
+
+namespace rowan {
+
+struct ShardStateOptions {
+  size_t cache_bytes = 128 * kMiB;
+};
+
+struct VolumeHold {
+  uint64_t hold_id = 0;
+  Duration timeout{};
+};
+
+struct VolumeSummary {
+  Version version;
+  std::optional<VolumeHold> hold;  // While it lasts, mutations of files fail with kUnavailable.
+  bool has_unlinked_inodes = false;
+};
+
+struct DeadObject {
+  ObjectId object;
+  uint32_t size = 0;
+  WallTime death_time{};
+};
+
+// Extents of one inode that are worth rewriting together: at most kMaxObjectBytes, and covered by no snapshot.
+struct CompactionCandidate {
+  InodeId inode;
+  std::vector<Extent> extents;
+};
+
+class ShardState {
+ public:
+  static std::unique_ptr<ShardState> Create(GroupId group, WriteBehindStore& store, ShardStateOptions options);
+  virtual ~ShardState() = default;
+
+  // A volume that this shard does not hold is kStale if it was deleted here, and otherwise kVolumeMoved.
+  virtual std::any Apply(const ShardCommand& command) = 0;
+  virtual void FlushCaches() = 0;
+
+  virtual VersionedAnswer AnswerQuery(const ViewQuery& query) = 0;
+  virtual Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) = 0;
+
+  virtual const std::map<NodeId, Generation>& GetAttachments() = 0;
+  virtual std::vector<VolumeId> ListVolumes() = 0;
+  // Cheap enough for every commit.
+  virtual Result<VolumeSummary> GetVolumeSummary(VolumeId volume) = 0;
+  // Each open session, with the version at which it was opened.
+  virtual std::map<SessionId, Version> ListSessions(VolumeId volume) = 0;
+  virtual bool HasSession(VolumeId volume, SessionId session) = 0;
+
+  // True while ReclaimRecords has work.
+  virtual bool HasReclaimableRecords() = 0;
+  virtual ObjectState GetObjectState(const ObjectId& object) = 0;
+  virtual Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request) = 0;
+  // Objects that were referenced and are now ObjectState::kDead, oldest first, until ForgetObjects.
+  virtual std::vector<DeadObject> ListDeadObjects(size_t max_count) = 0;
+  // Live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the shard, each
+  // with bounded work; nullopt marks the end of one pass.
+  virtual std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates() = 0;
+};
+
+}  // namespace rowan
