@@ -147,12 +147,9 @@ class TlsConnection final : public Connection {
  private:
   Task<Status> ExchangeHandshakeMessages() {
     while (status_.ok()) {
-      const bool is_finished = SSL_do_handshake(session_.get()) == 1;
+      ERR_clear_error();
+      const bool is_finished = CheckResult(SSL_do_handshake(session_.get()));
       RetainInput();
-      if (!is_finished && !SSL_want_read(session_.get())) {
-        RecordTlsError();
-        break;
-      }
       while (!TrySendOutput()) co_await watcher_->WaitUntilWritable();
       if (is_finished || !status_.ok()) break;
       co_await watcher_->WaitUntilReadable();
@@ -183,10 +180,9 @@ class TlsConnection final : public Connection {
     while (status_.ok() && size < destination.size() &&
            (!ciphertext_.input.empty() || SSL_pending(session_.get()) > 0)) {
       size_t count = 0;
-      if (SSL_read_ex(session_.get(), destination.data() + size, destination.size() - size, &count) == 1) {
+      if (size == 0) ERR_clear_error();
+      if (CheckResult(SSL_read_ex(session_.get(), destination.data() + size, destination.size() - size, &count))) {
         size += count;
-      } else if (!SSL_want_read(session_.get())) {
-        RecordTlsError();
       }
     }
     if (ciphertext_.input.empty()) retained_input_ = {};
@@ -222,6 +218,13 @@ class TlsConnection final : public Connection {
     if (output.capacity() > environment_.spare_output.capacity()) output.swap(environment_.spare_output);
     output.shrink_to_fit();
     return true;
+  }
+
+  // Returns whether an OpenSSL call succeeded, and records any failure but a lack of input. The thread's error queue
+  // must have been empty before the call.
+  bool CheckResult(int result) {
+    if (result != 1 && SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) RecordTlsError();
+    return result == 1;
   }
 
   void RecordTlsError() {
