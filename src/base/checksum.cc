@@ -1,6 +1,9 @@
 #include "base/checksum.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Selects AVX2 or AVX-512 at run time; the results are the same.
+#endif
 
 namespace rowan {
 
