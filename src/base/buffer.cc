@@ -32,7 +32,7 @@ Buffer Buffer::Slice(size_t offset, size_t length) const {
 
 void BufferList::Append(Buffer buffer) {
   if (buffer.empty()) return;
-  size_ += buffer.size();
+  size_.value += buffer.size();
   buffers_.push_back(std::move(buffer));
 }
 

@@ -6,9 +6,27 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace rowan {
+namespace internal {
+
+// A size that becomes zero when it is moved from, as the storage that it describes does.
+struct MovableSize {
+  MovableSize(size_t initial_value = 0) : value(initial_value) {}
+  MovableSize(const MovableSize&) = default;
+  MovableSize(MovableSize&& other) noexcept : value(std::exchange(other.value, 0)) {}
+  MovableSize& operator=(MovableSize other) noexcept {
+    value = other.value;
+    return *this;
+  }
+  operator size_t() const { return value; }
+
+  size_t value;
+};
+
+}  // namespace internal
 
 class Buffer {
  public:
@@ -32,7 +50,7 @@ class Buffer {
 
  private:
   std::shared_ptr<char> data_;
-  size_t size_ = 0;
+  internal::MovableSize size_;
 };
 
 // A byte sequence made of several Buffers, for gathering without a copy.
@@ -57,7 +75,7 @@ class BufferList {
 
  private:
   std::vector<Buffer> buffers_;
-  size_t size_ = 0;
+  internal::MovableSize size_;
 };
 
 }  // namespace rowan

@@ -85,11 +85,13 @@ class [[nodiscard]] Result {
 
   bool ok() const { return value_.has_value(); }
   ErrorCode code() const { return status_.code; }
-  const Status& status() const { return status_; }
+  // The overloads for temporaries return values, which a reference or a range-based for loop keeps alive.
+  const Status& status() const& { return status_; }
+  Status status() && { return status_; }
 
   T& operator*() & { return *operator->(); }
   const T& operator*() const& { return *operator->(); }
-  T&& operator*() && { return std::move(*operator->()); }
+  T operator*() && { return std::move(*operator->()); }
   T* operator->() {
     ROWAN_CHECK(value_.has_value());
     return &*value_;

@@ -2,9 +2,14 @@
 
 namespace rowan {
 
+TimePoint Runtime::GetDeadline(Duration timeout) {
+  const TimePoint now = Now();
+  return timeout > Duration::zero() && now > TimePoint::max() - timeout ? TimePoint::max() : now + timeout;
+}
+
 Task<> Runtime::Sleep(Duration duration) {
   WaitQueue elapsed;
-  const Timer timer(*this, Now() + duration, [&elapsed] { elapsed.NotifyAll(); });
+  const Timer timer(*this, GetDeadline(duration), [&elapsed] { elapsed.NotifyAll(); });
   co_await elapsed.Wait();
 }
 

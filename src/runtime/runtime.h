@@ -42,6 +42,8 @@ class Runtime {
   // is closed.
   virtual Task<> Yield() = 0;
   Task<> Sleep(Duration duration);
+  // Now() + `timeout`, without overflow, so that Duration::max() means never.
+  TimePoint GetDeadline(Duration timeout);
 
   // Uniform in [0, bound); 0 if bound is 0.
   uint64_t GetRandomBelow(uint64_t bound) { return bound == 0 ? 0 : GetRandom() % bound; }

@@ -6,21 +6,23 @@ namespace rowan {
 
 std::optional<Semaphore::Permit> Semaphore::TryAcquire(size_t count) {
   count = std::min(count, capacity_);
-  Release(0);  // A cancelled request may have been blocking smaller ones.
   if (!requests_.empty() || count > available_) return std::nullopt;
   available_ -= count;
   return Permit(*this, count);
 }
 
 Task<Semaphore::Permit> Semaphore::Acquire(size_t count) {
-  Request request;
+  Request request(*this, std::min(count, capacity_));
   request.permit = TryAcquire(count);
-  if (!request.permit) {
-    request.count = std::min(count, capacity_);
-    requests_.push_back(request);
-  }
+  if (!request.permit) requests_.push_back(request);
   while (!request.permit) co_await request.granted.Wait();
   co_return *std::move(request.permit);
+}
+
+Semaphore::Request::~Request() {
+  if (!is_linked()) return;
+  unlink();
+  semaphore.Release(0);  // The cancelled request may have been blocking smaller ones.
 }
 
 void Semaphore::Release(size_t count) {

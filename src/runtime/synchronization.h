@@ -55,7 +55,7 @@ class Semaphore {
     Permit() = default;
     Permit(Semaphore& semaphore, size_t count) : semaphore_(&semaphore), count_(count) {}
     Permit(Permit&& other) noexcept : semaphore_(std::exchange(other.semaphore_, nullptr)), count_(other.count_) {}
-    Permit& operator=(Permit&& other) noexcept {
+    Permit& operator=(Permit other) noexcept {
       std::swap(semaphore_, other.semaphore_);
       std::swap(count_, other.count_);
       return *this;
@@ -78,7 +78,11 @@ class Semaphore {
 
  private:
   struct Request : internal::ListHook {
-    size_t count = 0;
+    Request(Semaphore& owner, size_t requested_count) : semaphore(owner), count(requested_count) {}
+    ~Request();
+
+    Semaphore& semaphore;
+    size_t count;
     std::optional<Permit> permit;
     WaitQueue granted;
   };
@@ -110,7 +114,7 @@ Task<T> RunWithTimeout(Runtime& runtime, Duration timeout, Task<T> task) {
   WaitQueue completed;
   TaskGroup group;
   group.Spawn(internal::StoreResultAndNotify(std::move(task), result, completed));
-  co_await WaitUntil(runtime, completed, runtime.Now() + timeout);
+  co_await WaitUntil(runtime, completed, runtime.GetDeadline(timeout));
   if (result) co_return *std::move(result);
   co_return MakeError(ErrorCode::kOutcomeUnknown, "timeout after {:g} s", ConvertToSeconds(timeout));
 }

@@ -70,7 +70,7 @@ class [[nodiscard]] Task {
 
   explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
-  Task& operator=(Task&& other) noexcept {
+  Task& operator=(Task other) noexcept {
     std::swap(handle_, other.handle_);
     return *this;
   }
