@@ -1,0 +1,145 @@
+#include <fcntl.h>
+
+#include "base/checksum.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/record_file.h"
+#include "unit/runtime/posix_fixture.h"
+
+namespace rowan {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class DiskTest : public PosixFixture {
+ protected:
+  std::unique_ptr<File> CreateFile(std::string path) {
+    return *RunTask(disk().OpenFile(std::move(path), Disk::OpenMode::kCreateIfMissing));
+  }
+
+  void DropCache(const std::string& path, off_t offset) {
+    const FileDescriptor file(open(GetPath(path).c_str(), O_RDONLY));
+    ASSERT_EQ(posix_fadvise(file.get(), offset, 0, POSIX_FADV_DONTNEED), 0);
+  }
+
+  static Task<> ReadUntil(File& file, const bool& condition) {
+    while (!condition) EXPECT_TRUE((co_await file.Read(0, 1)).ok());
+  }
+};
+
+TEST_F(DiskTest, ReadsCachedUncachedAndPartlyCachedRanges) {
+  const std::string content = GenerateBytes(5 * kMiB);
+  const auto file = CreateFile("a/b/file");
+  ASSERT_EQ(RunTask(file->Write(0, Buffer::Copy(content), Durability::kSynced)), Status());
+  for (const off_t cached_size : {5 * kMiB, 2 * kMiB, 0UL}) {
+    DropCache("a/b/file", cached_size);
+    EXPECT_TRUE(RunTask(file->Read(kMiB + 7, 2 * kMiB))->view() == content.substr(kMiB + 7, 2 * kMiB));
+  }
+  EXPECT_TRUE(RunTask(file->Read(0, SIZE_MAX))->view() == content);
+}
+
+TEST_F(DiskTest, ReadsAreShortOnlyAtTheEnd) {
+  const auto file = CreateFile("file");
+  ASSERT_EQ(RunTask(file->Write(2, Buffer::Copy("abcd"), Durability::kBuffered)), Status());
+  EXPECT_EQ(file->GetSize(), 6);
+  EXPECT_EQ(RunTask(file->Read(1, 100))->view(), std::string_view("\0abcd", 5));
+  EXPECT_EQ(RunTask(file->Read(50, 100))->view(), "");
+  ASSERT_EQ(RunTask(file->Truncate(3)), Status());
+  ASSERT_EQ(RunTask(file->Sync()), Status());
+  EXPECT_EQ(RunTask(file->Read(2, 100))->view(), "a");
+}
+
+TEST_F(DiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
+  BufferList data;
+  for (int index = 0; index < 3000; ++index) data.Append(Buffer::Copy(std::to_string(index)));
+  ASSERT_EQ(RunTask(CreateFile("file")->Write(0, data, Durability::kSynced)), Status());
+  EXPECT_EQ(ReadHostFile("file"), data.Flatten().view());
+}
+
+TEST_F(DiskTest, ConcurrentSyncedWritesAllComplete) {
+  const Buffer content = Buffer::Copy(GenerateBytes(6400));
+  const auto file = CreateFile("file");
+  std::vector<Task<Status>> writes;
+  for (size_t offset = 0; offset < content.size(); offset += 100) {
+    writes.push_back(file->Write(offset, content.Slice(offset, 100), Durability::kSynced));
+  }
+  EXPECT_THAT(RunTask(RunAll(std::move(writes))), testing::Each(Status()));
+  EXPECT_EQ(ReadHostFile("file"), content.view());
+}
+
+TEST_F(DiskTest, CancelledOperationsOutliveTheirFileAndBuffers) {
+  auto file = CreateFile("file");
+  StartAndCancel(file->Write(0, Buffer::AllocateZeroed(4 * kMiB), Durability::kSynced));
+  StartAndCancel(file->Read(0, 4 * kMiB));
+  StartAndCancel(disk().OpenKeyValueStore("store", {}));
+  file.reset();
+  RestartRuntime();
+  EXPECT_EQ(CreateFile("file")->GetSize(), 4 * kMiB);
+  EXPECT_TRUE(RunTask(disk().OpenKeyValueStore("store", {})).ok());
+}
+
+TEST_F(DiskTest, CachedReadsDoNotStarveTimers) {
+  WriteHostFile("file", "x");
+  const auto file = CreateFile("file");
+  bool has_fired = false;
+  const Timer timer(*runtime_, runtime_->Now(), [&] { has_fired = true; });
+  RunTask(ReadUntil(*file, has_fired));
+  EXPECT_TRUE(has_fired);
+}
+
+TEST_F(DiskTest, RenamesListsAndRemoves) {
+  EXPECT_EQ(RunTask(disk().OpenFile("a/z", Disk::OpenMode::kExisting)).code(), ErrorCode::kNotFound);
+  const auto open_file = CreateFile("a/z");
+  CreateFile("a/y");
+  ASSERT_EQ(RunTask(disk().Rename("a/y", "a/b/c")), Status());
+  EXPECT_THAT(*RunTask(disk().ListDirectory("a")), ElementsAre("b", "z"));
+  EXPECT_EQ(RunTask(disk().Rename("a/y", "a/x")).code, ErrorCode::kNotFound);
+  EXPECT_EQ(RunTask(disk().Remove("a")), Status());
+  EXPECT_EQ(RunTask(disk().Remove("a/z")), Status());
+  EXPECT_THAT(*RunTask(disk().ListDirectory("a")), IsEmpty());
+  EXPECT_THAT(*RunTask(disk().ListDirectory("")), IsEmpty());
+  EXPECT_EQ(RunTask(disk().GetSpace())->total_bytes, std::filesystem::space(directory_).capacity);
+}
+
+TEST_F(DiskTest, RefusesLockedDataDirectory) {
+  const Status status = PosixRuntime::Create({.data_directory = directory_}).status();
+  EXPECT_EQ(status.code, ErrorCode::kBusy);
+  EXPECT_THAT(status.message, HasSubstr(directory_));
+}
+
+using RecordFileTest = PosixFixture;
+
+TEST_F(RecordFileTest, ReplacesTheValueDespiteALeftoverTemporaryFile) {
+  EXPECT_EQ(RunTask(LoadRecord<uint64_t>(disk(), "record")).code(), ErrorCode::kNotFound);
+  ASSERT_EQ(RunTask(SaveRecord(disk(), "record", UINT64_MAX)), Status());
+  WriteHostFile("record.tmp", GenerateBytes(100));
+  ASSERT_EQ(RunTask(SaveRecord(disk(), "record", uint64_t{7})), Status());
+  EXPECT_EQ(*RunTask(LoadRecord<uint64_t>(disk(), "record")), 7);
+}
+
+TEST_F(RecordFileTest, DetectsEveryTruncationAndChangedByte) {
+  ASSERT_EQ(RunTask(SaveRecordBytes(disk(), "record", "value")), Status());
+  const std::string original = ReadHostFile("record");
+  for (size_t index = 0; index < original.size(); ++index) {
+    std::string changed = original;
+    changed[index] ^= 1;
+    for (const std::string& content : {changed, original.substr(0, index)}) {
+      WriteHostFile("record", content);
+      EXPECT_EQ(RunTask(LoadRecordBytes(disk(), "record")).code(), ErrorCode::kCorrupt) << index;
+    }
+  }
+}
+
+TEST_F(RecordFileTest, RefusesUnknownFormatVersion) {
+  const std::string body = "\x02value";
+  std::string content = "ROWANREC";
+  for (int shift = 0; shift < 64; shift += 8) content += static_cast<char>(ComputeChecksum(body) >> shift);
+  WriteHostFile("record", content + body);
+  const Status status = RunTask(LoadRecordBytes(disk(), "record")).status();
+  EXPECT_EQ(status.code, ErrorCode::kNotSupported);
+  EXPECT_THAT(status.message, HasSubstr("version 2"));
+}
+
+}  // namespace
+}  // namespace rowan

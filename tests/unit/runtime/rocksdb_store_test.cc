@@ -1,0 +1,84 @@
+#include "unit/runtime/posix_fixture.h"
+
+namespace rowan {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<std::string> CollectKeys(const std::unique_ptr<KeyValueIterator>& iterator) {
+  std::vector<std::string> keys;
+  for (; iterator->is_valid(); iterator->Next()) keys.emplace_back(iterator->key());
+  EXPECT_EQ(iterator->status(), Status());
+  return keys;
+}
+
+class RocksDbStoreTest : public PosixFixture {
+ protected:
+  Result<std::unique_ptr<KeyValueStore>> OpenStore(std::string path = "store") {
+    return RunTask(disk().OpenKeyValueStore(std::move(path), {}));
+  }
+
+  // Closes the store, and returns the path of its only table.
+  std::string CreateTable() {
+    EXPECT_EQ(RunTask(store_->Write({{"key", GenerateBytes(2000)}})), Status());
+    store_.reset();
+    const std::vector<std::string> names = *RunTask(disk().ListDirectory("store"));
+    for (const std::string& name : names) {
+      if (name.ends_with(".sst")) return "store/" + name;
+    }
+    return {};
+  }
+
+  std::unique_ptr<KeyValueStore> store_ = *OpenStore();
+};
+
+TEST_F(RocksDbStoreTest, ScansABoundedSnapshot) {
+  ASSERT_EQ(RunTask(store_->Write({{"a", "1"}, {"b", ""}, {"c", "3"}, {"\xff", "4"}})), Status());
+  const auto snapshot = store_->Scan("b", "");
+  ASSERT_EQ(RunTask(store_->Write({{"c", std::nullopt}})), Status());
+  EXPECT_THAT(CollectKeys(snapshot), ElementsAre("b", "c", "\xff"));
+  EXPECT_THAT(CollectKeys(store_->Scan("", "\xff")), ElementsAre("a", "b"));
+  EXPECT_EQ(*store_->Get("b"), "");
+  EXPECT_EQ(*store_->Get("c"), std::nullopt);
+}
+
+TEST_F(RocksDbStoreTest, AppliesCancelledWritesInOrderBeforeClosing) {
+  for (int index = 1; index <= 200; ++index) StartAndCancel(store_->Write({{"key", std::to_string(index)}}));
+  store_.reset();
+  EXPECT_EQ(*(*OpenStore())->Get("key"), "200");
+}
+
+TEST_F(RocksDbStoreTest, SyncedWritesAreInTheFilesOfAnOpenStore) {
+  ASSERT_EQ(RunTask(store_->Write({{"key", "value"}})), Status());
+  ASSERT_EQ(RunTask(store_->Sync()), Status());
+  std::filesystem::copy(GetPath("store"), GetPath("crash-image"));
+  EXPECT_EQ(*(*OpenStore("crash-image"))->Get("key"), "value");
+}
+
+TEST_F(RocksDbStoreTest, ReportsDamagedBlock) {
+  const std::string table_path = CreateTable();
+  std::string content = ReadHostFile(table_path);
+  content[100] ^= 1;
+  WriteHostFile(table_path, content);
+  store_ = *OpenStore();
+  EXPECT_EQ(store_->Get("key").code(), ErrorCode::kCorrupt);
+  EXPECT_EQ(store_->Scan("", "")->status().code, ErrorCode::kCorrupt);
+}
+
+TEST_F(RocksDbStoreTest, ReportsMissingOrTruncatedFiles) {
+  const std::string table_path = CreateTable();
+  std::string manifest_path = "store/" + ReadHostFile("store/CURRENT");
+  manifest_path.pop_back();
+  for (const std::string& path : {table_path, manifest_path, std::string("store/CURRENT")}) {
+    const std::string content = ReadHostFile(path);
+    WriteHostFile(path, "");
+    EXPECT_EQ(OpenStore().code(), ErrorCode::kCorrupt) << path;
+    std::filesystem::remove(GetPath(path));
+    EXPECT_EQ(OpenStore().code(), ErrorCode::kCorrupt) << path;
+    WriteHostFile(path, content);
+  }
+  EXPECT_EQ(*(*OpenStore())->Get("key"), GenerateBytes(2000));
+}
+
+}  // namespace
+}  // namespace rowan
