@@ -1,0 +1,33 @@
+// Mounts a file volume, or a snapshot of one, through FUSE.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/volume_client.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+struct LiveMountOptions {
+  // An absolute path.
+  std::string mount_point;
+  // Shown in /proc/mounts, such as "shots" or "shots@monday".
+  std::string source_name;
+  // Lets other users access the mount. A mount made by root always does.
+  bool allows_other_users = false;
+  // A snapshot is read-only regardless.
+  bool is_read_only = false;
+  // Mounts even if the kernel will split an unaligned 1 MiB call into two requests, which are not atomic together.
+  bool allows_split_io = false;
+  // Acknowledges write(2) before the commit; fsync and close wait for it and report errors. It is off by default
+  // because a returned write is then not saved yet. Turn it on for programs that issue many small sequential writes.
+  bool uses_write_back = false;
+};
+
+// Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller
+// closes `client` afterwards.
+Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
+                            std::function<void()> on_ready);
+
+}  // namespace rowan

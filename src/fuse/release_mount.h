@@ -1,0 +1,26 @@
+// Mounts a channel through FUSE, as releases/N/VOLUME/... and the symlink `current`.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "client/release_client.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+struct ReleaseMountOptions {
+  // An absolute path.
+  std::string mount_point;
+  // Shown in /proc/mounts: the channel's name.
+  std::string source_name;
+  // Lets other users access the mount. A mount made by root always does.
+  bool allows_other_users = false;
+};
+
+// Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller
+// closes `client` afterwards.
+Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
+                               ReleaseMountOptions options, std::function<void()> on_ready);
+
+}  // namespace rowan
