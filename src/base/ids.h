@@ -47,6 +47,8 @@ using SessionId = Id<struct SessionIdTag>;
 using Generation = Id<struct GenerationTag>;  // Of an attachment; unique across all shards and gateways.
 using ReleaseNumber = Id<struct ReleaseNumberTag>;
 
+using RequestId = Id<struct RequestIdTag>;  // Random; makes an administrative request safe to retry.
+
 using PlacementGroupId = Id<struct PlacementGroupIdTag>;
 using Epoch = Id<struct EpochTag>;  // Of a placement group's membership.
 

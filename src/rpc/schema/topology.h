@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,11 +37,15 @@ struct PlacementGroup {
   Epoch epoch;
   std::vector<NodeId> stores;  // In distinct failure domains. Puts go here, and name `epoch`.
   // During a change, the members of the epoch before, which differ in at most one store. Reads may need them. The
-  // catalog clears this, keeping the epoch, once every one of `stores` has reported the epoch as filled.
+  // catalog clears this, keeping the epoch, once every one of `stores` has reported the epoch as filled, or two
+  // have and the third is to be replaced.
   std::vector<NodeId> previous_stores;
 };
 
 enum class GrantScope : uint8_t { kVolume, kChannel };
+
+// As Grant::target_name: every volume or every channel.
+inline constexpr std::string_view kAnyGrantTarget = "*";
 
 struct Grant {
   std::string client_name;
@@ -57,6 +62,7 @@ struct Topology {
   std::vector<PlacementGroup> placement_groups;  // PlacementGroupId N is at index N - 1.
   std::vector<Grant> grants;
   std::vector<std::string> revoked_certificate_serials;
+  std::set<VolumeId> deleted_volumes;  // Inaccessible, but still on their shards.
 };
 
 struct VolumeInfo {

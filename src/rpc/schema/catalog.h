@@ -1,0 +1,57 @@
+// What every server asks of the catalog's leader (GroupClient for kCatalogGroup). ClusterView makes these calls.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+// The difference between two consecutive versions of the topology. Each element replaces the one with the same id.
+struct TopologyChange {
+  LogIndex version;
+  std::vector<NodeInfo> nodes;
+  std::vector<GroupInfo> groups;
+  std::map<PlacementGroupId, PlacementGroup> placement_groups;
+  std::optional<std::vector<Grant>> grants;
+  std::vector<std::string> added_revoked_serials;
+  std::vector<VolumeId> added_deleted_volumes;
+  std::vector<VolumeId> removed_deleted_volumes;
+};
+
+// At most one of `topology` and `changes` is set; neither if the sender's version is current.
+struct HeartbeatResponse {
+  Buffer topology;              // An encoded Topology.
+  std::vector<Buffer> changes;  // Encoded TopologyChanges that follow the sender's version, in order.
+  uint64_t available_bytes = 0;
+  CommitPoint commit_point;  // Of the catalog.
+};
+
+struct HeartbeatRequest {
+  static constexpr Method kMethod{200, "Heartbeat", Role::kServer};
+  using Response = HeartbeatResponse;
+
+  NodeReport report;
+  LogIndex topology_version;
+  // Makes the response a fresh read, at the cost of a quorum round.
+  bool needs_confirmation = false;
+};
+
+// A fresh read: by `volume` if it is set (kStale if it was deleted), and otherwise by `name` (kNotFound).
+struct LookUpVolumeRequest {
+  static constexpr Method kMethod{201, "LookUpVolume", Role::kServer};
+  using Response = VolumeInfo;
+
+  VolumeId volume;
+  std::string name;
+};
+
+// A fresh read, for commands that call shards or stores directly.
+struct GetTopologyRequest {
+  static constexpr Method kMethod{202, "GetTopology", Role::kServer};
+  using Response = Topology;
+};
+
+}  // namespace rowan

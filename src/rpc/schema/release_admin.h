@@ -1,0 +1,130 @@
+// Administration of releases, at the catalog's leader. The conventions are those of catalog_admin.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "rpc/schema/release.h"
+#include "rpc/schema/release_site.h"
+
+namespace rowan {
+
+struct PublishSource {
+  std::string volume_name;
+  std::string snapshot_name;  // Empty for the live volume.
+};
+
+// Starts a publish, which then completes without the caller; follow it with GetPublishStatusRequest. It creates the
+// channel if necessary. The publishes of one channel take their snapshots, and their numbers, in the order of arrival.
+struct PublishReleaseRequest {
+  static constexpr Method kMethod{240, "PublishRelease", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+  // If empty: the live volumes of the channel's newest release, or for a new channel the volume that has its name.
+  std::vector<PublishSource> sources;
+  // How long to wait for files that are still being written.
+  Duration unfinished_file_timeout = 30s;
+};
+
+// Starts a publish of an earlier release's content, under a new number (I10).
+struct RollBackReleaseRequest {
+  static constexpr Method kMethod{241, "RollBackRelease", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+  ReleaseNumber number;  // ReleaseNumber() is the release before the current one.
+};
+
+enum class PublishPhase : uint8_t { kSnapshotting, kStaging, kActivated, kFailed };
+
+struct SiteReleaseStatus {
+  std::string site_name;
+  bool is_live = false;
+  bool is_staged = false;
+  StagingProgress progress;  // Empty unless the site is staging this release.
+};
+
+struct PublishStatus {
+  PublishPhase phase = PublishPhase::kSnapshotting;
+  ReleaseNumber number;        // From kStaging on.
+  Status error;                // In kFailed.
+  std::string waiting_reason;  // In kSnapshotting: the shard's message about an unfinished file, if any.
+  std::vector<SiteReleaseStatus> sites;
+};
+
+// Returns as soon as the publish or rollback `request_id` is activated or has failed, and otherwise after `max_wait`
+// (at most 10 s). kActivated is committed: every later resolution gives `number` or a higher one (I11).
+struct GetPublishStatusRequest {
+  static constexpr Method kMethod{242, "GetPublishStatus", Role::kAdmin};
+  using Response = PublishStatus;
+
+  RequestId request_id;
+  Duration max_wait{};
+};
+
+enum class ReleaseState : uint8_t { kStaging, kActive, kRetiring };
+
+struct ReleaseOverview {
+  Release release;
+  ReleaseState state = ReleaseState::kStaging;
+  std::string publisher;
+  ReleaseNumber rollback_source;  // Set if this release repeats that one.
+  std::vector<std::string> holds;
+  uint32_t host_count = 0;              // Host sessions that report it as used.
+  std::vector<std::string> host_names;  // The first 8 of them.
+  std::vector<SiteReleaseStatus> sites;
+};
+
+struct ChannelOverview {
+  std::string name;
+  ReleaseNumber current;
+  uint32_t retention_count = 0;
+  uint32_t host_count = 0;
+  std::vector<ReleaseOverview> releases;  // Not yet retired, in ascending order.
+};
+
+// A fresh read, for `release list`, `release status` and `release diff`.
+struct ListChannelsRequest {
+  static constexpr Method kMethod{243, "ListChannels", Role::kAdmin};
+  using Response = std::vector<ChannelOverview>;
+
+  std::string channel;  // Empty for all channels; otherwise kNotFound if it does not exist.
+  bool includes_sites = false;
+};
+
+// Adds or removes a named hold. A release with a hold is not retired.
+struct SetReleaseHoldRequest {
+  static constexpr Method kMethod{244, "SetReleaseHold", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+  ReleaseNumber number;
+  std::string hold_name;
+  bool is_held = true;
+};
+
+// Keeps the newest `retention_count` activated releases (1 to 256; 5 by default).
+struct SetRetentionRequest {
+  static constexpr Method kMethod{245, "SetRetention", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+  uint32_t retention_count = 0;
+};
+
+// Ends the channel: it has no current release, and its releases retire as their hosts stop using them. kBusy while it
+// has a hold or an unfinished publish. A later publish continues the numbering.
+struct DeleteChannelRequest {
+  static constexpr Method kMethod{246, "DeleteChannel", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+};
+
+}  // namespace rowan
