@@ -1,0 +1,97 @@
+// Immutable objects on one disk: append-only segments with group commit, and an index that is written behind them.
+//
+// The segments are the truth. Opening replays only those written since the last checkpoint of the index, and a corrupt
+// index is rebuilt from all of them. A deletion is recorded only in the index, so that it needs no space: a crash or a
+// rebuild may undo it, and the owner must be able to find such objects again. While the index is being recovered at
+// run time, calls return kUnavailable.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "payload/range_reader.h"
+#include "rpc/schema/store.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+struct ObjectLogOptions {
+  // For the segments. 0, or more than the file system has, is what the file system has.
+  uint64_t capacity_bytes = 0;
+  // Segments grow with the log between these bounds, but stay below 1/32 of the capacity.
+  uint64_t min_segment_bytes = 32 * kMiB;
+  uint64_t max_segment_bytes = 256 * kMiB;
+  size_t max_batch_bytes = 8 * kMiB;
+  // A small batch that extends a file writes this many zeros after itself, so that the next flushes only overwrite.
+  size_t zero_fill_bytes = 256 * kKiB;
+  // Either starts a checkpoint. They bound the replay at a restart.
+  uint64_t checkpoint_bytes = 256 * kMiB;
+  Duration checkpoint_interval = 10s;
+  size_t index_cache_entries = 256 * 1024;
+  // Compaction starts when garbage exceeds this fraction of the live bytes, plus what was put in the last seconds.
+  double max_garbage_ratio = 0.2;
+};
+
+struct ObjectLogUsage {
+  uint64_t object_count = 0;
+  uint64_t live_bytes = 0;      // With record headers and checksums.
+  uint64_t disk_bytes = 0;      // Of all segment files.
+  uint64_t capacity_bytes = 0;  // The live bytes at which Put returns kNoSpace.
+};
+
+struct StoredObject {
+  ObjectId object;
+  uint32_t size = 0;
+};
+
+// A repair may use part of the space that is kept from new objects.
+enum class PutKind : uint8_t { kNew, kRepair };
+
+class ObjectLog : public RangeReader {
+ public:
+  // Creates `directory` if it is missing. Returns kNotSupported for an unknown format version.
+  static Task<Result<std::unique_ptr<ObjectLog>>> Open(Runtime& runtime, std::string directory,
+                                                       ObjectLogOptions options);
+  ~ObjectLog() override;
+
+  // Durable on success; concurrent calls share a flush. Replaces an existing copy. A cancelled or failed call may still
+  // take effect. `data` has 1 to kMaxObjectBytes bytes. Errors: kNoSpace, kIoError, kUnavailable.
+  Task<Status> Put(ObjectId object, const BufferList& data);
+  // As Put, for the result of EncodeBlocks, which it verifies.
+  Task<Status> PutBlocks(ObjectId object, Buffer blocks, PutKind kind);
+
+  // Verified bytes. Errors: kNotFound, kCorrupt, kOutOfRange, kIoError, kUnavailable.
+  Task<Result<BufferList>> ReadRange(ObjectRange range) override;
+  // Verified blocks with their checksums; fewer than `block_count` at the end of the object.
+  Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+  // Returns kNotFound for an absent object.
+  Result<uint32_t> GetObjectSize(const ObjectId& object);
+
+  // An absent object is not an error. Compaction returns the space in the background.
+  Status Delete(const ObjectId& object);
+  // Makes earlier deletions durable, and returns all the space that is worth the copying.
+  Task<Status> Compact();
+
+  // Up to `limit` objects that follow `after`, ordered by placement group, generation and sequence.
+  Result<std::vector<StoredObject>> ListObjects(const std::optional<ObjectId>& after, size_t limit);
+  Result<std::vector<ObjectId>> ListBucketObjects(const BucketId& bucket);
+  // Up to `limit` non-empty buckets of the placement group of `first`, from `first` on.
+  Result<std::vector<BucketDigest>> ListBuckets(const BucketId& first, size_t limit);
+  // Meaningful only while status() is ok.
+  ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
+
+  Status status() const;
+  ObjectLogUsage GetUsage() const;
+  // Random. It changes when the index is created or rebuilt, that is, when objects may have been lost.
+  uint64_t index_id() const;
+
+ private:
+  struct State;
+  explicit ObjectLog(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rowan

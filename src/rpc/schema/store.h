@@ -1,0 +1,161 @@
+// What gateways, sites, other stores and administrators ask of a store. All of it is safe to retry.
+#pragma once
+
+#include <vector>
+
+#include "rpc/method.h"
+#include "rpc/schema/object.h"
+
+namespace rowan {
+
+// The most entries in one list of a request or response below, except for lists of placement groups.
+inline constexpr size_t kMaxStoreListSize = 4096;
+
+// Succeeds once the object is durable, and only if `epoch` is still the store's then; otherwise kStaleEpoch.
+struct PutObjectRequest {
+  static constexpr Method kMethod{400, "PutObject", Role::kServer};
+  using Response = Empty;
+
+  ObjectId object;
+  Epoch epoch;
+  Buffer blocks;  // As in payload/block_checksums.h.
+};
+
+// The blocks with their checksums; fewer at the end of the object. A store that lacks the object answers kStaleEpoch if
+// it knows a later epoch, and otherwise kNotFound. One that answers kCorrupt repairs its copy.
+struct ReadBlocksRequest {
+  static constexpr Method kMethod{401, "ReadBlocks", Role::kServer};
+  using Response = Buffer;
+
+  ObjectId object;
+  Epoch epoch;
+  uint32_t first_block = 0;
+  uint32_t block_count = 0;
+};
+
+// For objects that are proven dead (I13).
+struct DeleteObjectsRequest {
+  static constexpr Method kMethod{402, "DeleteObjects", Role::kServer};
+  using Response = Empty;
+
+  std::vector<ObjectId> objects;
+};
+
+enum class CopyState : uint8_t { kMissing, kPresent, kCorrupt };
+
+struct CopyInfo {
+  CopyState state = CopyState::kMissing;
+  uint32_t size = 0;
+};
+
+// One answer for each object. A corrupt copy is also repaired.
+struct InspectObjectsRequest {
+  static constexpr Method kMethod{403, "InspectObjects", Role::kServer};
+  using Response = std::vector<CopyInfo>;
+
+  std::vector<ObjectId> objects;
+  bool verifies_checksums = false;  // Reads every byte, so send few objects or allow a long timeout.
+};
+
+// Identifies a set of objects.
+struct ObjectDigest {
+  uint64_t object_count = 0;
+  uint64_t hash = 0;  // The XOR of HashObjectId.
+
+  bool operator==(const ObjectDigest&) const = default;
+};
+
+// The objects of one placement group and generation whose sequences have the same quotient by kSequencesPerBucket.
+struct BucketId {
+  static constexpr uint64_t kSequencesPerBucket = 1024;
+
+  PlacementGroupId placement_group;
+  Generation generation;
+  uint64_t quotient = 0;
+
+  auto operator<=>(const BucketId&) const = default;
+};
+
+struct BucketDigest {
+  BucketId bucket;
+  ObjectDigest digest;
+};
+
+struct ReplicaState {
+  PlacementGroupId placement_group;
+  // The store acknowledges no put of an earlier epoch, now or after a restart: this is the seal.
+  Epoch epoch;
+  ObjectDigest digest;
+  // The store has caught up since it last may have lost data (I15).
+  bool is_complete = false;
+
+  bool operator==(const ReplicaState&) const = default;
+};
+
+// The store's state for the groups that it shares with `caller`; absent if the hash of that list is `known_hash`.
+struct GetReplicaStatesRequest {
+  static constexpr Method kMethod{404, "GetReplicaStates", Role::kServer};
+  using Response = std::optional<std::vector<ReplicaState>>;
+
+  NodeId caller;
+  uint64_t known_hash = 0;  // Of the caller's own list.
+};
+
+// The non-empty buckets of the group of `first`, from `first` on. A list shorter than kMaxStoreListSize is the last.
+struct ListBucketsRequest {
+  static constexpr Method kMethod{405, "ListBuckets", Role::kServer};
+  using Response = std::vector<BucketDigest>;
+
+  BucketId first;
+};
+
+struct ListBucketObjectsRequest {
+  static constexpr Method kMethod{406, "ListBucketObjects", Role::kServer};
+  using Response = std::vector<ObjectId>;
+
+  BucketId bucket;
+};
+
+// Asks a member of their placement group to copy those of `objects` that it lacks from the store `source`.
+struct PullObjectsRequest {
+  static constexpr Method kMethod{407, "PullObjects", Role::kServer};
+  using Response = Empty;
+
+  NodeId source;
+  std::vector<ObjectId> objects;
+};
+
+struct StoreGarbageReport {
+  uint64_t deleted_object_count = 0;
+  uint64_t reclaimed_bytes = 0;
+};
+
+// Runs a whole orphan sweep and then compacts the log, so the time grows with the data.
+struct CollectStoreGarbageRequest {
+  static constexpr Method kMethod{408, "CollectStoreGarbage", Role::kAdmin};
+  using Response = StoreGarbageReport;
+};
+
+struct StoreStatus {
+  uint64_t object_count = 0;
+  uint64_t live_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t placement_group_count = 0;
+  // Groups that are changing, or in which another member is unreachable or has other objects than this store. Writes in
+  // flight count too.
+  uint64_t under_replicated_group_count = 0;
+  // A lower bound: in each such group, the largest difference in object count.
+  uint64_t under_replicated_object_count = 0;
+  // Groups in which this store has not caught up.
+  uint64_t incomplete_group_count = 0;
+  uint64_t corrupt_object_count = 0;
+};
+
+// Compares digests with every peer now.
+struct GetStoreStatusRequest {
+  static constexpr Method kMethod{409, "GetStoreStatus", Role::kAdmin};
+  using Response = StoreStatus;
+};
+
+}  // namespace rowan
