@@ -9,13 +9,12 @@
 #include <vector>
 
 #include "runtime/write_behind_store.h"
+#include "volume/map_options.h"
 #include "volume/shard_commands.h"
 
 namespace rowan {
 
-struct ShardStateOptions {
-  size_t cache_bytes = 128 * kMiB;
-};
+using ShardStateOptions = MapOptions;
 
 struct VolumeHold {
   uint64_t hold_id = 0;
