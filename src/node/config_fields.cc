@@ -1,0 +1,97 @@
+#include "node/config_fields.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/quantities.h"
+
+namespace rowan {
+namespace {
+
+// Indexed by NodeKind.
+constexpr std::array<std::string_view, 4> kNodeKindNames{"meta", "store", "gateway", "site"};
+constexpr size_t kMaxNodeNameBytes = 64;
+
+}  // namespace
+
+std::string_view GetNodeKindName(NodeKind kind) {
+  const auto index = static_cast<size_t>(kind);
+  return index < kNodeKindNames.size() ? kNodeKindNames[index] : "unknown";
+}
+
+Result<NodeKind> ParseNodeKind(std::string_view name) {
+  const auto* found = std::ranges::find(kNodeKindNames, name);
+  if (found != kNodeKindNames.end()) return static_cast<NodeKind>(found - kNodeKindNames.begin());
+  return MakeError(ErrorCode::kInvalidArgument, "unknown role {:?}: expected meta, store, gateway or site", name);
+}
+
+Status ValidateNodeName(std::string_view name) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxNodeNameBytes && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid name {:?}: expected 1 to {} letters, digits, '-', '_' or '.', the first a letter or digit",
+                   name, kMaxNodeNameBytes);
+}
+
+Status ValidateAddress(std::string_view address) {
+  const size_t colon_index = address.rfind(':');
+  if (colon_index != std::string_view::npos && colon_index > 0) {
+    const Result<uint64_t> port = ParseCount(address.substr(colon_index + 1), UINT16_MAX);
+    if (port.ok() && *port != 0) return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "invalid address {:?}: expected HOST:PORT", address);
+}
+
+void ReadClusterId(const ConfigTable& table, ClusterId& cluster_id) {
+  table.Require({"cluster_id"});
+  table.ReadWith("cluster_id", [&](std::string_view text) {
+    uint64_t value = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value, 16);
+    cluster_id = ClusterId(value);
+    if (error == std::errc() && end == text.end()) return Status();
+    return MakeError(ErrorCode::kInvalidArgument, "expected 16 hexadecimal digits, not {:?}", text);
+  });
+}
+
+void ReadAddress(const ConfigTable& table, std::string_view key, Address& address) {
+  table.ReadWith(key, [&](const std::string& text) { return ValidateAddress(address = text); });
+}
+
+NodeInfo ReadNodeInfo(const ConfigTable& table) {
+  NodeInfo node;
+  table.Require({"name", "role", "address"});
+  table.ReadWith("name", [&](const std::string& text) { return ValidateNodeName(node.name = text); });
+  table.ReadWith("role", [&](const std::string& text) {
+    ROWAN_ASSIGN_OR_RETURN(node.kind, ParseNodeKind(text));
+    return Status();
+  });
+  ReadAddress(table, "address", node.address);
+  table.Read("failure_domain", node.failure_domain);
+  table.Read("cell", node.cell);
+  return node;
+}
+
+TlsFiles ReadTlsFiles(const ConfigTable& table) {
+  TlsFiles files;
+  table.Require({"tls.ca_certificate", "tls.certificate", "tls.private_key"});
+  table.ReadPath("tls.ca_certificate", files.ca_certificate);
+  table.ReadPath("tls.certificate", files.certificate);
+  table.ReadPath("tls.private_key", files.private_key);
+  return files;
+}
+
+std::string FormatTlsFiles(const TlsFiles& files) {
+  return fmt::format("\n[tls]\nca_certificate = {}\ncertificate = {}\nprivate_key = {}\n",
+                     QuoteTomlString(files.ca_certificate), QuoteTomlString(files.certificate),
+                     QuoteTomlString(files.private_key));
+}
+
+}  // namespace rowan
