@@ -19,3 +19,7 @@ foreach(layer base runtime rpc simulator cluster raft volume payload catalog sto
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
 add_test_program(simulation simulation rowan_node rowan_client rowan_bench)
+
+add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)
+target_link_libraries(rpc_benchmark PRIVATE rowan_rpc)
+add_dependencies(tests rpc_benchmark)
