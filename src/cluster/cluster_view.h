@@ -61,6 +61,7 @@ class ClusterView {
 
   // Servers and administrators pass; a client needs a grant. Cheap enough for every request.
   Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
+  bool IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const;
 
   // Raises the witness record, which is flushed within 100 ms.
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);

@@ -1,0 +1,261 @@
+#include "cluster/cluster_view.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cluster/grant_table.h"
+#include "cluster/record_saver.h"
+#include "cluster/topology_change.h"
+#include "cluster/volume_directory.h"
+#include "rpc/schema/gateway.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kDiskIdPath[] = "disk_id";
+constexpr Duration kHeartbeatTimeout = 1s;
+// Bounds the rate of requested heartbeats, and is the first interval while the cluster starts.
+constexpr Duration kMinHeartbeatInterval = 10ms;
+constexpr Duration kTopologySaveInterval = 500ms;
+// Leaves half of the 100 ms of I15 for the flush itself.
+constexpr Duration kWitnessSaveInterval = 50ms;
+
+using WitnessRecord = std::map<GroupId, CommitPoint>;
+
+}  // namespace
+
+struct ClusterView::State {
+  Task<Status> LoadDiskId();
+  void RegisterHandlers();
+  ServerList ListServers() const;
+  GroupClient& GetGroupClient(GroupId group);
+  std::vector<Address> GetGroupAddresses(GroupId group) const;
+  void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
+
+  Task<> RunHeartbeats();
+  Task<Status> SendHeartbeat();
+  Status ApplyTopologyUpdate(const HeartbeatResponse& response);
+  void IndexTopology();
+  bool IsClusterStarting() const;
+
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  RpcServer& rpc_server;
+  const NodeInfo self;
+  const ClusterViewOptions options;
+  DiskId disk_id;
+
+  Topology topology;
+  bool is_topology_confirmed = false;
+  WaitQueue topology_changed;
+  GrantTable grants;
+  size_t enforced_revocation_count = 0;
+  std::map<GroupId, GroupClient> group_clients;
+  uint64_t available_bytes = 0;
+  WitnessRecord witness_record;
+
+  std::function<void(NodeReport&)> fill_report;
+  bool is_heartbeat_requested = false;
+  WaitQueue heartbeat_requested;
+
+  VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
+  RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
+  RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval,
+                            [this] { return EncodeToString(witness_record); }};
+  TaskGroup tasks;
+};
+
+Task<Status> ClusterView::State::LoadDiskId() {
+  const Result<DiskId> saved = co_await LoadRecord<DiskId>(runtime.disk(), kDiskIdPath);
+  if (saved.ok()) {
+    disk_id = *saved;
+    co_return Status();
+  }
+  if (saved.code() != ErrorCode::kNotFound && saved.code() != ErrorCode::kCorrupt) co_return saved.status();
+  if (saved.code() == ErrorCode::kCorrupt) LogWarning("choosing a new disk id: {}", saved.status());
+  disk_id = DiskId(runtime.GetRandom() | 1);
+  co_return co_await SaveRecord(runtime.disk(), kDiskIdPath, disk_id);
+}
+
+void ClusterView::State::RegisterHandlers() {
+  rpc_server.Register<GetWitnessRecordRequest>(
+      [this](const PeerIdentity&, GetWitnessRecordRequest request) -> Task<Result<CommitPoint>> {
+        const auto found = witness_record.find(request.group);
+        co_return found == witness_record.end() ? CommitPoint() : found->second;
+      });
+  rpc_server.Register<ListServersRequest>([this](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
+    if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
+    co_return ListServers();
+  });
+}
+
+// Includes nodes that are not live: a client keeps the list, and finds out for itself.
+ServerList ClusterView::State::ListServers() const {
+  ServerList servers;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.state != NodeState::kActive) continue;
+    if (node.kind == NodeKind::kGateway) servers.gateways.push_back({node.name, node.address});
+    if (node.kind == NodeKind::kSite) servers.sites.push_back({node.name, node.address});
+  }
+  return servers;
+}
+
+GroupClient& ClusterView::State::GetGroupClient(GroupId group) {
+  if (const auto found = group_clients.find(group); found != group_clients.end()) return found->second;
+  return group_clients.try_emplace(group, rpc_client, GetGroupAddresses(group)).first->second;
+}
+
+std::vector<Address> ClusterView::State::GetGroupAddresses(GroupId group) const {
+  std::vector<Address> addresses = GetMemberAddresses(topology, group);
+  if (group != kCatalogGroup) return addresses;
+  // The saved topology may be older than the configuration, or the other way round.
+  for (const Address& address : options.catalog_addresses) {
+    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void ClusterView::State::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
+  CommitPoint& recorded = witness_record[group];
+  if (commit_point <= recorded) return;
+  recorded = commit_point;
+  witness_saver.ScheduleSave();
+}
+
+Task<> ClusterView::State::RunHeartbeats() {
+  Duration interval = kMinHeartbeatInterval;
+  Status previous_status;
+  while (true) {
+    const TimePoint start_time = runtime.Now();
+    is_heartbeat_requested = false;
+    const Status status = co_await SendHeartbeat();
+    if (!status.ok() && previous_status.ok()) LogInfo("no contact with the catalog: {}", status);
+    if (status.ok() && !previous_status.ok()) LogInfo("contact with the catalog is established");
+    previous_status = status;
+
+    interval =
+        IsClusterStarting() ? std::min(interval * 5 / 4, options.heartbeat_interval) : options.heartbeat_interval;
+    co_await runtime.Sleep(kMinHeartbeatInterval);
+    const TimePoint deadline = start_time + interval - runtime.GetRandomDuration(interval / 8);
+    if (!is_heartbeat_requested) co_await WaitUntil(runtime, heartbeat_requested, deadline);
+  }
+}
+
+Task<Status> ClusterView::State::SendHeartbeat() {
+  HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
+  if (fill_report) fill_report(request.report);
+  request.report.node = self.id;
+  request.report.disk = disk_id;
+  if (!witness_saver.status().ok()) {
+    request.report.problems.push_back(
+        fmt::format("cannot save the witness record ({}); check the disk", witness_saver.status()));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
+                            co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
+  available_bytes = response.available_bytes;
+  ObserveCommitPoint(kCatalogGroup, response.commit_point);
+  const Status status = ApplyTopologyUpdate(response);
+  if (topology.version != request.topology_version) {
+    IndexTopology();
+    topology_saver.ScheduleSave();
+    // The catalog waits for the acknowledgement of a version, and the report may depend on it.
+    is_heartbeat_requested = true;
+  }
+  is_topology_confirmed |= status.ok();
+  if (topology.version != request.topology_version || request.needs_confirmation) topology_changed.NotifyAll();
+  co_return status;
+}
+
+Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response) {
+  if (!response.topology.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(topology, Decode<Topology>(response.topology));
+    volumes.ForgetAllVolumes();
+  }
+  for (const Buffer& encoded : response.changes) {
+    ROWAN_ASSIGN_OR_RETURN(const TopologyChange change, Decode<TopologyChange>(encoded));
+    ROWAN_RETURN_IF_ERROR(ApplyTopologyChange(change, topology));
+    for (const VolumeId volume : change.added_deleted_volumes) volumes.ForgetVolume(volume);
+  }
+  return {};
+}
+
+void ClusterView::State::IndexTopology() {
+  for (auto& [group, client] : group_clients) client.SetMembers(GetGroupAddresses(group));
+  grants = GrantTable(topology.grants);
+  const std::vector<std::string>& serials = topology.revoked_certificate_serials;
+  if (std::exchange(enforced_revocation_count, serials.size()) == serials.size()) return;
+  rpc_server.SetRejectionPredicate([revoked = absl::flat_hash_set<std::string>(serials.begin(), serials.end())](
+                                       const PeerIdentity& peer) { return revoked.contains(peer.certificate_serial); });
+}
+
+bool ClusterView::State::IsClusterStarting() const {
+  return !is_topology_confirmed ||
+         std::ranges::any_of(topology.groups, [](const auto& entry) { return !entry.second.has_started; });
+}
+
+ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, NodeInfo self,
+                         ClusterViewOptions options)
+    : state_(new State{runtime, rpc_client, rpc_server, std::move(self), std::move(options)}) {}
+
+ClusterView::~ClusterView() = default;
+
+Task<Status> ClusterView::Start() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await state_->LoadDiskId());
+  ROWAN_CO_ASSIGN_OR_RETURN(state_->topology, co_await state_->topology_saver.Load<Topology>());
+  ROWAN_CO_ASSIGN_OR_RETURN(state_->witness_record, co_await state_->witness_saver.Load<WitnessRecord>());
+  state_->IndexTopology();
+  state_->RegisterHandlers();
+  state_->tasks.Spawn(state_->RunHeartbeats());
+  co_return Status();
+}
+
+const NodeInfo& ClusterView::self() const { return state_->self; }
+DiskId ClusterView::disk_id() const { return state_->disk_id; }
+const Topology& ClusterView::topology() const { return state_->topology; }
+WaitQueue& ClusterView::topology_changed() { return state_->topology_changed; }
+bool ClusterView::is_topology_confirmed() const { return state_->is_topology_confirmed; }
+uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
+GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }
+
+void ClusterView::RequestHeartbeat() {
+  state_->is_heartbeat_requested = true;
+  state_->heartbeat_requested.NotifyAll();
+}
+
+void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {
+  state_->fill_report = std::move(filler);
+  RequestHeartbeat();
+}
+
+const VolumeInfo* ClusterView::FindCachedVolume(VolumeId volume) { return state_->volumes.FindCachedVolume(volume); }
+Task<Result<VolumeInfo>> ClusterView::FindVolume(VolumeId volume) { return state_->volumes.FindVolume(volume); }
+void ClusterView::ForgetVolume(VolumeId volume) { state_->volumes.ForgetVolume(volume); }
+
+Task<Result<VolumeInfo>> ClusterView::FindVolumeByName(std::string name) {
+  return state_->volumes.FindVolumeByName(std::move(name));
+}
+
+Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name,
+                                Access access) const {
+  if (peer.role != Role::kClient) return {};
+  if (!state_->topology.version) return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self().name);
+  const Grant* grant = state_->grants.FindGrant(peer.name, scope, target_name);
+  if (grant != nullptr && (grant->is_writable || access == Access::kRead)) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "client {:?} has no {} grant for {} {:?}", peer.name,
+                   access == Access::kRead ? "read" : "write", scope == GrantScope::kVolume ? "volume" : "channel",
+                   target_name);
+}
+
+bool ClusterView::IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const {
+  if (peer.role != Role::kClient) return false;
+  const Grant* grant = state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name);
+  return grant == nullptr || grant->squashes_root;
+}
+
+void ClusterView::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
+  state_->ObserveCommitPoint(group, commit_point);
+}
+
+}  // namespace rowan

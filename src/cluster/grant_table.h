@@ -1,0 +1,30 @@
+// The topology's grants, indexed for a lookup on every request.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+class GrantTable {
+ public:
+  GrantTable() = default;
+  explicit GrantTable(const std::vector<Grant>& grants);
+
+  // The grant that names the target, or else the one for kAnyGrantTarget, or else null.
+  const Grant* FindGrant(const std::string& client_name, GrantScope scope, const std::string& target_name) const;
+
+ private:
+  struct ClientGrants {
+    absl::flat_hash_map<std::string, Grant> volumes;
+    absl::flat_hash_map<std::string, Grant> channels;
+  };
+
+  absl::flat_hash_map<std::string, ClientGrants> clients_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,42 @@
+#include "cluster/topology_change.h"
+
+#include <algorithm>
+
+namespace rowan {
+
+Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
+  uint64_t group_count = topology.placement_groups.size();
+  for (const auto& [id, group] : change.placement_groups) {
+    if (!id || id.value() > group_count + 1) {
+      return MakeError(ErrorCode::kCorrupt, "topology change names placement group {} of {}", id, group_count);
+    }
+    group_count = std::max(group_count, id.value());
+  }
+  topology.version = change.version;
+  topology.placement_groups.resize(group_count);
+  for (const auto& [id, group] : change.placement_groups) topology.placement_groups[id.value() - 1] = group;
+  for (const NodeInfo& node : change.nodes) topology.nodes[node.id] = node;
+  for (const GroupInfo& group : change.groups) topology.groups[group.id] = group;
+  if (change.grants) topology.grants = *change.grants;
+  std::ranges::copy(change.added_revoked_serials, std::back_inserter(topology.revoked_certificate_serials));
+  topology.deleted_volumes.insert(change.added_deleted_volumes.begin(), change.added_deleted_volumes.end());
+  for (const VolumeId volume : change.removed_deleted_volumes) topology.deleted_volumes.erase(volume);
+  return {};
+}
+
+std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group) {
+  std::vector<Address> addresses;
+  if (const auto found = topology.groups.find(group); found != topology.groups.end()) {
+    for (const GroupMember& member : found->second.members) addresses.push_back(member.address);
+  }
+  return addresses;
+}
+
+const NodeInfo* FindNodeByName(const Topology& topology, std::string_view name) {
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.name == name && node.state != NodeState::kRemoved) return &node;
+  }
+  return nullptr;
+}
+
+}  // namespace rowan

@@ -1,0 +1,19 @@
+// Operations on a Topology that the catalog and the nodes share, so that their copies stay identical.
+#pragma once
+
+#include <vector>
+
+#include "rpc/schema/catalog.h"
+
+namespace rowan {
+
+// kCorrupt, without any effect, if `change` names a placement group that would leave a gap.
+Status ApplyTopologyChange(const TopologyChange& change, Topology& topology);
+
+// Empty if `group` does not exist.
+std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group);
+
+// Null if no node has `name`, other than removed ones.
+const NodeInfo* FindNodeByName(const Topology& topology, std::string_view name);
+
+}  // namespace rowan
