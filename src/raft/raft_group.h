@@ -21,6 +21,8 @@ class RaftGroup {
   // Not ok after a failed read of the state machine's store. Check it after reading and before answering; the group
   // then rebuilds itself from its peers.
   virtual Status GetStorageStatus() const = 0;
+  // True while this node's disk is nearly full. Propose only commands that free space then: the rest is theirs.
+  virtual bool IsSpaceLow() const = 0;
 
   // The current term if this member leads and has applied an entry of that term; otherwise Term().
   virtual Term GetLeaderTerm() const = 0;
@@ -40,6 +42,8 @@ class RaftGroup {
   virtual void SetDesiredMembers(std::vector<GroupMember> members) = 0;
   // To the most up-to-date voter if `target` is NodeId().
   virtual Task<Status> TransferLeadership(NodeId target) = 0;
+  // The last committed entry and its term: what a reply carries for the witnesses. Cheap, unlike GetStatus.
+  virtual CommitPoint GetCommitPoint() const = 0;
   virtual GroupStatus GetStatus() const = 0;
 };
 

@@ -7,9 +7,39 @@ namespace rowan {
 
 struct RaftOptions {
   Duration heartbeat_interval = 100ms;
-  // A follower campaigns after a silence of between 1 and 2 times this value.
+  // A follower campaigns after a silence of between 1 and 1.5 times this value. A leader steps down after twice this
+  // value without a quorum.
   Duration election_timeout = 500ms;
   KeyValueStoreOptions store;
+
+  // How long the preferred leader must be caught up before leadership returns to it.
+  Duration leadership_return_delay = 5s;
+  // How long a restarted member waits for its peers before it relies on witnesses.
+  Duration peer_recovery_timeout = 1s;
+  Duration witness_timeout = 300ms;
+
+  // Of one append message and one log write. A single larger entry is sent and written alone.
+  uint64_t max_batch_bytes = 1 * kMiB;
+  // Sent to one follower and not yet durable there.
+  uint64_t max_in_flight_bytes = 4 * kMiB;
+  uint64_t max_uncommitted_bytes = 16 * kMiB;
+  // Bounds the entries in memory and on disk, and so the restart time. Up to half of it is kept for a follower that is
+  // catching up. At least 4 times max_uncommitted_bytes.
+  uint64_t max_log_bytes = 256 * kMiB;
+  // Checkpointed entries that are kept for a member that does not respond.
+  uint64_t retained_log_bytes = 16 * kMiB;
+  uint64_t segment_bytes = 4 * kMiB;
+
+  Duration checkpoint_interval = 5s;
+  // Applied log bytes or dirty store bytes that start a checkpoint before the interval ends.
+  uint64_t checkpoint_bytes = 8 * kMiB;
+  uint64_t snapshot_chunk_bytes = 1 * kMiB;
+  Duration snapshot_chunk_timeout = 10s;
+  // Disk space that one host holds back until its disk is full.
+  uint64_t reserve_bytes = 16 * kMiB;
 };
+
+// The resolution of all Raft timeouts.
+inline Duration GetTickInterval(const RaftOptions& options) { return options.heartbeat_interval / 2; }
 
 }  // namespace rowan

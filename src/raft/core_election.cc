@@ -1,0 +1,128 @@
+// Elections: pre-vote, leader stickiness and votes.
+#include <algorithm>
+
+#include "raft/raft_core.h"
+
+namespace rowan {
+namespace {
+
+// Each election without a winner extends the next one's timeout, so that voters with slow disks can finish.
+constexpr unsigned kMaxElectionTimeoutFactor = 8;
+constexpr unsigned kTimeoutFactorWithoutStore = 3;
+
+}  // namespace
+
+void RaftCore::ResetElectionTimer() {
+  const Duration timeout = config_.options.election_timeout;
+  silence_ = Duration();
+  election_deadline_ = timeout + Duration(random_() % (timeout.count() / 2 + 1));
+}
+
+void RaftCore::TickElection() {
+  // A candidate's requests have not left until its write completes.
+  if (!campaign_ || campaign_->is_pre_vote || !is_writing_) silence_ += GetTickInterval(config_.options);
+  // A voter may have refused only because it had heard the leader slightly later.
+  if (campaign_ && campaign_->is_pre_vote) SendVoteRequests();
+  CampaignIfDue();
+}
+
+void RaftCore::CampaignIfDue() {
+  if (silence_ < election_deadline_) return;
+  leader_ = {};
+  if (needs_snapshot_ && silence_ < kTimeoutFactorWithoutStore * config_.options.election_timeout) return;
+  StartPreVote(/*is_transfer=*/false);
+}
+
+void RaftCore::StartPreVote(bool is_transfer) {
+  // A member whose disk is stalled could not send its vote requests, and would only raise its term.
+  if (recovery_ || !IsOwnVoteCounted() || write_duration_ >= config_.options.election_timeout) return;
+  ResetElectionTimer();
+  campaign_ = Campaign{.is_transfer = is_transfer};
+  SendVoteRequests();
+  CountVotes();
+}
+
+void RaftCore::SendVoteRequests() {
+  const VoteRequest request{log_.last(), campaign_->is_pre_vote, campaign_->is_transfer};
+  for (const Replica& replica : log_.membership()) {
+    if (!replica.is_voter || replica.node == config_.self.node || campaign_->votes.contains(replica.node)) continue;
+    const GroupMember receiver{replica.node, replica.address};
+    request.is_pre_vote ? Send(receiver, request) : SendAfterWrite(receiver, request);
+  }
+}
+
+void RaftCore::CountVotes() {
+  const bool is_own_vote_valid = campaign_->is_pre_vote || (!is_writing_ && written_state_ == state_);
+  const bool has_won = HasQuorum(log_.membership(), [&](const Replica& voter) {
+    return voter.node == config_.self.node || campaign_->votes.contains(voter.node);
+  });
+  if (!has_won || !is_own_vote_valid) return;
+  if (!campaign_->is_pre_vote) return BecomeLeader();
+
+  Campaign campaign{.is_pre_vote = false, .restart_epochs = std::move(campaign_->restart_epochs)};
+  AdoptTerm(state_.term + 1);
+  state_.vote = config_.self.node;
+  campaign_ = std::move(campaign);
+  election_deadline_ *= std::min(++failed_election_count_, kMaxElectionTimeoutFactor);
+  CountEvent("raft_elections_total");
+  SendVoteRequests();
+}
+
+bool RaftCore::IsEligible(LogPosition candidate_last) const {
+  if (candidate_last < log_.last()) return false;
+  return !recovery_ || (recovery_->floor() && candidate_last >= *recovery_->floor());
+}
+
+void RaftCore::HandlePreVote(const RaftMessage& message, const VoteRequest& request) {
+  const bool hears_leader =
+      is_leader() || (leader_.node && silence_ + GetTickInterval(config_.options) < config_.options.election_timeout);
+  const bool is_granted =
+      message.term >= state_.term && IsEligible(request.last) && (request.is_transfer || !hears_leader);
+  // Of two simultaneous pre-candidates only one continues, which avoids most split votes.
+  if (is_granted && campaign_ && campaign_->is_pre_vote &&
+      (request.last > log_.last() || message.sender.node < config_.self.node)) {
+    StepDown();
+  }
+  Send(message.sender, VoteResponse{.is_pre_vote = true, .is_granted = is_granted, .restart_epoch = restart_epoch_});
+}
+
+void RaftCore::Handle(const RaftMessage& message, const VoteRequest& request) {
+  if (request.is_pre_vote) return HandlePreVote(message, request);
+  if (message.term < state_.term || (state_.vote && state_.vote != message.sender.node) || !IsEligible(request.last)) {
+    return Send(message.sender, VoteResponse{});
+  }
+  state_.vote = message.sender.node;
+  ResetElectionTimer();
+  SendAfterWrite(message.sender, VoteResponse{.is_granted = true, .restart_epoch = restart_epoch_});
+}
+
+void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) {
+  const NodeId voter = message.sender.node;
+  if (!campaign_ || response.is_pre_vote != campaign_->is_pre_vote ||
+      !IsVoter(log_.membership(), voter, message.sender_disk)) {
+    return;
+  }
+  if (response.is_pre_vote) {
+    campaign_->restart_epochs[voter] = response.restart_epoch;
+    if (!response.is_granted) return;
+  } else {
+    if (message.term != state_.term) return;
+    const auto epoch = campaign_->restart_epochs.find(voter);
+    if (epoch == campaign_->restart_epochs.end()) return;
+    if (!response.is_granted || epoch->second != response.restart_epoch) {
+      // The election may be split: retry soon, unless the remaining votes arrive first.
+      const Duration delay = config_.options.heartbeat_interval * failed_election_count_ * (1 + random_() % 3);
+      election_deadline_ = std::min(election_deadline_, silence_ + delay);
+      return;
+    }
+  }
+  campaign_->votes.insert(voter);
+  CountVotes();
+}
+
+void RaftCore::Handle(const RaftMessage& message, const TransferRequest&) {
+  if (message.term != state_.term || message.sender.node != leader_.node || campaign_ || needs_snapshot_) return;
+  StartPreVote(/*is_transfer=*/true);
+}
+
+}  // namespace rowan

@@ -1,0 +1,133 @@
+// The leader's decisions: commitment, membership changes and leadership transfer.
+#include "base/log.h"
+#include "raft/raft_core.h"
+
+namespace rowan {
+namespace {
+
+// Leaves room in one message for a batch of smaller entries and the header.
+constexpr uint64_t kMaxCommandBytes = kMaxMessageBytes - 4 * kMiB;
+
+}  // namespace
+
+void RaftCore::BecomeLeader() {
+  replicator_.emplace(config_.options, log_, config_.self.node, campaign_->restart_epochs);
+  campaign_.reset();
+  leader_ = config_.self;
+  failed_election_count_ = 0;
+  time_since_transfer_ = config_.options.leadership_return_delay;
+  log_.Append({state_.term, Empty{}});
+  CountEvent("raft_elections_won_total");
+  LogInfo("group {}: leader of term {} from index {}", config_.group, state_.term, log_.last_index());
+}
+
+Result<LogIndex> RaftCore::Propose(Buffer command) {
+  ROWAN_CHECK(is_leader());
+  if (command.size() > kMaxCommandBytes) {
+    return MakeError(ErrorCode::kTooLarge, "command of {} bytes exceeds the limit of {}", command.size(),
+                     kMaxCommandBytes);
+  }
+  if (transfer_target_) {
+    return MakeError(ErrorCode::kUnavailable, "group {} is transferring leadership to node {}", config_.group,
+                     transfer_target_);
+  }
+  if (IsLogFull() || log_.GetBytesAfter(commit_index_) >= config_.options.max_uncommitted_bytes) {
+    CountEvent("raft_refused_proposals_total");
+    return MakeError(ErrorCode::kUnavailable, "the log of group {} is full: {} bytes, of which {} are uncommitted",
+                     config_.group, log_.GetBytesAfter(LogIndex()), log_.GetBytesAfter(commit_index_));
+  }
+  log_.Append({state_.term, std::move(command)});
+  return log_.last_index();
+}
+
+void RaftCore::Handle(const RaftMessage& message, const AppendResponse& response) {
+  if (!is_leader() || message.term != state_.term) return;
+  replicator_->HandleResponse(message.sender.node, message.sender_disk, response);
+  AdvanceCommitIndex();
+}
+
+void RaftCore::AdvanceCommitIndex() {
+  const LogIndex index = replicator_->GetQuorumIndex();
+  // An entry of an earlier term may still be overwritten, however many members have it.
+  if (index > commit_index_ && log_.GetPosition(index).term == state_.term) commit_index_ = index;
+}
+
+void RaftCore::TickLeader() {
+  const Duration elapsed = GetTickInterval(config_.options);
+  replicator_->Tick(elapsed, commit_index_);
+  if (!replicator_->HasRecentQuorum()) {
+    CountEvent("raft_quorum_losses_total");
+    return StepDown();
+  }
+  time_since_transfer_ += elapsed;
+  if (time_since_transfer_ > config_.options.election_timeout) transfer_target_ = NodeId();
+  // A change that precedes the first commit of the term could race with an uncommitted change of an earlier leader.
+  const bool is_settled =
+      log_.GetPosition(commit_index_).term == state_.term && log_.membership_index() <= commit_index_;
+  if (!is_settled || transfer_target_) return;
+  ChangeMembership();
+  if (log_.membership_index() <= commit_index_) TransferIfBeneficial();
+}
+
+void RaftCore::ChangeMembership() {
+  std::optional<Membership> next = PlanMembershipChange(log_.membership(), desired_members_, config_.self.node,
+                                                        [this](NodeId node) { return replicator_->GetHealth(node); });
+  if (!next) return;
+  LogInfo("group {}: membership changes to {} voters and {} learners", config_.group, CountVoters(*next),
+          next->size() - CountVoters(*next));
+  log_.Append({state_.term, *std::move(next)});
+  replicator_->UpdateFollowers();
+  CountEvent("raft_membership_changes_total");
+}
+
+void RaftCore::TransferIfBeneficial() {
+  const RaftOptions& options = config_.options;
+  // A transfer refuses proposals while it lasts, so a failed one is not repeated at once.
+  if (time_since_transfer_ < options.leadership_return_delay) return;
+  const bool is_disk_stalled = write_duration_ >= 2 * options.election_timeout && commit_index_ > log_.durable_index();
+  if (needs_snapshot_ || is_disk_stalled || !IsDesired(desired_members_, config_.self.node)) {
+    (void)BeginTransfer(NodeId());
+  } else if (preferred_leader_ != config_.self.node &&
+             replicator_->GetCaughtUpDuration(preferred_leader_) >= options.leadership_return_delay) {
+    (void)BeginTransfer(preferred_leader_);
+  }
+}
+
+NodeId RaftCore::ChooseSuccessor() const {
+  NodeId best;
+  for (const Replica& replica : log_.membership()) {
+    if (!replica.is_voter || replica.node == config_.self.node || !IsDesired(desired_members_, replica.node) ||
+        !replicator_->GetHealth(replica.node).is_caught_up) {
+      continue;
+    }
+    if (replicator_->GetDurableIndex(replica.node) > replicator_->GetDurableIndex(best)) best = replica.node;
+  }
+  return best;
+}
+
+Status RaftCore::BeginTransfer(NodeId target) {
+  ROWAN_CHECK(is_leader() && target != config_.self.node);
+  if (!target) target = ChooseSuccessor();
+  if (!target) return MakeError(ErrorCode::kUnavailable, "no other voter of group {} is caught up", config_.group);
+  const Replica* replica = FindReplica(log_.membership(), target);
+  if (replica == nullptr || !replica->is_voter) {
+    return MakeError(ErrorCode::kInvalidArgument, "node {} is not a voter of group {}", target, config_.group);
+  }
+  transfer_target_ = target;
+  time_since_transfer_ = Duration();
+  is_transfer_request_sent_ = false;
+  CountEvent("raft_leadership_transfers_total");
+  return {};
+}
+
+// Waiting for the commit as well gives every pending proposal a definite result.
+void RaftCore::ContinueTransfer() {
+  if (!transfer_target_ || is_transfer_request_sent_ || commit_index_ < log_.last_index() ||
+      replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) {
+    return;
+  }
+  is_transfer_request_sent_ = true;
+  Send({transfer_target_, FindReplica(log_.membership(), transfer_target_)->address}, TransferRequest{});
+}
+
+}  // namespace rowan

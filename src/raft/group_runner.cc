@@ -1,0 +1,202 @@
+#include "raft/group_runner.h"
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+// Entries applied before other events get a turn.
+constexpr size_t kMaxEntriesPerStep = 256;
+
+}  // namespace
+
+GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConfig& config)
+    : store(std::move(opened_store)),
+      cache(*store.records),
+      machine(config.create_state_machine(cache)),
+      applied(store.checkpoint.position) {}
+
+GroupRunner::GroupRunner(HostContext& host, GroupConfig config)
+    : host_(host),
+      config_(std::move(config)),
+      store_directory_(host.runtime.disk(), fmt::format("raft/{}", config_.id), host.options.store),
+      snapshot_receiver_(store_directory_),
+      applied_entry_count_(host.runtime.metrics().GetValue("raft_applied_entries_total")),
+      log_write_count_(host.runtime.metrics().GetValue("raft_log_writes_total")) {}
+
+Task<Status> GroupRunner::Start() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await OpenStorage());
+  tasks_.Spawn(RunSteps());
+  tasks_.Spawn(ReopenAfterFailures());
+  co_return Status();
+}
+
+void GroupRunner::Tick() {
+  if (!is_running()) return;
+  core_->Tick();
+  RunStep();
+  if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
+}
+
+void GroupRunner::Receive(RaftMessage message) {
+  if (!is_running()) return;
+  core_->Receive(std::move(message));
+  ScheduleStep();
+}
+
+void GroupRunner::ScheduleStep() {
+  is_step_scheduled_ = true;
+  step_scheduled_.NotifyAll();
+}
+
+Task<> GroupRunner::RunSteps() {
+  while (true) {
+    while (!is_step_scheduled_) co_await step_scheduled_.Wait();
+    co_await host_.runtime.Yield();
+    is_step_scheduled_ = false;
+    if (is_running()) RunStep();
+  }
+}
+
+void GroupRunner::RunStep() {
+  for (const OutgoingMessage& outgoing : core_->TakeMessages())
+    host_.rpc_client.Send(outgoing.address, outgoing.message);
+  if (core_->NeedsWrite()) write_needed_.NotifyAll();
+  if (witness_query_.size() == 0 && core_->NeedsWitnesses()) witness_query_.Spawn(QueryWitnesses());
+  ApplyCommitted();
+  if (!state_->cache.status().ok()) return Fail(state_->cache.status());
+  PublishLeadership();
+  if (!core_->is_leader()) return snapshot_senders_.Cancel();
+
+  Replicator& replicator = core_->replicator();
+  if (std::exchange(confirmed_round_, replicator.GetConfirmedRound()) != replicator.GetConfirmedRound()) {
+    read_progressed_.NotifyAll();
+  }
+  for (GroupMember& receiver : replicator.TakeSnapshotReceivers()) {
+    snapshot_senders_.Spawn(SendSnapshotTo(std::move(receiver)));
+  }
+}
+
+void GroupRunner::ApplyCommitted() {
+  LogPosition& applied = state_->applied;
+  if (!has_store() || is_installing_snapshot_ || applied.index >= core_->commit_index()) return;
+  const LogIndex last_index = std::min(core_->commit_index(), applied.index + kMaxEntriesPerStep);
+  while (applied.index < last_index) {
+    const LogIndex index = applied.index + 1;
+    const LogEntry& entry = core_->log().GetEntry(index);
+    const Buffer* command = std::get_if<Buffer>(&entry.content);
+    std::any result = command ? state_->machine->Apply(index, *command) : std::any();
+    if (!state_->cache.status().ok()) return;  // The result rests on a failed read.
+    applied = {entry.term, index};
+    ++applied_entry_count_;
+    if (!proposals_.empty() && proposals_.front().position == applied) {
+      proposals_.front().result.Set(std::move(result));
+      proposals_.pop_front();
+    }
+  }
+  if (applied.index < core_->commit_index()) {
+    ScheduleStep();
+  }
+  read_progressed_.NotifyAll();
+  if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
+}
+
+void GroupRunner::PublishLeadership() {
+  const Term term = GetLeaderTerm();
+  if (std::exchange(published_leader_term_, term) == term) return;
+  for (const Proposal& proposal : std::exchange(proposals_, {})) {
+    proposal.result.Set(MakeError(ErrorCode::kOutcomeUnknown,
+                                  "leadership of group {} ended before index {} was applied", config_.id,
+                                  proposal.position.index));
+  }
+  read_progressed_.NotifyAll();
+  leadership_changed_.NotifyAll();
+}
+
+Term GroupRunner::GetLeaderTerm() const {
+  return core_->is_leader() && state_->applied.term == core_->term() ? core_->term() : Term();
+}
+
+Status GroupRunner::MakeNotLeaderError() const {
+  return {ErrorCode::kNotLeader, core_->is_leader() ? Address() : core_->leader().address};
+}
+
+Task<Result<std::any>> GroupRunner::Propose(Buffer command) {
+  if (!GetLeaderTerm()) co_return MakeNotLeaderError();
+  ROWAN_CO_ASSIGN_OR_RETURN(const LogIndex index, core_->Propose(std::move(command)));
+  proposals_.push_back({{core_->term(), index}});
+  ScheduleStep();
+  co_return co_await proposals_.back().result.Take();
+}
+
+Task<Status> GroupRunner::ConfirmLeadership() {
+  const Term term = GetLeaderTerm();
+  if (!term) co_return MakeNotLeaderError();
+  const LogIndex read_index = core_->commit_index();
+  const uint64_t round = core_->replicator().RequestRound();
+  ScheduleStep();
+  while (confirmed_round_ < round || state_->applied.index < read_index) {
+    co_await read_progressed_.Wait();
+    if (GetLeaderTerm() != term) co_return MakeNotLeaderError();
+  }
+  co_return Status();
+}
+
+void GroupRunner::SetDesiredMembers(std::vector<GroupMember> members) {
+  desired_members_ = members;
+  core_->SetDesiredMembers(std::move(members));
+}
+
+Task<Status> GroupRunner::TransferLeadership(NodeId target) {
+  const Term term = GetLeaderTerm();
+  if (!term) co_return MakeNotLeaderError();
+  if (target == host_.self.node) co_return Status();
+  ROWAN_CO_RETURN_IF_ERROR(core_->BeginTransfer(target));
+  ScheduleStep();
+  while (GetLeaderTerm() == term) {
+    if (!core_->is_transferring()) {
+      co_return MakeError(ErrorCode::kUnavailable, "the leadership transfer of group {} timed out", config_.id);
+    }
+    co_await WaitUntil(host_.runtime, leadership_changed_, host_.runtime.Now() + host_.options.heartbeat_interval);
+  }
+  co_return Status();
+}
+
+Task<> GroupRunner::QueryWitnesses() {
+  std::vector<Task<Result<CommitPoint>>> calls;
+  for (const Address& address : host_.list_witnesses ? host_.list_witnesses() : std::vector<Address>()) {
+    calls.push_back(host_.rpc_client.Call(address, GetWitnessRecordRequest{config_.id}, host_.options.witness_timeout));
+  }
+  WitnessReport report{.witness_count = calls.size()};
+  for (const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
+    if (!record.ok()) continue;
+    ++report.response_count;
+    report.highest = std::max(report.highest, *record);
+  }
+  core_->RecordWitnesses(report);
+  ScheduleStep();
+  co_await host_.runtime.Sleep(host_.options.witness_timeout);  // Delays the next query.
+}
+
+Status GroupRunner::GetStorageStatus() const {
+  if (!is_running()) return failure_;
+  if (has_store()) return state_->cache.status();
+  return MakeError(ErrorCode::kUnavailable, "the store of group {} is corrupt or missing; waiting for a snapshot",
+                   config_.id);
+}
+
+CommitPoint GroupRunner::GetCommitPoint() const {
+  return {core_->log().GetPosition(core_->commit_index()).term, core_->commit_index()};
+}
+
+GroupStatus GroupRunner::GetStatus() const {
+  GroupStatus status{config_.id, core_->leader().node, GetCommitPoint(), state_->applied.index};
+  for (const Replica& replica : core_->log().membership()) {
+    (replica.is_voter ? status.voters : status.learners).push_back(replica.node);
+  }
+  const Status storage = GetStorageStatus();
+  status.blocked_reason = storage.ok() ? core_->GetBlockedReason() : storage.ToString();
+  return status;
+}
+
+}  // namespace rowan

@@ -1,0 +1,136 @@
+// Connects one RaftCore to the disk, the network and the state machine. group_runner.cc has proposals, reads and the
+// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots.
+//
+// Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
+// Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
+// after its replacement is durable.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "raft/raft_core.h"
+#include "raft/raft_host.h"
+#include "raft/segmented_log.h"
+#include "raft/snapshot_transfer.h"
+#include "raft/space_reserve.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+// What the groups of one host share.
+struct HostContext {
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  GroupMember self;
+  RaftOptions options;
+  RaftHost::WitnessLister list_witnesses;
+  SpaceReserve reserve;
+};
+
+class GroupRunner : public RaftGroup {
+ public:
+  GroupRunner(HostContext& host, GroupConfig config);
+
+  // Nothing else may be called until it has succeeded.
+  Task<Status> Start();
+  void Tick();
+  void Receive(RaftMessage message);
+  Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);
+
+  GroupId id() const override { return config_.id; }
+  StateMachine& state_machine() override { return *state_->machine; }
+  Status GetStorageStatus() const override;
+  bool IsSpaceLow() const override { return host_.reserve.is_space_low(); }
+  Term GetLeaderTerm() const override;
+  WaitQueue& leadership_changed() override { return leadership_changed_; }
+  Status MakeNotLeaderError() const override;
+  Task<Result<std::any>> Propose(Buffer command) override;
+  Task<Status> ConfirmLeadership() override;
+  void SetDesiredMembers(std::vector<GroupMember> members) override;
+  Task<Status> TransferLeadership(NodeId target) override;
+  CommitPoint GetCommitPoint() const override;
+  GroupStatus GetStatus() const override;
+
+ private:
+  // A store and what is built on it.
+  struct AppliedState {
+    AppliedState(StateStore opened_store, const GroupConfig& config);
+
+    StateStore store;
+    WriteBehindStore cache;
+    std::unique_ptr<StateMachine> machine;
+    LogPosition applied;
+  };
+
+  struct Proposal {
+    LogPosition position;
+    Future<Result<std::any>> result;
+  };
+
+  bool is_running() const { return failure_.ok(); }
+  bool has_store() const { return state_->store.generation != 0; }
+  void CountEvent(const char* metric_name) { ++host_.runtime.metrics().GetValue(metric_name); }
+
+  void ScheduleStep();
+  Task<> RunSteps();
+  void RunStep();
+  void ApplyCommitted();
+  void PublishLeadership();
+  Task<> QueryWitnesses();
+
+  Task<Status> OpenStorage();
+  Task<> ReopenAfterFailures();
+  void Fail(Status error);
+  Task<> WriteLog();
+  bool IsCheckpointDue() const;
+  Task<> RunCheckpoints();
+  Task<Status> WriteCheckpoint();
+  Task<> WaitForSpace();
+  Task<> SendSnapshotTo(GroupMember receiver);
+  Task<Status> InstallSnapshot();
+
+  HostContext& host_;
+  GroupConfig config_;
+  std::vector<GroupMember> desired_members_;
+  // Not ok while the member is stopped.
+  Status failure_;
+  WaitQueue failed_;
+
+  StoreDirectory store_directory_;
+  SnapshotReceiver snapshot_receiver_;
+  std::unique_ptr<SegmentedLog> log_;
+  std::unique_ptr<AppliedState> state_;
+  std::unique_ptr<RaftCore> core_;
+  // Held to write to a store or to replace it.
+  Semaphore store_mutex_{1};
+  bool is_installing_snapshot_ = false;
+  bool has_older_stores_ = true;
+  TimePoint snapshot_chunk_time_;
+  TimePoint checkpoint_time_;
+  // A snapshot waits for a checkpoint at this index.
+  LogIndex required_checkpoint_index_;
+
+  bool is_step_scheduled_ = false;
+  Term published_leader_term_;
+  uint64_t confirmed_round_ = 0;
+  std::deque<Proposal> proposals_;
+  uint64_t& applied_entry_count_;
+  uint64_t& log_write_count_;
+
+  WaitQueue step_scheduled_;
+  WaitQueue write_needed_;
+  WaitQueue checkpoint_needed_;
+  WaitQueue checkpoint_completed_;
+  WaitQueue read_progressed_;
+  WaitQueue leadership_changed_;
+
+  // They end by themselves after a failure, because a cancelled write could take effect after the files are reopened.
+  TaskGroup disk_tasks_;
+  TaskGroup snapshot_senders_;
+  TaskGroup witness_query_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,240 @@
+#include "raft/raft_core.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+// A member that relies on witnesses skips between this many terms and twice as many, so that it does not vote again in
+// a term in which it has forgotten its vote.
+constexpr uint64_t kMinSkippedTermCount = 1000;
+// Votes that wait for a stalled disk. Dropping one equals losing the message.
+constexpr size_t kMaxHeldMessageCount = 64;
+
+void MoveMessages(std::vector<OutgoingMessage>& source, std::vector<OutgoingMessage>& destination) {
+  std::ranges::move(source, std::back_inserter(destination));
+  source.clear();
+}
+
+}  // namespace
+
+RaftCore::RaftCore(CoreConfig config, LogBatch recovered, Metrics& metrics)
+    : config_(std::move(config)),
+      metrics_(metrics),
+      random_(config_.random_seed),
+      preferred_leader_(config_.initial_members.empty() ? NodeId() : config_.initial_members.front().node),
+      state_(recovered.state),
+      log_(std::move(recovered.base), std::move(recovered.entries)),
+      commit_index_(log_.base_index()),
+      written_state_(state_),
+      incarnation_(random_()),
+      restart_epoch_(random_()) {
+  if (!state_.disk && config_.is_bootstrap && !log_.last_index()) {
+    state_.disk = kBootstrapDisk;
+    log_.Append({kBootstrapPosition.term, MakeBootstrapMembership(config_.initial_members)});
+  }
+  if (log_.last().term > state_.term) AdoptTerm(log_.last().term);
+  if (state_.disk) {
+    // A founding voter recovers too, so that formatting a node twice is no worse than a rollback of its disk.
+    recovery_.emplace(config_.options, log_, config_.self.node, state_.lost_position);
+  } else {
+    state_.disk = DiskId(std::max(random_(), kBootstrapDisk.value() + 1));
+  }
+  ResetElectionTimer();
+  if (preferred_leader_ == config_.self.node) election_deadline_ = Duration();
+  UpdateRecovery();
+  SendRecoveryRequests();
+}
+
+void RaftCore::Tick() {
+  const Duration elapsed = GetTickInterval(config_.options);
+  if (is_writing_) write_duration_ += elapsed;
+  if (recovery_) recovery_->Tick(elapsed);
+  UpdateRecovery();
+  SendRecoveryRequests();
+  is_leader() ? TickLeader() : TickElection();
+  CompactLog();
+}
+
+void RaftCore::Receive(RaftMessage message) {
+  if (message.receiver != config_.self.node || message.sender.node == config_.self.node) return;
+  const auto* vote_request = std::get_if<VoteRequest>(&message.body);
+  const bool is_inquiry =
+      std::holds_alternative<RecoveryRequest>(message.body) || (vote_request && vote_request->is_pre_vote);
+  if (message.term > state_.term && !is_inquiry) AdoptTerm(message.term);
+  std::visit([&](auto& body) { Handle(message, body); }, message.body);
+}
+
+std::vector<OutgoingMessage> RaftCore::TakeMessages() {
+  if (is_leader()) {
+    replicator_->SendRequests(commit_index_, [this](const GroupMember& receiver, AppendRequest request) {
+      Send(receiver, std::move(request));
+    });
+    ContinueTransfer();
+  } else if (leader_.node && !follower_.is_diverged) {
+    const AppendResponse response = MakeAppendResponse();
+    if (std::exchange(follower_.is_response_due, false) || response.durable_index > follower_.reported_durable_index) {
+      follower_.reported_durable_index = response.durable_index;
+      Send(leader_, response);
+    }
+  }
+  return std::exchange(ready_messages_, {});
+}
+
+void RaftCore::Send(const GroupMember& receiver, RaftMessage::Body body) {
+  ready_messages_.push_back(
+      {receiver.address, {config_.group, receiver.node, config_.self, state_.disk, state_.term, std::move(body)}});
+}
+
+void RaftCore::SendAfterWrite(const GroupMember& receiver, RaftMessage::Body body) {
+  if (messages_after_next_write_.size() >= kMaxHeldMessageCount) return;
+  Send(receiver, std::move(body));
+  messages_after_next_write_.push_back(std::move(ready_messages_.back()));
+  ready_messages_.pop_back();
+}
+
+bool RaftCore::NeedsWrite() const {
+  return !is_writing_ &&
+         (log_.durable_index() < log_.last_index() || state_ != written_state_ || !messages_after_next_write_.empty());
+}
+
+LogBatch RaftCore::BeginWrite() {
+  ROWAN_CHECK(!is_writing_);
+  is_writing_ = true;
+  written_state_ = state_;
+  LogBatch batch{state_, log_.base(), log_.GetPosition(log_.durable_index()),
+                 log_.BeginWrite(config_.options.max_batch_bytes)};
+  if (batch.GetLastPosition() == log_.last()) MoveMessages(messages_after_next_write_, messages_after_current_write_);
+  return batch;
+}
+
+void RaftCore::CompleteWrite() {
+  is_writing_ = false;
+  write_duration_ = Duration();
+  log_.CompleteWrite();
+  MoveMessages(messages_after_current_write_, ready_messages_);
+  if (is_leader()) AdvanceCommitIndex();
+  if (campaign_) CountVotes();
+  UpdateRecovery();
+}
+
+void RaftCore::AdoptTerm(Term term) {
+  StepDown();
+  state_.term = term;
+  state_.vote = NodeId();
+  follower_ = {};
+}
+
+void RaftCore::StepDown() {
+  if (is_leader()) LogInfo("group {}: no longer the leader of term {}", config_.group, state_.term);
+  if (is_leader() || campaign_) ResetElectionTimer();
+  replicator_.reset();
+  campaign_.reset();
+  leader_ = {};
+  transfer_target_ = NodeId();
+}
+
+void RaftCore::RecordCheckpoint(const LogBase& checkpoint) {
+  ROWAN_CHECK(checkpoint.position.index >= log_.base_index());
+  if (!log_.Contains(checkpoint.position)) {
+    StepDown();
+    if (checkpoint.position.term > state_.term) AdoptTerm(checkpoint.position.term);
+    log_.Reset(checkpoint);
+    commit_index_ = LogIndex();
+    follower_.matched_index = follower_.reported_durable_index = LogIndex();
+  }
+  checkpoint_index_ = checkpoint.position.index;
+  commit_index_ = std::max(commit_index_, checkpoint_index_);
+  CompactLog();
+}
+
+void RaftCore::CompactLog() {
+  LogIndex index = log_.base_index();
+  const auto is_expendable = [&](LogIndex replicated_index, uint64_t retained_bytes) {
+    return index < replicated_index || log_.GetBytesAfter(index) > retained_bytes;
+  };
+  const LogIndex all_index = is_leader() ? replicator_->GetReplicatedIndex(false) : follower_.replicated_index;
+  const LogIndex responsive_index = is_leader() ? replicator_->GetReplicatedIndex(true) : log_.last_index();
+  while (index < checkpoint_index_ && is_expendable(all_index, config_.options.retained_log_bytes) &&
+         is_expendable(responsive_index, config_.options.max_log_bytes / 2)) {
+    ++index;
+  }
+  log_.CompactThrough(index);
+}
+
+void RaftCore::SetDesiredMembers(std::vector<GroupMember> members) {
+  desired_members_ = std::move(members);
+  if (!desired_members_.empty()) preferred_leader_ = desired_members_.front().node;
+}
+
+std::string RaftCore::GetBlockedReason() const {
+  if (follower_.is_diverged) {
+    return fmt::format("the log of leader {} contradicts entries that are committed here, up to index {}", leader_.node,
+                       commit_index_);
+  }
+  if (recovery_) return recovery_->DescribeWait();
+  return IsOwnVoteCounted() ? "" : "not a voter until the leader has brought this disk up to date";
+}
+
+void RaftCore::SendRecoveryRequests() {
+  if (!recovery_) return;
+  std::map<NodeId, Address> peers;
+  for (const GroupMember& member : config_.initial_members) peers[member.node] = member.address;
+  for (const Replica& replica : recovery_->GetNewestMembership()) peers[replica.node] = replica.address;
+  peers.erase(config_.self.node);
+  for (const auto& [node, address] : peers) Send({node, address}, RecoveryRequest{incarnation_});
+}
+
+void RaftCore::Handle(const RaftMessage& message, const RecoveryRequest& request) {
+  if (std::exchange(peer_incarnations_[message.sender.node], request.incarnation) != request.incarnation) {
+    restart_epoch_ = random_();
+    if (is_leader()) replicator_->DiscardAcknowledgements();
+  }
+  Send(message.sender, RecoveryResponse{.incarnation = request.incarnation,
+                                        .last = log_.last(),
+                                        .committed = log_.GetPosition(commit_index_),
+                                        .membership = log_.membership(),
+                                        .is_recovering = recovery_.has_value(),
+                                        .is_damaged = state_.lost_position != LogPosition()});
+}
+
+void RaftCore::Handle(const RaftMessage& message, RecoveryResponse& response) {
+  if (!recovery_ || response.incarnation != incarnation_) return;
+  recovery_->RecordPeer(message.sender.node, message.sender_disk, std::move(response));
+  UpdateRecovery();
+}
+
+void RaftCore::RecordWitnesses(const WitnessReport& report) {
+  if (!recovery_) return;
+  recovery_->RecordWitnesses(report);
+  UpdateRecovery();
+}
+
+void RaftCore::UpdateRecovery() {
+  if (!recovery_) return;
+  const bool had_floor = recovery_->floor().has_value();
+  recovery_->UpdateFloor();
+  const std::optional<LogPosition> floor = recovery_->floor();
+  if (!floor) return;
+  if (!had_floor) {
+    if (floor->term > state_.term) AdoptTerm(floor->term);
+    if (recovery_->relies_on_witnesses()) {
+      AdoptTerm(state_.term + kMinSkippedTermCount + random_() % kMinSkippedTermCount);
+      CountEvent("raft_witness_recoveries_total");
+      LogWarning("group {}: too few peers respond; the witnesses require index {} of term {}", config_.group,
+                 floor->index, floor->term);
+    }
+    // This member may have voted in the current term.
+    if (!state_.vote) state_.vote = config_.self.node;
+    follower_.is_response_due = true;
+  }
+  if (log_.GetPosition(log_.durable_index()) < *floor) return;
+  recovery_.reset();
+  state_.lost_position = {};
+  CampaignIfDue();
+}
+
+}  // namespace rowan

@@ -1,0 +1,178 @@
+// The Raft protocol of one member, without I/O: messages, ticks and completed writes go in; messages, log writes and
+// the commit index come out. raft_core.cc has the inputs, the outputs and restart recovery, and core_election.cc,
+// core_follower.cc and core_leader.cc have the roles.
+//
+// Time is the sum of the ticks, so a stall of this member's own event loop counts as one tick. Votes leave only after
+// the hard state and the log that they rest on are durable. A leader sends entries while it writes them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "raft/log_batch.h"
+#include "raft/memory_log.h"
+#include "raft/replicator.h"
+#include "raft/restart_recovery.h"
+#include "runtime/metrics.h"
+
+namespace rowan {
+
+struct CoreConfig {
+  GroupId group;
+  GroupMember self;
+  // Peers to contact besides those in the log. The first is the preferred leader.
+  std::vector<GroupMember> initial_members;
+  // Formats an empty log as a founding voter, instead of a learner.
+  bool is_bootstrap = false;
+  uint64_t random_seed = 0;
+  RaftOptions options;
+};
+
+struct OutgoingMessage {
+  Address address;
+  RaftMessage message;
+};
+
+class RaftCore {
+ public:
+  // `recovered` comes from MergeBatches.
+  RaftCore(CoreConfig config, LogBatch recovered, Metrics& metrics);
+  RaftCore(const RaftCore&) = delete;
+  RaftCore& operator=(const RaftCore&) = delete;
+
+  // Call it every GetTickInterval.
+  void Tick();
+  void Receive(RaftMessage message);
+  std::vector<OutgoingMessage> TakeMessages();
+
+  // One write is in progress at a time. After a failed one, the core must be replaced.
+  bool NeedsWrite() const;
+  LogBatch BeginWrite();
+  void CompleteWrite();
+
+  // The state machine's store is durable up to `checkpoint`, by a local checkpoint or by a snapshot. Requires
+  // checkpoint.position.index >= log().base_index().
+  void RecordCheckpoint(const LogBase& checkpoint);
+  // A member without a usable store still votes and replicates. It leads only to hand its log to another member.
+  void SetNeedsSnapshot(bool needs_snapshot) { needs_snapshot_ = needs_snapshot; }
+
+  bool NeedsWitnesses() const { return recovery_ && recovery_->NeedsWitnesses(); }
+  void RecordWitnesses(const WitnessReport& report);
+  void SetDesiredMembers(std::vector<GroupMember> members);
+  void StepDown();
+
+  // These require is_leader().
+  Result<LogIndex> Propose(Buffer command);
+  Status BeginTransfer(NodeId target);
+  bool is_transferring() const { return static_cast<bool>(transfer_target_); }
+  Replicator& replicator() { return *replicator_; }
+
+  bool is_leader() const { return replicator_.has_value(); }
+  Term term() const { return state_.term; }
+  // Empty if unknown.
+  const GroupMember& leader() const { return leader_; }
+  LogIndex commit_index() const { return commit_index_; }
+  const MemoryLog& log() const { return log_; }
+  // Why this member does not vote; empty if it does.
+  std::string GetBlockedReason() const;
+
+ private:
+  struct Campaign {
+    bool is_pre_vote = true;
+    bool is_transfer = false;
+    std::set<NodeId> votes;
+    // From the pre-votes. A vote counts only if no restart has changed the voter's epoch since.
+    std::map<NodeId, uint64_t> restart_epochs;
+  };
+
+  void Send(const GroupMember& receiver, RaftMessage::Body body);
+  void SendAfterWrite(const GroupMember& receiver, RaftMessage::Body body);
+  void AdoptTerm(Term term);
+  void CompactLog();
+  bool IsOwnVoteCounted() const { return IsVoter(log_.membership(), config_.self.node, state_.disk); }
+  void CountEvent(const char* metric_name) { ++metrics_.GetValue(metric_name); }
+
+  void SendRecoveryRequests();
+  void UpdateRecovery();
+  void Handle(const RaftMessage& message, const RecoveryRequest& request);
+  void Handle(const RaftMessage& message, RecoveryResponse& response);
+
+  void TickElection();
+  void ResetElectionTimer();
+  void CampaignIfDue();
+  void StartPreVote(bool is_transfer);
+  void SendVoteRequests();
+  void CountVotes();
+  bool IsEligible(LogPosition candidate_last) const;
+  void Handle(const RaftMessage& message, const VoteRequest& request);
+  void HandlePreVote(const RaftMessage& message, const VoteRequest& request);
+  void Handle(const RaftMessage& message, const VoteResponse& response);
+  void Handle(const RaftMessage& message, const TransferRequest& request);
+
+  void Handle(const RaftMessage& message, AppendRequest& request);
+  bool ConflictsWithCommitted(const AppendRequest& request) const;
+  void AppendEntries(AppendRequest& request);
+  AppendResponse MakeAppendResponse() const;
+  bool IsLogFull() const { return log_.GetBytesAfter(LogIndex()) >= config_.options.max_log_bytes; }
+
+  void BecomeLeader();
+  void TickLeader();
+  void Handle(const RaftMessage& message, const AppendResponse& response);
+  void AdvanceCommitIndex();
+  void ChangeMembership();
+  void TransferIfBeneficial();
+  NodeId ChooseSuccessor() const;
+  void ContinueTransfer();
+
+  const CoreConfig config_;
+  Metrics& metrics_;
+  std::mt19937_64 random_;
+  std::vector<GroupMember> desired_members_;
+  NodeId preferred_leader_;
+
+  HardState state_;
+  MemoryLog log_;
+  LogIndex commit_index_;
+  LogIndex checkpoint_index_;
+  bool needs_snapshot_ = false;
+
+  // The last state that was given to a write.
+  HardState written_state_;
+  bool is_writing_ = false;
+  Duration write_duration_{};
+  std::vector<OutgoingMessage> ready_messages_;
+  std::vector<OutgoingMessage> messages_after_next_write_;
+  std::vector<OutgoingMessage> messages_after_current_write_;
+
+  const uint64_t incarnation_;
+  uint64_t restart_epoch_;
+  std::map<NodeId, uint64_t> peer_incarnations_;
+  std::optional<RestartRecovery> recovery_;
+
+  GroupMember leader_;
+  Duration silence_{};
+  Duration election_deadline_{};
+  std::optional<Campaign> campaign_;
+  unsigned failed_election_count_ = 0;
+
+  // What this member knows as the follower of the current term's leader.
+  struct FollowerState {
+    uint64_t round = 0;
+    LogIndex matched_index;
+    LogIndex reported_durable_index;
+    LogIndex replicated_index;
+    bool is_response_due = false;
+    bool is_diverged = false;
+  } follower_;
+
+  std::optional<Replicator> replicator_;
+  NodeId transfer_target_;
+  Duration time_since_transfer_{};
+  bool is_transfer_request_sent_ = false;
+};
+
+}  // namespace rowan

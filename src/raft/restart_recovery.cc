@@ -1,0 +1,98 @@
+#include "raft/restart_recovery.h"
+
+#include <algorithm>
+
+#include "raft/membership.h"
+
+namespace rowan {
+
+void RestartRecovery::RecordPeer(NodeId node, DiskId disk, RecoveryResponse response) {
+  committed_ = std::max(committed_, response.committed);
+  peers_[node] = {disk, std::move(response), now_};
+}
+
+void RestartRecovery::RecordWitnesses(const WitnessReport& report) {
+  committed_ = std::max(committed_, LogPosition{report.highest.term, report.highest.commit_index});
+  witnesses_ = report;
+}
+
+const Membership& RestartRecovery::GetNewestMembership() const {
+  const RecoveryResponse* newest = nullptr;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.response.last > (newest ? newest->last : log_.last())) newest = &peer.response;
+  }
+  return newest ? newest->membership : log_.membership();
+}
+
+RestartRecovery::Tally RestartRecovery::CountPeers() const {
+  Tally tally;
+  for (const Replica& replica : GetNewestMembership()) {
+    if (!replica.is_voter) continue;
+    ++tally.voter_count;
+    if (replica.node == self_) continue;
+    ++tally.peer_count;
+    const auto found = peers_.find(replica.node);
+    if (found == peers_.end() || found->second.disk != replica.disk) continue;
+    const RecoveryResponse& response = found->second.response;
+    tally.undamaged_count += !response.is_damaged;
+    tally.recovered_count += !response.is_recovering;
+    tally.highest = std::max(tally.highest, response.last);
+    if (now_ - found->second.receive_time > options_.election_timeout) continue;
+    ++tally.reachable_count;
+    tally.highest_reachable = std::max(tally.highest_reachable, response.last);
+  }
+  // A majority that excludes this member intersects each quorum, of this membership or the next, in another member.
+  tally.required_count = std::min(tally.voter_count / 2 + 1, tally.peer_count);
+  return tally;
+}
+
+bool RestartRecovery::ArePeersSufficient(const Tally& tally) const {
+  if (tally.voter_count == 0) return false;
+  const bool is_first_start = std::max({log_.last(), lost_position_, tally.highest}) == kBootstrapPosition;
+  if (is_first_start && tally.undamaged_count >= tally.voter_count / 2) return true;
+  if (tally.peer_count > 0 && tally.recovered_count >= tally.required_count) return true;
+  // Peers that have restarted may be rolled back too, so the witnesses are asked first, and the other peers awaited.
+  if (!witnesses_) return false;
+  return tally.undamaged_count >= (HasTimedOut() ? tally.required_count : tally.peer_count);
+}
+
+bool RestartRecovery::AreWitnessesSufficient(const Tally& tally) const {
+  const bool is_voter = tally.voter_count > tally.peer_count;
+  return is_voter && HasTimedOut() && tally.reachable_count >= tally.voter_count / 2 && witnesses_ &&
+         witnesses_->response_count > witnesses_->witness_count / 2;
+}
+
+void RestartRecovery::UpdateFloor() {
+  const Tally tally = CountPeers();
+  const auto lower_floor = [&](LogPosition position, bool relies_on_witnesses) {
+    position = std::max(position, committed_);
+    if (floor_ && *floor_ <= position) return;
+    floor_ = position;
+    relies_on_witnesses_ = relies_on_witnesses;
+  };
+  if (ArePeersSufficient(tally)) lower_floor(tally.peer_count > 0 ? tally.highest : lost_position_, false);
+  // This also applies after the peer with the longest log, whose end need not be committed, has become unreachable.
+  if (AreWitnessesSufficient(tally)) lower_floor(std::max(tally.highest_reachable, lost_position_), true);
+}
+
+bool RestartRecovery::NeedsWitnesses() const {
+  const Tally tally = CountPeers();
+  if (floor_) return tally.highest_reachable < *floor_;
+  return HasTimedOut() || tally.undamaged_count >= tally.required_count;
+}
+
+std::string RestartRecovery::DescribeWait() const {
+  const Tally tally = CountPeers();
+  if (!floor_) {
+    return fmt::format(
+        "restarted and may have lost entries: {} of the {} required peers and {} of {} witnesses have responded",
+        tally.undamaged_count, tally.required_count, witnesses_ ? witnesses_->response_count : 0,
+        witnesses_ ? witnesses_->witness_count : 0);
+  }
+  const bool is_reachable = tally.highest_reachable >= *floor_;
+  return fmt::format("the log ends at index {} of term {}, but index {} of term {} may be committed; {}",
+                     log_.last().index, log_.last().term, floor_->index, floor_->term,
+                     is_reachable ? "catching up" : "waiting for a member that has it");
+}
+
+}  // namespace rowan

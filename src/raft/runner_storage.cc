@@ -1,0 +1,225 @@
+// GroupRunner's disk work: opening, log writes, checkpoints and snapshots.
+#include <algorithm>
+
+#include "base/log.h"
+#include "raft/group_runner.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMinReopenDelay = 100ms;
+constexpr Duration kMaxReopenDelay = 5s;
+constexpr Duration kFullDiskRetryDelay = 100ms;
+
+}  // namespace
+
+Task<Status> GroupRunner::OpenStorage() {
+  Runtime& runtime = host_.runtime;
+  log_ =
+      std::make_unique<SegmentedLog>(runtime.disk(), fmt::format("raft/{}", config_.id), host_.options.segment_bytes);
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<LogBatch> batches, co_await log_->Recover());
+  ROWAN_CO_ASSIGN_OR_RETURN(StateStore store, co_await store_directory_.OpenNewest());
+  LogBatch recovered = MergeBatches(batches, store.checkpoint);
+  const LogIndex base_index = recovered.base.position.index;
+  if (store.checkpoint.position.index < base_index) store = MakePlaceholderStore();
+  if (store.generation == 0 && !base_index) {
+    ROWAN_CO_ASSIGN_OR_RETURN(store, co_await store_directory_.Create());
+    ROWAN_CO_RETURN_IF_ERROR(co_await store.MarkComplete({}));
+  }
+  if (const LogPosition lost = recovered.state.lost_position; lost.index) {
+    LogError("group {}: the log is corrupt between index {} and index {}; recovering from the peers", config_.id,
+             recovered.GetLastPosition().index + 1, lost.index);
+    CountEvent("raft_log_corruptions_total");
+  }
+
+  CoreConfig core_config{config_.id,           host_.self,          config_.members,
+                         config_.is_bootstrap, runtime.GetRandom(), host_.options};
+  core_ = std::make_unique<RaftCore>(std::move(core_config), std::move(recovered), runtime.metrics());
+  core_->SetDesiredMembers(desired_members_);
+  state_ = std::make_unique<AppliedState>(std::move(store), config_);
+  core_->SetNeedsSnapshot(!has_store());
+  if (has_store()) {
+    core_->RecordCheckpoint(state_->store.checkpoint);
+  } else {
+    LogError("group {}: no usable store reaches index {}; waiting for a snapshot", config_.id, base_index);
+    CountEvent("raft_store_rebuilds_total");
+  }
+  failure_ = {};
+  has_older_stores_ = true;
+  required_checkpoint_index_ = LogIndex();
+  checkpoint_time_ = runtime.Now();
+  disk_tasks_.Spawn(WriteLog());
+  disk_tasks_.Spawn(RunCheckpoints());
+  ScheduleStep();
+  co_return Status();
+}
+
+void GroupRunner::Fail(Status error) {
+  if (!is_running()) return;
+  LogError("group {}: reopening after a storage error: {}", config_.id, error);
+  CountEvent("raft_storage_errors_total");
+  if (error.code == ErrorCode::kCorrupt) store_directory_.MarkCorrupt(state_->store.generation);
+  failure_ = std::move(error);
+  core_->StepDown();
+  PublishLeadership();
+  for (WaitQueue* queue : {&failed_, &write_needed_, &checkpoint_needed_}) queue->NotifyAll();
+}
+
+Task<> GroupRunner::ReopenAfterFailures() {
+  Backoff backoff(host_.runtime, kMinReopenDelay, kMaxReopenDelay);
+  while (true) {
+    const TimePoint open_time = host_.runtime.Now();
+    while (is_running()) co_await failed_.Wait();
+    if (host_.runtime.Now() - open_time > kMaxReopenDelay) backoff.Reset();
+    snapshot_senders_.Cancel();
+    witness_query_.Cancel();
+    co_await disk_tasks_.Join();
+    const Semaphore::Permit permit = co_await store_mutex_.Acquire();
+    (void)co_await snapshot_receiver_.Abort();  // RemoveOlder deletes what this leaves.
+    co_await host_.runtime.Yield();             // Those who wait for leadership_changed run first.
+    state_ = std::make_unique<AppliedState>(MakePlaceholderStore(), config_);
+    while (!is_running()) {
+      co_await backoff.Wait();
+      const Status status = co_await OpenStorage();
+      if (status.ok()) break;
+      failure_ = status;
+      if (status.code == ErrorCode::kNoSpace) co_await host_.reserve.Release();
+    }
+  }
+}
+
+Task<> GroupRunner::WaitForSpace() {
+  co_await host_.reserve.Release();
+  co_await host_.runtime.Sleep(kFullDiskRetryDelay);
+}
+
+Task<> GroupRunner::WriteLog() {
+  while (is_running()) {
+    if (!core_->NeedsWrite()) {
+      co_await write_needed_.Wait();
+      continue;
+    }
+    LogBatch batch = core_->BeginWrite();
+    Status status = co_await log_->Write(batch);
+    // The member keeps its role on a full disk, so that reads continue.
+    while (status.code == ErrorCode::kNoSpace && is_running()) {
+      co_await WaitForSpace();
+      // A later base may make a segment reusable.
+      if (core_->log().base_index() <= batch.previous.index) batch.base = core_->log().base();
+      status = co_await log_->Write(batch);
+    }
+    if (!status.ok() || !is_running()) co_return Fail({ErrorCode::kIoError, status.ToString()});
+    ++log_write_count_;
+    core_->CompleteWrite();
+    RunStep();
+  }
+}
+
+bool GroupRunner::IsCheckpointDue() const {
+  const LogIndex checkpoint_index = state_->store.checkpoint.position.index;
+  if (state_->applied.index <= checkpoint_index) return false;
+  const MemoryLog& log = core_->log();
+  const uint64_t applied_bytes = log.GetBytesAfter(checkpoint_index) - log.GetBytesAfter(state_->applied.index);
+  return required_checkpoint_index_ > checkpoint_index ||
+         std::max<uint64_t>(applied_bytes, state_->cache.GetDirtyBytes()) >= host_.options.checkpoint_bytes ||
+         host_.runtime.Now() - checkpoint_time_ >= host_.options.checkpoint_interval;
+}
+
+Task<> GroupRunner::RunCheckpoints() {
+  while (is_running()) {
+    if (!IsCheckpointDue()) {
+      co_await checkpoint_needed_.Wait();
+      continue;
+    }
+    const Status status = co_await WriteCheckpoint();
+    if (status.code == ErrorCode::kNoSpace) {
+      co_await WaitForSpace();
+    } else if (!status.ok()) {
+      Fail(status);
+    }
+  }
+}
+
+Task<Status> GroupRunner::WriteCheckpoint() {
+  const Semaphore::Permit permit = co_await store_mutex_.Acquire();
+  if (!is_running() || !IsCheckpointDue()) co_return Status();
+  LogBase checkpoint = core_->log().MakeBase(state_->applied.index);
+  state_->machine->FlushCaches();
+  state_->cache.Put(kCheckpointKey, EncodeCheckpoint(checkpoint));
+  ROWAN_CO_RETURN_IF_ERROR(co_await state_->cache.Checkpoint());
+  ROWAN_CO_RETURN_IF_ERROR(co_await state_->store.records->Sync());
+  core_->RecordCheckpoint(checkpoint);
+  state_->store.checkpoint = std::move(checkpoint);
+  checkpoint_time_ = host_.runtime.Now();
+  checkpoint_completed_.NotifyAll();
+  CountEvent("raft_checkpoints_total");
+
+  // This store has followed a leader, so the group does not depend on a corrupt predecessor.
+  if (std::exchange(has_older_stores_, false)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await store_directory_.RemoveOlder(state_->store.generation));
+  }
+  if (checkpoint_time_ - snapshot_chunk_time_ < 2 * host_.options.snapshot_chunk_timeout) co_return Status();
+  co_return co_await snapshot_receiver_.Abort();
+}
+
+Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
+  Status status = GetStorageStatus();
+  if (status.ok()) {
+    // A receiver with a corrupt store may have compacted its log beyond this member's last checkpoint.
+    const LogIndex index = required_checkpoint_index_ = state_->applied.index;
+    checkpoint_needed_.NotifyAll();
+    while (state_->store.checkpoint.position.index < index) co_await checkpoint_completed_.Wait();
+    LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
+    const std::unique_ptr<KeyValueIterator> records = state_->store.records->Scan({}, {});
+    status = co_await SendSnapshot(host_.rpc_client, host_.options, config_.id, receiver, *records);
+    if (!records->is_valid() && !records->status().ok()) co_return Fail(records->status());
+  }
+  CountEvent(status.ok() ? "raft_snapshots_sent_total" : "raft_snapshot_failures_total");
+  if (!status.ok()) {
+    LogWarning("group {}: the snapshot for node {} failed: {}", config_.id, receiver.node, status);
+    co_await host_.runtime.Sleep(host_.options.election_timeout);
+  }
+  if (core_->is_leader()) core_->replicator().FinishSnapshot(receiver.node);
+  ScheduleStep();
+}
+
+Task<Status> GroupRunner::ReceiveSnapshotChunk(SnapshotChunkRequest chunk) {
+  if (!is_running()) co_return failure_;
+  const Semaphore::Permit permit = co_await store_mutex_.Acquire();
+  if (!is_running()) co_return failure_;
+  snapshot_chunk_time_ = host_.runtime.Now();
+  const bool is_last = chunk.is_last;
+  Status status = co_await snapshot_receiver_.AddChunk(std::move(chunk));
+  if (status.ok() && is_last) status = co_await InstallSnapshot();
+  if (!status.ok() && status.code != ErrorCode::kConflict) (void)co_await snapshot_receiver_.Abort();
+  co_return status;
+}
+
+Task<Status> GroupRunner::InstallSnapshot() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const LogBase checkpoint, snapshot_receiver_.GetCheckpoint());
+  const LogIndex required_index = std::max(state_->applied.index, core_->log().base_index());
+  if (!is_running() || core_->is_leader() || checkpoint.position.index < required_index) {
+    co_return MakeError(ErrorCode::kStale, "node {} cannot use a snapshot at index {}: it is at index {}",
+                        host_.self.node, checkpoint.position.index, required_index);
+  }
+  StateStore store = snapshot_receiver_.TakeStore();
+  is_installing_snapshot_ = true;
+  const Status status = co_await store.MarkComplete(checkpoint);
+  is_installing_snapshot_ = false;
+  // After an error either store may be the newest complete one, which only reopening can tell.
+  if (!status.ok()) Fail({ErrorCode::kIoError, status.ToString()});
+  if (!is_running()) co_return failure_;
+
+  snapshot_senders_.Cancel();
+  core_->StepDown();
+  state_ = std::make_unique<AppliedState>(std::move(store), config_);
+  core_->SetNeedsSnapshot(false);
+  core_->RecordCheckpoint(checkpoint);
+  ScheduleStep();
+  CountEvent("raft_snapshots_installed_total");
+  LogInfo("group {}: installed a snapshot at index {}", config_.id, checkpoint.position.index);
+  has_older_stores_ = !(co_await store_directory_.RemoveOlder(state_->store.generation)).ok();
+  co_return Status();
+}
+
+}  // namespace rowan

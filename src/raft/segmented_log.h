@@ -1,0 +1,53 @@
+// The Raft log on disk: numbered segment files that hold checksummed LogBatch records.
+//
+// A record starts on a sector boundary, so a torn write cannot damage its predecessor, and recovery can find the
+// records after a damaged one. Its checksum is bound to the segment number and the offset, so the old contents of a
+// recycled file are invalid once the file is renamed. Nearly every write overwrites allocated blocks, which makes the
+// sync 2 to 4 times cheaper than after an append.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "raft/log_batch.h"
+#include "runtime/disk.h"
+
+namespace rowan {
+
+// The numbers N of the entries named PREFIX + N in `directory`, in ascending order.
+Task<Result<std::vector<uint64_t>>> ListNumberedEntries(Disk& disk, std::string directory, std::string prefix);
+
+class SegmentedLog {
+ public:
+  SegmentedLog(Disk& disk, std::string directory, uint64_t segment_bytes)
+      : disk_(disk), directory_(std::move(directory)), segment_bytes_(segment_bytes) {}
+
+  // Returns every intact batch in write order, for MergeBatches. Call it once, first.
+  Task<Result<std::vector<LogBatch>>> Recover();
+  // Durable on success. Segments that hold only entries up to batch.base are reused or removed. Calls must not
+  // overlap, and after an error other than kNoSpace the log must be recovered again.
+  Task<Status> Write(const LogBatch& batch);
+
+ private:
+  struct Segment {
+    uint64_t number = 0;
+    LogIndex highest_index;
+  };
+
+  std::string GetPath(uint64_t segment_number) const;
+  // Returns the segment's last record.
+  Task<Result<Buffer>> RecoverSegment(uint64_t number, std::vector<LogBatch>& batches);
+  Task<Status> StartSegment(LogIndex base_index);
+
+  Disk& disk_;
+  const std::string directory_;
+  const uint64_t segment_bytes_;
+  std::deque<Segment> segments_;
+  // The last segment, and the end of its last record.
+  std::unique_ptr<File> file_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,53 @@
+#include "raft/space_reserve.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kReservePath[] = "raft/reserve";
+constexpr Duration kRefreshInterval = 2s;
+constexpr uint64_t kWriteBytes = 1 * kMiB;
+
+}  // namespace
+
+Task<> SpaceReserve::Maintain() {
+  while (true) {
+    // Waiting first keeps the allocation out of a cluster's start.
+    co_await runtime_.Sleep(kRefreshInterval);
+    if (const Status status = co_await Refresh(); !status.ok()) LogWarning("{}: {}", kReservePath, status);
+  }
+}
+
+Task<Status> SpaceReserve::Refresh() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await runtime_.disk().GetSpace());
+  is_space_low_ = space.available_bytes < (is_allocated_ ? 1 : 2) * reserve_bytes_;
+  if (is_allocated_ || is_space_low_) co_return Status();
+  is_allocated_ = true;  // Release may clear it meanwhile.
+  const Status status = co_await Allocate();
+  if (!status.ok()) is_allocated_ = false;
+  co_return status;
+}
+
+Task<Status> SpaceReserve::Allocate() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                            co_await runtime_.disk().OpenFile(kReservePath, Disk::OpenMode::kCreateIfMissing));
+  const Buffer zeros = Buffer::AllocateZeroed(std::min(kWriteBytes, reserve_bytes_));
+  for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += zeros.size()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, zeros, Durability::kBuffered));
+  }
+  co_return co_await file->Sync();
+}
+
+Task<> SpaceReserve::Release() {
+  ++runtime_.metrics().GetValue("raft_full_disk_errors_total");
+  if (!std::exchange(is_space_low_, true) || is_allocated_) LogWarning("the disk is full; deleting {}", kReservePath);
+  is_allocated_ = false;
+  if (const Status status = co_await runtime_.disk().Remove(kReservePath); !status.ok()) {
+    LogWarning("{}: {}", kReservePath, status);
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,148 @@
+// Messages between the members of a Raft group. LogEntry and LogBase are also part of the log's disk format.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "rpc/method.h"
+#include "rpc/schema/group_status.h"
+
+namespace rowan {
+
+// Ordered as Raft compares the ends of two logs.
+struct LogPosition {
+  Term term;
+  LogIndex index;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// A node counts as this replica only while it reports this disk (I15).
+struct Replica {
+  NodeId node;
+  DiskId disk;
+  Address address;
+  bool is_voter = false;
+
+  bool operator==(const Replica&) const = default;
+};
+
+using Membership = std::vector<Replica>;
+
+struct LogEntry {
+  Term term;
+  // A new leader's no-op, a command, or a membership that takes effect as soon as it is appended.
+  std::variant<Empty, Buffer, Membership> content;
+
+  bool operator==(const LogEntry&) const = default;
+};
+
+// Summarizes the committed entries up to `position`.
+struct LogBase {
+  LogPosition position;
+  Membership membership;
+
+  bool operator==(const LogBase&) const = default;
+};
+
+struct VoteRequest {
+  LogPosition last;
+  // Asks whether the receiver would vote in the sender's next term. It changes no state.
+  bool is_pre_vote = false;
+  // The leader asked for this election, so a receiver that still hears the leader may grant it.
+  bool is_transfer = false;
+};
+
+struct VoteResponse {
+  bool is_pre_vote = false;
+  bool is_granted = false;
+  // As in AppendResponse.
+  uint64_t restart_epoch = 0;
+};
+
+// Without entries, it is a heartbeat.
+struct AppendRequest {
+  LogPosition previous;
+  std::vector<LogEntry> entries;
+  LogIndex commit_index;
+  // Increases within a term. A response that echoes it was sent after this request.
+  uint64_t round = 0;
+  // Every member has the entries up to this index, so nobody needs them after a checkpoint.
+  LogIndex replicated_index;
+};
+
+struct AppendRejection {
+  LogIndex previous_index;
+  // The follower's last entry that may match the leader's log.
+  LogPosition hint;
+};
+
+struct AppendResponse {
+  // The highest round that the follower has received.
+  uint64_t round = 0;
+  // Changes whenever the follower restarts or learns that another member has. The restarted member may have lost what
+  // it acknowledged, so the receiver discards the acknowledgements that it holds.
+  uint64_t restart_epoch = 0;
+  // The follower's log equals the leader's up to matched_index, and is on disk up to durable_index <= matched_index.
+  LogIndex matched_index;
+  LogIndex durable_index;
+  std::optional<AppendRejection> rejection;
+  // False while the follower may have forgotten a later term: the response is then not part of any quorum.
+  bool is_counted = false;
+  bool is_log_full = false;
+  bool needs_snapshot = false;
+};
+
+// Asks the receiver to campaign at once.
+struct TransferRequest {};
+
+// Sent by a restarted member until it has caught up.
+struct RecoveryRequest {
+  // Random; identifies one start of the sender.
+  uint64_t incarnation = 0;
+};
+
+struct RecoveryResponse {
+  uint64_t incarnation = 0;
+  LogPosition last;
+  LogPosition committed;
+  Membership membership;
+  // The sender has restarted too, and has not caught up.
+  bool is_recovering = false;
+  // The sender's log is known to have lost entries.
+  bool is_damaged = false;
+};
+
+// One-way. It may be lost, and may be reordered across connections.
+struct RaftMessage {
+  static constexpr Method kMethod{100, "RaftMessage", Role::kServer};
+  using Response = Empty;
+  using Body = std::variant<VoteRequest, VoteResponse, AppendRequest, AppendResponse, TransferRequest, RecoveryRequest,
+                            RecoveryResponse>;
+
+  GroupId group;
+  NodeId receiver;
+  GroupMember sender;
+  DiskId sender_disk;
+  Term term;
+  Body body;
+};
+
+// A part of the sender's KeyValueStore. A chunk is sent after the response to its predecessor.
+struct SnapshotChunkRequest {
+  static constexpr Method kMethod{101, "SnapshotChunk", Role::kServer};
+  using Response = Empty;
+
+  GroupId group;
+  NodeId receiver;
+  uint64_t transfer_id = 0;
+  // Chunk 0 replaces any unfinished transfer.
+  uint64_t chunk_index = 0;
+  std::vector<std::pair<std::string, std::string>> records;
+  bool is_last = false;
+};
+
+}  // namespace rowan
