@@ -1,0 +1,248 @@
+#include "unit/raft/test_group.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr GroupId kGroup{7};
+constexpr uint64_t kKeyCount = 50;
+constexpr size_t kWitnessCount = 3;
+
+struct Command {
+  uint64_t id = 0;
+  std::string padding;
+};
+
+// Chains each command into a digest that also covers the store's contents, so a wrong snapshot changes later digests.
+class DigestStateMachine : public StateMachine {
+ public:
+  DigestStateMachine(WriteBehindStore& store, History& history, RaftGroup* const& group)
+      : store_(store), history_(history), group_(group) {
+    if (const auto value = store_.Get("summary")) summary_ = *Decode<Summary>(*value);
+  }
+
+  std::any Apply(LogIndex index, const Buffer& encoded) override {
+    const Command command = *Decode<Command>(encoded);
+    const std::string key = fmt::format("key-{}", command.id % kKeyCount);
+    const std::string previous_value = store_.Get(key).value_or("");
+    summary_ = {index, ComputeChecksum(previous_value, summary_.digest + command.id)};
+    store_.Put(key, EncodeToString(summary_));
+    if (!store_.status().ok()) return {};
+
+    const History::AppliedCommand& first =
+        history_.applied.try_emplace(index, command.id, summary_.digest).first->second;
+    EXPECT_EQ(first.command_id, command.id) << "index " << index.value();
+    EXPECT_EQ(first.digest, summary_.digest) << "index " << index.value();
+    EXPECT_FALSE(history_.refused_command_ids.contains(command.id));
+    if (group_ != nullptr) history_.witness_record = std::max(history_.witness_record, group_->GetCommitPoint());
+    return index;
+  }
+
+  void FlushCaches() override { store_.Put("summary", EncodeToString(summary_)); }
+  LogIndex last_index() const { return summary_.last_index; }
+  // Reveals corruption that no command has read yet.
+  void ReadAllKeys() {
+    store_.Scan({}, {}, [](std::string_view, std::string_view) { return true; });
+  }
+
+ private:
+  struct Summary {
+    LogIndex last_index;
+    uint64_t digest = 0;
+  };
+
+  WriteBehindStore& store_;
+  History& history_;
+  RaftGroup* const& group_;
+  Summary summary_;
+};
+
+DigestStateMachine& GetStateMachine(RaftGroup& group) {
+  return static_cast<DigestStateMachine&>(group.state_machine());
+}
+
+}  // namespace
+
+TestGroup::TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftOptions options)
+    : options_(options), simulator_(seed) {
+  SetLogLevel(std::getenv("ROWAN_TEST_LOG") ? LogLevel::kInfo : LogLevel::kOff);
+  for (size_t index = 0; index < host_count; ++index) {
+    const std::string name = fmt::format("meta-{}", index);
+    members_.push_back({&simulator_.AddHost(name), {NodeId(index + 1), name + ":1"}, index < voter_count});
+    if (index < voter_count) founders_.push_back(members_.back().identity);
+  }
+  desired_ = founders_;
+  for (size_t index = 0; index < kWitnessCount; ++index) {
+    const std::string name = fmt::format("witness-{}", index);
+    witnesses_.push_back(name + ":1");
+    simulator_.AddHost(name).Start([this, name](Runtime& runtime) { return RunWitness(runtime, name + ":1"); });
+  }
+}
+
+void TestGroup::Start(size_t index) {
+  GetHost(index).Start([this, index](Runtime& runtime) { return RunMember(runtime, index); });
+}
+
+void TestGroup::StartAll() {
+  for (size_t index = 0; index < host_count(); ++index) {
+    if (!GetHost(index).is_running()) Start(index);
+  }
+}
+
+Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
+  Member& member = members_[index];
+  RpcClient client(runtime);
+  RpcServer server(runtime);
+  RaftHost host(runtime, client, server, member.identity, options_, [this] { return witnesses_; });
+  const absl::Cleanup stop = [&] {
+    server.Stop();
+    member.group = nullptr;
+  };
+  EXPECT_TRUE(server.Listen(member.identity.address).ok());
+  while (member.group == nullptr) {
+    const Result<RaftGroup*> group =
+        co_await host.OpenGroup({kGroup, founders_, member.is_bootstrap, [&](WriteBehindStore& store) {
+                                   return std::make_unique<DigestStateMachine>(store, history_, member.group);
+                                 }});
+    if (group.ok()) member.group = *group;
+    if (!group.ok()) co_await runtime.Sleep(100ms);
+  }
+  member.is_bootstrap = false;
+  member.group->SetDesiredMembers(desired_);
+  TaskGroup clients;
+  for (int count = 0; count < 3; ++count) clients.Spawn(RunWriter(runtime, *member.group));
+  for (int count = 0; count < 2; ++count) clients.Spawn(RunReader(runtime, *member.group, member.identity.node));
+  co_await clients.Join();
+}
+
+Task<> TestGroup::RunWitness(Runtime& runtime, Address address) {
+  RpcServer server(runtime);
+  server.Register<GetWitnessRecordRequest>(
+      [this](const PeerIdentity&, GetWitnessRecordRequest) -> Task<Result<CommitPoint>> {
+        if (!are_witnesses_available_) co_return MakeError(ErrorCode::kUnavailable);
+        co_return history_.witness_record;
+      });
+  EXPECT_TRUE(server.Listen(address).ok());
+  co_await WaitQueue().Wait();
+}
+
+Task<> TestGroup::RunWriter(Runtime& runtime, RaftGroup& group) {
+  while (true) {
+    while (!group.GetLeaderTerm()) co_await group.leadership_changed().Wait();
+    co_await runtime.Sleep(runtime.GetRandomDuration(50ms));
+    if (!is_load_enabled_) continue;
+    const Command command{history_.next_command_id++, std::string(runtime.GetRandomBelow(600), 'x')};
+    const Result<std::any> result = co_await group.Propose(EncodeToBuffer(command));
+    if (result.ok()) {
+      const auto index = std::any_cast<LogIndex>(*result);
+      EXPECT_EQ(history_.applied.at(index).command_id, command.id);
+      history_.acknowledged_index = std::max(history_.acknowledged_index, index);
+      ++history_.write_count;
+    } else if (result.code() != ErrorCode::kOutcomeUnknown) {
+      history_.refused_command_ids.insert(command.id);
+    }
+  }
+}
+
+Task<> TestGroup::RunReader(Runtime& runtime, RaftGroup& group, NodeId node) {
+  while (true) {
+    while (!group.GetLeaderTerm()) co_await group.leadership_changed().Wait();
+    EXPECT_EQ(history_.leaders.try_emplace(group.GetLeaderTerm(), node).first->second, node);
+    co_await runtime.Sleep(runtime.GetRandomDuration(80ms));
+    if (!is_load_enabled_) continue;
+    const LogIndex required_index = history_.acknowledged_index;
+    if (!(co_await group.ConfirmLeadership()).ok() || !group.GetStorageStatus().ok()) continue;
+    const LogIndex read_index = GetStateMachine(group).last_index();
+    EXPECT_GE(read_index.value(), required_index.value()) << "stale read on node " << node.value();
+    history_.acknowledged_index = std::max(history_.acknowledged_index, read_index);
+    ++history_.read_count;
+  }
+}
+
+uint64_t TestGroup::SumMetric(const std::string& name) {
+  uint64_t sum = 0;
+  for (const Member& member : members_) sum += member.host->runtime().metrics().GetValue(name);
+  return sum;
+}
+
+void TestGroup::SetDesiredHosts(const std::vector<size_t>& indexes) {
+  desired_.clear();
+  for (const size_t index : indexes) desired_.push_back(members_[index].identity);
+  for (const Member& member : members_) {
+    if (member.group != nullptr) member.group->SetDesiredMembers(desired_);
+  }
+}
+
+void TestGroup::SetIsolated(size_t index, bool is_isolated) {
+  for (const Member& other : members_) {
+    simulator_.SetLinkBlocked(GetHost(index).name(), other.host->name(), is_isolated);
+    simulator_.SetLinkBlocked(other.host->name(), GetHost(index).name(), is_isolated);
+  }
+}
+
+bool TestGroup::WaitUntil(const std::function<bool()>& condition, Duration timeout) {
+  constexpr Duration kPollInterval = 10ms;
+  for (Duration elapsed{}; elapsed < timeout && !condition(); elapsed += kPollInterval)
+    simulator_.RunFor(kPollInterval);
+  return condition();
+}
+
+bool TestGroup::WaitForProgress(Duration timeout) {
+  const uint64_t write_count = history_.write_count + 5;
+  const uint64_t read_count = history_.read_count + 3;
+  return WaitUntil([&] { return history_.write_count >= write_count && history_.read_count >= read_count; }, timeout);
+}
+
+bool TestGroup::IsConverged(size_t index, LogIndex applied_index) {
+  RaftGroup* group = GetGroup(index);
+  if (group == nullptr) return false;
+  GroupStatus status = group->GetStatus();
+  std::vector<NodeId> expected_voters;
+  for (const GroupMember& member : desired_) expected_voters.push_back(member.node);
+  if (!std::ranges::is_permutation(status.voters, expected_voters) || !status.learners.empty() ||
+      !status.blocked_reason.empty() || status.applied_index < applied_index) {
+    return false;
+  }
+  GetStateMachine(*group).ReadAllKeys();
+  return group->GetStorageStatus().ok();
+}
+
+bool TestGroup::WaitForConvergence(Duration timeout) {
+  const LogIndex index = history_.acknowledged_index;
+  const auto is_converged = [&](const GroupMember& member) { return IsConverged(member.node.value() - 1, index); };
+  return WaitUntil([&] { return std::ranges::all_of(desired_, is_converged); }, timeout);
+}
+
+std::optional<size_t> TestGroup::FindLeader() {
+  std::optional<size_t> leader;
+  Term highest_term;
+  for (size_t index = 0; index < host_count(); ++index) {
+    if (GetGroup(index) == nullptr || GetGroup(index)->GetLeaderTerm() <= highest_term) continue;
+    highest_term = GetGroup(index)->GetLeaderTerm();
+    leader = index;
+  }
+  return leader;
+}
+
+std::string TestGroup::DescribeMembers() {
+  std::string text;
+  for (const Member& member : members_) {
+    if (member.group == nullptr) continue;
+    const GroupStatus status = member.group->GetStatus();
+    text +=
+        fmt::format("node {}: leader {}, commit {}/{}, applied {}, voters {}, learners {}: {}\n", member.identity.node,
+                    status.leader, status.commit_point.term, status.commit_point.commit_index, status.applied_index,
+                    fmt::join(status.voters, ","), fmt::join(status.learners, ","), status.blocked_reason);
+  }
+  return text;
+}
+
+}  // namespace rowan
