@@ -21,6 +21,10 @@ endfunction()
 
 add_layer(base LIBRARIES Boost::headers fmt::fmt spdlog::spdlog PkgConfig::xxhash PkgConfig::isal
           absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::inlined_vector absl::strings)
+if(NOT ROWAN_SANITIZERS)
+  # glibc's allocator returns freed receive buffers to the kernel, and then faults them in again (journal/rpc.md).
+  target_link_libraries(rowan_base PUBLIC PkgConfig::jemalloc)
+endif()
 add_layer(runtime DEPENDS base LIBRARIES OpenSSL::SSL PkgConfig::rocksdb PkgConfig::uring Threads::Threads)
 add_layer(rpc DEPENDS runtime)
 add_layer(simulator DEPENDS runtime)

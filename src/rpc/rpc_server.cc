@@ -1,5 +1,7 @@
 #include "rpc/rpc_server.h"
 
+#include <bit>
+
 #include "base/log.h"
 #include "rpc/server_session.h"
 
@@ -27,6 +29,7 @@ struct RpcServer::State {
 
   ServerContext context;
   std::function<bool(const PeerIdentity&)> rejection_predicate;
+  uint64_t version_mismatch_count = 0;
   Semaphore handshake_permits{context.options.max_handshakes};
   // Oldest first.
   internal::IntrusiveList<PendingHandshake> handshakes;
@@ -64,7 +67,8 @@ Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection,
   const Status status = co_await RunEvictableHandshake(*connection, std::move(permit));
   if (!status.ok()) {
     ++context.runtime.metrics().GetValue("rpc_handshake_failures_total");
-    if (status.code == ErrorCode::kNotSupported) {
+    // Clients retry several times per second, so only refusals number 1, 2, 4, 8, ... are warnings.
+    if (status.code == ErrorCode::kNotSupported && std::has_single_bit(++version_mismatch_count)) {
       LogWarning("refused a connection from {:?}: {}", connection->peer().name, status);
     } else {
       LogDebug("refused a connection: {}", status);
