@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/log.h"
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
 
@@ -69,6 +70,14 @@ TEST_F(SimulatorTest, KillAndTimeoutDestroyTheTask) {
   EXPECT_FALSE(host_.is_running());
   EXPECT_EQ(owner.use_count(), 1);
   simulator_.RunFor(2h);
+}
+
+TEST_F(SimulatorTest, PrefixesLogMessagesWithTimeAndHost) {
+  SetLogLevel(LogLevel::kInfo);
+  const Timer timer(runtime_, runtime_.Now() + 1500ms, [] { LogInfo("message"); });
+  testing::internal::CaptureStderr();
+  simulator_.RunFor(2s);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::EndsWith("[1.500000 host] message\n"));
 }
 
 Task<> StoreReceivedBytes(std::unique_ptr<Connection> connection, File& file) {
