@@ -16,6 +16,8 @@
 namespace rowan {
 namespace {
 
+constexpr Duration kFlushPollInterval = 2ms;
+
 Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIoError;
@@ -101,7 +103,7 @@ class RocksDbIterator final : public KeyValueIterator {
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database)
-      : database_(std::move(database)), writer_(loop, "rocksdb-write", 1), flusher_(loop, "rocksdb-sync", 1) {}
+      : database_(std::move(database)), writer_(loop, "rocksdb-write", 1) {}
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
     std::optional<std::string> value(std::in_place);
@@ -120,7 +122,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Task<Status> Sync() override {
-    return flusher_.Run([this] { return RunWithRecovery([this] { return database_->Flush({}); }); });
+    return writer_.Run([this] { return FlushMemtables(); });
   }
 
  private:
@@ -131,20 +133,24 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return RunWithRecovery([&] { return database_->Write(options, &batch); });
+    return ConvertStatus(database_->Write(options, &batch), database_->GetName());
   }
 
-  // After a flush has found the disk full, RocksDB refuses everything until it is resumed.
-  Status RunWithRecovery(const std::function<rocksdb::Status()>& operation) {
-    rocksdb::Status status = operation();
-    if (status.IsNoSpace() && database_->Resume().ok()) status = operation();
-    return ConvertStatus(status, database_->GetName());
+  // RocksDB recovers from a full disk by itself. But in version 7.8, Flush from then on returns success without
+  // waiting, so only the memtable count proves durability. No write can add a memtable meanwhile.
+  Status FlushMemtables() {
+    while (true) {
+      ROWAN_RETURN_IF_ERROR(ConvertStatus(database_->Flush({}), database_->GetName()));
+      uint64_t unflushed_count = 0;
+      ROWAN_CHECK(database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &unflushed_count));
+      if (unflushed_count == 0) return {};
+      std::this_thread::sleep_for(kFlushPollInterval);
+    }
   }
 
   const std::unique_ptr<rocksdb::DB> database_;
   const rocksdb::ReadOptions read_options_;
   WorkerPool writer_;
-  WorkerPool flusher_;
 };
 
 }  // namespace

@@ -1,3 +1,7 @@
+#include <fcntl.h>
+#include <sys/mount.h>
+
+#include "runtime/file_descriptor.h"
 #include "unit/runtime/posix_fixture.h"
 
 namespace rowan {
@@ -53,6 +57,31 @@ TEST_F(RocksDbStoreTest, SyncedWritesAreInTheFilesOfAnOpenStore) {
   ASSERT_EQ(RunTask(store_->Sync()), Status());
   std::filesystem::copy(GetPath("store"), GetPath("crash-image"));
   EXPECT_EQ(*(*OpenStore("crash-image"))->Get("key"), "value");
+}
+
+TEST_F(RocksDbStoreTest, SyncIsDurableAfterRecoveryFromAFullDisk) {
+  const std::string mount_point = GetPath("mount");
+  std::filesystem::create_directory(mount_point);
+  if (mount("tmpfs", mount_point.c_str(), "tmpfs", 0, "size=32m") != 0) GTEST_SKIP() << "mounting tmpfs requires root";
+  // Detached at once, so that the mount ends with this process.
+  const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY));
+  ASSERT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
+  std::filesystem::create_symlink(fmt::format("/proc/self/fd/{}", root.get()), GetPath("small"));
+
+  const auto store = *OpenStore("small/store");
+  const auto filler = *RunTask(disk().OpenFile("small/filler", Disk::OpenMode::kCreateIfMissing));
+  ASSERT_EQ(RunTask(filler->Write(0, Buffer::AllocateZeroed(32 * kMiB), Durability::kSynced)).code,
+            ErrorCode::kNoSpace);
+  ASSERT_EQ(RunTask(store->Write({{"before", "1"}})), Status());
+  ASSERT_EQ(RunTask(store->Sync()).code, ErrorCode::kNoSpace);
+  ASSERT_EQ(RunTask(filler->Truncate(0)), Status());
+  while (RunTask(store->Sync()).code == ErrorCode::kNoSpace) RunTask(runtime_->Sleep(50ms));
+
+  ASSERT_EQ(RunTask(store->Write({{"after", GenerateBytes(4 * kMiB)}})), Status());
+  ASSERT_EQ(RunTask(store->Sync()), Status());
+  std::filesystem::copy(GetPath("small/store"), GetPath("crash-image"));
+  const auto image = *OpenStore("crash-image");
+  EXPECT_THAT(CollectKeys(image->Scan("", "")), ElementsAre("after", "before"));
 }
 
 TEST_F(RocksDbStoreTest, ReportsDamagedBlock) {
