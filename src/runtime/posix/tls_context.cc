@@ -9,6 +9,10 @@
 namespace rowan {
 namespace {
 
+// As strong as the cipher and the certificates. A host's default may be P-384, which makes a handshake several times
+// slower (journal/runtime.md).
+constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+
 // Changes when any of the files is rewritten or replaced.
 std::string GetFileVersions(const TlsFiles& files) {
   std::string versions;
@@ -29,7 +33,8 @@ Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1) {
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1 ||
+      SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) != 1) {
     return TakeOpenSslError(ErrorCode::kNotSupported, "cannot configure TLS 1.3");
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
