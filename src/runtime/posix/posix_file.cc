@@ -18,6 +18,8 @@ class OpenFile {
  public:
   OpenFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
+  int descriptor() const { return descriptor_.get(); }
+
   struct stat GetAttributes() const {
     struct stat attributes{};
     ROWAN_CHECK(fstat(descriptor_.get(), &attributes) == 0);
@@ -128,13 +130,18 @@ class PosixFile final : public File {
   static Task<Result<Buffer>> ReadRange(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
                                         size_t length) {
     Buffer buffer = Buffer::Allocate(length);
-    size_t cached_size = 0;
+    size_t filled_size = 0;
     if (length <= kMaxInlineReadSize) {
       if (workers.loop.ChargeInlineIo(length)) co_await workers.loop.Yield();
-      cached_size = file->ReadCached(offset, buffer.mutable_span());
-      if (cached_size == length) co_return buffer;
+      filled_size = file->ReadCached(offset, buffer.mutable_span());
+      if (filled_size == length) co_return buffer;
+      if (UringReader* reader = workers.GetUringReader()) {
+        const Buffer rest = buffer.Slice(filled_size, length - filled_size);
+        filled_size += co_await reader->Read(file->descriptor(), offset + filled_size, rest);
+        if (filled_size == length) co_return buffer;
+      }
     }
-    co_return co_await workers.readers.Run([=] { return file->Read(offset, buffer, cached_size); });
+    co_return co_await workers.readers.Run([=] { return file->Read(offset, buffer, filled_size); });
   }
 
   DiskWorkers& workers_;
@@ -142,6 +149,11 @@ class PosixFile final : public File {
 };
 
 }  // namespace
+
+UringReader* DiskWorkers::GetUringReader() {
+  if (!uring_reader) uring_reader = UringReader::Create(loop);
+  return uring_reader->get();
+}
 
 std::unique_ptr<File> CreatePosixFile(DiskWorkers& workers, FileDescriptor descriptor, std::string path) {
   return std::make_unique<PosixFile>(workers, std::make_shared<OpenFile>(std::move(descriptor), std::move(path)));

@@ -39,6 +39,22 @@ TEST_F(DiskTest, ReadsCachedUncachedAndPartlyCachedRanges) {
   EXPECT_TRUE(RunTask(file->Read(0, SIZE_MAX))->view() == content);
 }
 
+TEST_F(DiskTest, ManyUncachedReadsCompleteOrAreCancelled) {
+  constexpr size_t kReadSize = 8 * kKiB;
+  const Buffer content = Buffer::Copy(GenerateBytes(2000 * kReadSize));
+  const auto file = CreateFile("file");
+  ASSERT_EQ(RunTask(file->Write(0, content, Durability::kSynced)), Status());
+  DropCache("file", 0);
+  std::vector<Task<Result<Buffer>>> reads;
+  for (size_t end = content.size(); end > 0; end -= kReadSize) reads.push_back(file->Read(end - kReadSize, kReadSize));
+  size_t offset = content.size();
+  for (const Result<Buffer>& read : RunTask(RunAll(std::move(reads)))) {
+    ASSERT_TRUE(*read == content.Slice(offset -= kReadSize, kReadSize));
+  }
+  DropCache("file", 0);
+  StartAndCancel(file->Read(0, kMiB));
+}
+
 TEST_F(DiskTest, ReadsAreShortOnlyAtTheEnd) {
   const auto file = CreateFile("file");
   ASSERT_EQ(RunTask(file->Write(2, Buffer::Copy("abcd"), Durability::kBuffered)), Status());
