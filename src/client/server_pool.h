@@ -38,6 +38,7 @@ class ServerPool {
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
     Task<bool> PrepareRetry(const Status& error);
+    Duration GetElapsedTime() const { return pool_.runtime().Now() - start_time_; }
 
    private:
     static constexpr Duration kAttemptTimeout = 10s;

@@ -4,13 +4,17 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
-#include "payload/payload_client.h"
+#include "gateway/validator.h"
+#include "payload/object_packer.h"
 
 namespace rowan {
 
 struct GatewayOptions {
   size_t map_cache_bytes = 64 * kMiB;
   PayloadOptions payload;
+  AttachmentOptions attachment;
+  BatcherOptions validation = kDefaultValidationOptions;
+  BatcherOptions packing = kDefaultPackingOptions;
 };
 
 class GatewayServer {

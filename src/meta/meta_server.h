@@ -5,15 +5,20 @@
 
 #include "catalog/catalog_service.h"
 #include "cluster/cluster_view.h"
+#include "meta/shard_options.h"
 #include "raft/raft_options.h"
-#include "volume/shard_state.h"
 
 namespace rowan {
 
 struct MetaOptions {
+  // True only at the first start of a data directory that `cluster init` prepared (I15).
+  bool is_bootstrap = false;
+  // The catalog's members when the cluster was created.
+  std::vector<GroupMember> catalog_members;
   RaftOptions raft;
   CatalogOptions catalog;
   ShardStateOptions shard_state;
+  ShardOptions shard;
 };
 
 class MetaServer {

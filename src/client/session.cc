@@ -1,0 +1,75 @@
+#include "client/session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace rowan {
+namespace {
+
+// True for final errors that were not read from the deduplication table, and so say nothing of earlier attempts.
+bool BypassesDeduplication(ErrorCode code) {
+  return code == ErrorCode::kSessionExpired || code == ErrorCode::kNoSpace || code == ErrorCode::kPermissionDenied ||
+         code == ErrorCode::kIoError || code == ErrorCode::kCorrupt;
+}
+
+}  // namespace
+
+Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
+  if (const auto found = generations_.find(attempts.address()); found != generations_.end()) co_return found->second;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Generation generation,
+                            co_await attempts.Call(GetGenerationRequest{reader_.view().volume}));
+  generations_[attempts.address()] = generation;
+  co_return generation;
+}
+
+Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data) {
+  const uint64_t sequence = next_sequence_++;
+  unfinished_sequences_.insert(sequence);
+  const absl::Cleanup finish = [&] { unfinished_sequences_.erase(sequence); };
+  MutateRequest request{.mutation = {.volume = reader_.view().volume,
+                                     .session = id_,
+                                     .sequence = sequence,
+                                     .operation = std::move(operation)},
+                        .data = std::move(data)};
+  const bool allows_failover = pool_.options().allows_failover;
+  bool is_outcome_unknown = false;
+  bool has_retried_stamp = false;
+
+  for (ServerPool::Attempts attempts(pool_);;) {
+    // Without failover the first stamp stays, so that a write which waited through a fence fails.
+    const Result<Generation> generation =
+        allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
+    Status error = generation.status();
+    if (generation.ok()) {
+      request.generation = *generation;
+      request.mutation.floor = reader_.floor();
+      request.mutation.lowest_unfinished_sequence = *unfinished_sequences_.begin();
+      Result<MutationResult> result = co_await attempts.Call(request);
+      if (result.ok()) {
+        reader_.RaiseFloor(result->version);
+        co_return result;
+      }
+      error = result.status();
+      is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
+      if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved)
+        generations_.erase(attempts.address());
+      if (error.code == ErrorCode::kVolumeMoved) request.generation = Generation();
+      // An immediate refusal means that the stamp was out of date before this mutation began.
+      if (error.code == ErrorCode::kFenced && !is_outcome_unknown &&
+          attempts.GetElapsedTime() < pool_.options().silence_timeout && !std::exchange(has_retried_stamp, true)) {
+        request.generation = Generation();
+        continue;
+      }
+    }
+    // Every attempt had the fenced generation, and the shard has found none of them applied.
+    if (error.code == ErrorCode::kFenced && !allows_failover && (generation.ok() || !is_outcome_unknown))
+      co_return error;
+    if (co_await attempts.PrepareRetry(error)) continue;
+
+    if (is_outcome_unknown && (IsRetryable(error.code) || BypassesDeduplication(error.code))) {
+      co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
+    }
+    co_return IsRetryable(error.code) ? Status{ErrorCode::kUnavailable, error.ToString()} : error;
+  }
+}
+
+}  // namespace rowan

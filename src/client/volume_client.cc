@@ -1,0 +1,185 @@
+#include "client/volume_client.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "client/session.h"
+#include "runtime/record_file.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kOpenTimeout = 10s;
+constexpr Duration kCloseTimeout = 3s;
+
+struct SavedState {
+  VolumeId volume;
+  SessionId session;
+  Version floor;
+};
+
+// The inode whose content `operation` changes, if any.
+InodeId GetChangedInode(const Operation& operation) {
+  if (const auto* write = std::get_if<WriteData>(&operation)) return write->inode;
+  if (const auto* allocation = std::get_if<AllocateRange>(&operation)) return allocation->inode;
+  if (const auto* copy = std::get_if<CopyRange>(&operation)) return copy->target_inode;
+  if (const auto* set = std::get_if<SetAttributes>(&operation); set && set->size) return set->inode;
+  return {};
+}
+
+class SessionVolumeClient final : public VolumeClient {
+ public:
+  SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
+      : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {}
+
+  Task<Status> Start() {
+    if (reader_.view().snapshot) co_return {};
+    SavedState saved;
+    if (!options_.state_path.empty()) {
+      const Result<SavedState> loaded = co_await LoadRecord<SavedState>(pool_.runtime().disk(), options_.state_path);
+      if (loaded.ok() && loaded->volume == volume_.id) saved = *loaded;
+      // A live read is fresh without a floor, and the predecessor's session expires by itself.
+      if (!loaded.ok() && loaded.code() != ErrorCode::kNotFound)
+        LogWarning("ignoring client state: {}", loaded.status());
+    }
+    reader_.RaiseFloor(saved.floor);
+    ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
+    tasks_.Spawn(RunRenewals());
+    co_return {};
+  }
+
+  const VolumeInfo& volume() const override { return volume_; }
+  SessionId session() const override { return session_ ? session_->id() : SessionId(); }
+  ViewReader& reader() override { return reader_; }
+
+  Task<Result<MutationResult>> Mutate(Operation operation) override { return Apply(std::move(operation), {}); }
+  Task<Result<MutationResult>> Write(WriteData write, BufferList data) override {
+    return Apply(write, std::move(data));
+  }
+
+  void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) override {
+    list_held_inodes_ = std::move(lister);
+  }
+
+  void ForgetLocks(InodeId inode) override {
+    locked_inodes_.erase(inode);
+    inodes_with_lost_locks_.erase(inode);
+  }
+
+  Task<Status> Close() override {
+    tasks_.Cancel();
+    const std::shared_ptr<Session> session = std::exchange(session_, nullptr);
+    if (session == nullptr) co_return {};
+    const Result<MutationResult> result =
+        co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, session->Mutate(CloseSession{}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(session->id()));
+    co_return result.code() == ErrorCode::kSessionExpired ? Status{} : result.status();
+  }
+
+ private:
+  Task<Result<MutationResult>> Apply(Operation operation, BufferList data) {
+    if (session_ == nullptr) co_return MakeError(ErrorCode::kReadOnly);
+    while (true) {
+      if (const InodeId inode = GetChangedInode(operation); inodes_with_lost_locks_.contains(inode)) {
+        co_return MakeError(ErrorCode::kIoError, "the locks on inode {} were lost when the session expired", inode);
+      }
+      const std::shared_ptr<Session> session = session_;
+      Result<MutationResult> result = co_await session->Mutate(operation, data);
+      if (const auto* set = std::get_if<SetLock>(&operation);
+          set && set->lock.type != LockType::kUnlocked && result.ok()) {
+        (session == session_ ? locked_inodes_ : inodes_with_lost_locks_).insert(set->inode);
+      }
+      if (result.code() != ErrorCode::kSessionExpired) co_return result;
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceSession(session->id()));
+    }
+  }
+
+  Task<Status> ReplaceSession(SessionId expired_session) {
+    const Semaphore::Permit lock = co_await session_mutex_.Acquire();
+    // Opening another exclusive session would take the volume back from the host that has taken it over.
+    if (session_ == nullptr || options_.is_exclusive) co_return MakeError(ErrorCode::kSessionExpired);
+    if (session_->id() != expired_session) co_return {};
+    LogWarning("session {} on volume {:?} has expired; opening another", expired_session, volume_.name);
+    ++pool_.runtime().metrics().GetValue("client_expired_sessions_total");
+    co_return co_await OpenNewSession(expired_session);
+  }
+
+  Task<Status> OpenNewSession(SessionId predecessor) {
+    Session opener(pool_, reader_, SessionId());
+    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened,
+                              co_await opener.Mutate(OpenSession{options_.host_name, predecessor, options_.is_writer,
+                                                                 options_.is_exclusive}));
+    // Saved before its first use, so that a successor can close every session that has mutations in flight.
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
+    inodes_with_lost_locks_.merge(locked_inodes_);
+    locked_inodes_.clear();
+    session_ = std::make_shared<Session>(pool_, reader_, opened.session);
+    co_return {};
+  }
+
+  Task<Status> SaveState(SessionId session) {
+    if (options_.state_path.empty()) co_return {};
+    co_return co_await SaveRecord(pool_.runtime().disk(), options_.state_path,
+                                  SavedState{volume_.id, session, reader_.floor()});
+  }
+
+  Task<> RunRenewals() {
+    Version learned_version = reader_.floor();
+    while (true) {
+      // The interval also lets lookups that began before `learned_version` was learned reach the held list (I14).
+      co_await pool_.runtime().Sleep(options_.renewal_interval * 3 / 4 +
+                                     pool_.runtime().GetRandomDuration(options_.renewal_interval / 2));
+      RenewSessionRequest request{{volume_.id, session(), learned_version}};
+      if (list_held_inodes_) request.report.held_inodes = list_held_inodes_();
+      const SessionId session = request.report.session;
+      const Result<Version> version = co_await pool_.Call(std::move(request));
+      if (version.ok()) learned_version = *version;
+      if (version.code() == ErrorCode::kSessionExpired) {
+        if (const Status status = co_await ReplaceSession(session); !status.ok()) LogWarning("no session: {}", status);
+      }
+    }
+  }
+
+  ServerPool& pool_;
+  VolumeClientOptions options_;
+  VolumeInfo volume_;
+  ViewReader reader_;
+  // Null for a snapshot, and after Close. Mutations in flight keep an expired session's object alive.
+  std::shared_ptr<Session> session_;
+  Semaphore session_mutex_{1};
+  std::set<InodeId> locked_inodes_;
+  std::set<InodeId> inodes_with_lost_locks_;
+  std::function<std::vector<InodeId>()> list_held_inodes_;
+  TaskGroup tasks_;
+};
+
+Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, const std::string& name) {
+  ViewReader reader(pool, {volume.id});
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, co_await reader.Ask(ListSnapshotsQuery{}));
+  const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (found != snapshots.end()) co_return found->version;
+  co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", volume.name, name);
+}
+
+Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeClientOptions options) {
+  ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
+  Version snapshot;
+  if (!options.snapshot_name.empty()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(snapshot, co_await FindSnapshot(pool, volume, options.snapshot_name));
+  }
+  auto client = std::make_unique<SessionVolumeClient>(pool, std::move(options), std::move(volume), snapshot);
+  ROWAN_CO_RETURN_IF_ERROR(co_await client->Start());
+  co_return std::unique_ptr<VolumeClient>(std::move(client));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<VolumeClient>>> VolumeClient::Open(ServerPool& pool, VolumeClientOptions options) {
+  const std::string name = options.volume_name;
+  auto client = co_await RunWithTimeout(pool.runtime(), kOpenTimeout, OpenClient(pool, std::move(options)));
+  if (!IsRetryable(client.code())) co_return client;
+  co_return MakeError(ErrorCode::kUnavailable, "cannot open volume {:?}: {}", name, client.status());
+}
+
+}  // namespace rowan

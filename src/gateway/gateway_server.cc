@@ -1,0 +1,171 @@
+#include "gateway/gateway_server.h"
+
+#include <map>
+
+#include "base/overloaded.h"
+#include "gateway/file_reader.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxHeldInodeCount = 1 << 20;
+constexpr size_t kMaxMutationBytes = 128 * kKiB;
+
+Access GetRequiredAccess(const Operation& operation) {
+  const bool changes_files = std::visit(Overloaded{
+                                            [](const OpenSession& open) { return open.is_writer || open.is_exclusive; },
+                                            [](const SetLock& set) { return set.lock.type == LockType::kExclusive; },
+                                            [](const CloseSession&) { return false; },
+                                            [](const CreatePin&) { return false; },
+                                            [](const DeletePin&) { return false; },
+                                            [](const auto&) { return true; },
+                                        },
+                                        operation);
+  return changes_files ? Access::kWrite : Access::kRead;
+}
+
+// Keeps one client's oversized request from failing the batch that it would share with others.
+Status CheckMutationSize(const MutateRequest& request) {
+  if (std::holds_alternative<WriteData>(request.mutation.operation)) {
+    if (!request.data.empty() && request.data.size() <= kMaxIoBytes) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", request.data.size(),
+                     kMaxIoBytes);
+  }
+  const size_t size = EncodeToString(request.mutation.operation).size();
+  if (size <= kMaxMutationBytes) return {};
+  return MakeError(ErrorCode::kTooLarge, "mutation of {} bytes exceeds {}", size, kMaxMutationBytes);
+}
+
+struct ShardLink {
+  ShardLink(NodeContext context, GroupId group, const GatewayOptions& options)
+      : validator(context, group, options.validation), attachment(context, group, options.attachment) {}
+
+  Validator validator;
+  Attachment attachment;
+  std::map<VolumeId, ObjectPacker> packers;
+};
+
+}  // namespace
+
+struct GatewayServer::State {
+  State(NodeContext node_context, GatewayOptions gateway_options)
+      : context(node_context),
+        options(gateway_options),
+        payload(context, options.payload),
+        file_reader(context.runtime, payload, options.map_cache_bytes) {}
+
+  // Checks the peer's grant, and finds the volume's shard.
+  Task<Result<ShardLink*>> Route(const PeerIdentity& peer, VolumeId volume_id, Access access) {
+    if (const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id))
+      co_return GetLink(peer, *volume, access);
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(volume_id));
+    co_return GetLink(peer, volume, access);
+  }
+
+  Result<ShardLink*> GetLink(const PeerIdentity& peer, const VolumeInfo& volume, Access access) {
+    ROWAN_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
+    return &links.try_emplace(volume.group, context, volume.group, options).first->second;
+  }
+
+  template <typename T>
+  Result<T> ForgetIfMoved(VolumeId volume, Result<T> result) {
+    if (result.code() == ErrorCode::kVolumeMoved) context.cluster.ForgetVolume(volume);
+    return result;
+  }
+
+  Task<Result<VolumeInfo>> HandleFindVolume(const PeerIdentity& peer, FindVolumeRequest request) {
+    // The grant is checked first, so that a refusal does not reveal whether the volume exists.
+    ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, request.name, Access::kRead));
+    co_return co_await context.cluster.FindVolumeByName(std::move(request.name));
+  }
+
+  Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.volume, Access::kRead));
+    co_return co_await link->attachment.GetGeneration();
+  }
+
+  Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {
+    const VolumeId volume = request.query.view.volume;
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
+    ++query_count;
+    ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response,
+                              ForgetIfMoved(volume, co_await link->validator.Ask(std::move(request.query))));
+    if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
+      usage->cluster_available_bytes = context.cluster.GetAvailableBytes();
+    }
+    co_return response;
+  }
+
+  Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request) {
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.view.volume, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response,
+                              ForgetIfMoved(request.view.volume, co_await file_reader.Read(link->validator, request)));
+    ++read_count;
+    read_bytes += response.data.size();
+    co_return response;
+  }
+
+  Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request) {
+    const VolumeId volume = request.mutation.volume;
+    ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link,
+                              co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
+    PackedData packed;
+    if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
+      // Under another generation the payload stays empty: the shard can only deduplicate or refuse the write.
+      if (request.generation && request.generation == link->attachment.generation()) {
+        ObjectPacker& packer =
+            link->packers.try_emplace(volume, context.runtime, payload, link->attachment, volume, options.packing)
+                .first->second;
+        ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await packer.Store(std::move(request.data)));
+      }
+      write->payload = packed.payload;
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        MutationResult result,
+        ForgetIfMoved(volume, co_await link->attachment.Commit(request.generation, std::move(request.mutation))));
+    ++(packed.reservation ? write_count : mutation_count);
+    written_bytes += packed.payload.range.length;
+    co_return result;
+  }
+
+  Task<Result<Version>> HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request) {
+    const VolumeId volume = request.report.volume;
+    if (request.report.held_inodes.size() > kMaxHeldInodeCount) {
+      co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
+                          kMaxHeldInodeCount);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
+    co_return ForgetIfMoved(volume, co_await link->attachment.RenewSession(std::move(request.report)));
+  }
+
+  NodeContext context;
+  GatewayOptions options;
+  uint64_t& query_count = context.runtime.metrics().GetValue("gateway_queries_total");
+  uint64_t& read_count = context.runtime.metrics().GetValue("gateway_reads_total");
+  uint64_t& read_bytes = context.runtime.metrics().GetValue("gateway_read_bytes_total");
+  uint64_t& write_count = context.runtime.metrics().GetValue("gateway_writes_total");
+  uint64_t& written_bytes = context.runtime.metrics().GetValue("gateway_written_bytes_total");
+  uint64_t& mutation_count = context.runtime.metrics().GetValue("gateway_metadata_mutations_total");
+  PayloadClient payload;
+  FileReader file_reader;
+  std::map<GroupId, ShardLink> links;
+};
+
+GatewayServer::GatewayServer(NodeContext context, GatewayOptions options)
+    : state_(std::make_unique<State>(context, options)) {}
+
+GatewayServer::~GatewayServer() = default;
+
+Task<Status> GatewayServer::Start() {
+  RpcServer& server = state_->context.rpc_server;
+  server.Register(state_.get(), &State::HandleFindVolume);
+  server.Register(state_.get(), &State::HandleGetGeneration);
+  server.Register(state_.get(), &State::HandleQuery);
+  server.Register(state_.get(), &State::HandleRead);
+  server.Register(state_.get(), &State::HandleMutate);
+  server.Register(state_.get(), &State::HandleRenewSession);
+  co_return {};
+}
+
+}  // namespace rowan

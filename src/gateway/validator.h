@@ -1,0 +1,28 @@
+// Answers queries about one shard's volumes, each from a validation round that began after it was asked (I5).
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "rpc/schema/shard.h"
+#include "runtime/batcher.h"
+
+namespace rowan {
+
+// The cost of a query is the number of records that its answer can hold.
+inline constexpr BatcherOptions kDefaultValidationOptions{.max_in_flight = 2, .max_batch_cost = 16 * 1024};
+
+class Validator {
+ public:
+  Validator(NodeContext context, GroupId group, BatcherOptions options);
+
+  // An error in routing or at the leader is the outer error; the answer's own error has a version.
+  Task<Result<VersionedAnswer>> Ask(ViewQuery query);
+
+ private:
+  Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
+
+  NodeContext context_;
+  GroupId group_;
+  Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,91 @@
+#include "meta/garbage_collector.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxObjectsPerRound = 4096;
+constexpr size_t kInodesPerYield = 256;
+constexpr Duration kMaxRoundDuration = 3s;
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(Runtime& runtime, Shard& shard, ExpiryMonitor& expiry_monitor,
+                                   PayloadClient& payload, ShardOptions options)
+    : runtime_(runtime), shard_(shard), expiry_monitor_(expiry_monitor), payload_(payload), options_(options) {
+  tasks_.Spawn(Run());
+}
+
+Task<> GarbageCollector::Run() {
+  while (true) {
+    co_await runtime_.Sleep(options_.collection_interval);
+    const Result<GarbageReport> report = co_await Collect(options_.deletion_grace_period);
+    if (!report.ok()) LogDebug("shard {}: collection failed: {}", shard_.group().id(), report.status());
+  }
+}
+
+Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period) {
+  for (const VolumeId volume : shard_.state().ListVolumes()) ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseInodes(volume));
+  GarbageReport report;
+  const TimePoint deadline = runtime_.Now() + kMaxRoundDuration;
+  do {
+    report.has_more_work = false;
+    if (shard_.state().HasReclaimableRecords()) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(ReclaimRecords{}));
+      report.has_more_work = true;
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await DeleteDeadObjects(grace_period, report));
+  } while (report.has_more_work && runtime_.Now() < deadline);
+  co_return report;
+}
+
+Task<Status> GarbageCollector::ReleaseInodes(VolumeId volume) {
+  const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(volume);
+  if (!summary.ok() || !summary->has_unlinked_inodes) {
+    last_releases_.erase(volume);
+    co_return {};
+  }
+  ReleaseUnlinkedInodes command = expiry_monitor_.CombineReports(volume, summary->version);
+  // Few held inodes are unlinked, and only those belong in the log.
+  absl::flat_hash_set<InodeId> checked_inodes;
+  for (const InodeId inode : std::exchange(command.held_inodes, {})) {
+    if (!checked_inodes.insert(inode).second) continue;
+    const Result<Answer> answer =
+        shard_.state().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
+    if (answer.ok() && std::get<Attributes>(*answer).link_count == 0) command.held_inodes.push_back(inode);
+    if (checked_inodes.size() % kInodesPerYield == 0) co_await runtime_.Yield();
+  }
+  ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+  std::pair release{command.as_of_version, command.held_inodes};
+  if (last_releases_[volume] == release) co_return {};
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(std::move(command)));
+  last_releases_[volume] = std::move(release);
+  co_return {};
+}
+
+Task<Status> GarbageCollector::DeleteDeadObjects(Duration grace_period, GarbageReport& report) {
+  ForgetObjects command;
+  uint64_t byte_count = 0;
+  const WallTime now = runtime_.GetWallTime();
+  for (const DeadObject& dead : shard_.state().ListDeadObjects(kMaxObjectsPerRound)) {
+    // A death time far in the future comes from another leader's clock, and must not stop collection.
+    if (std::chrono::abs(now - dead.death_time) < grace_period) break;
+    command.objects.push_back(dead.object);
+    byte_count += dead.size;
+  }
+  ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+  const size_t object_count = command.objects.size();
+  if (object_count == 0) co_return {};
+  ROWAN_CO_RETURN_IF_ERROR(co_await payload_.DeleteObjects(command.objects));
+  ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(std::move(command)));
+  runtime_.metrics().GetValue("shard_deleted_objects_total") += object_count;
+  report.deleted_object_count += object_count;
+  report.deleted_bytes += byte_count;
+  report.has_more_work |= object_count == kMaxObjectsPerRound;
+  co_return {};
+}
+
+}  // namespace rowan

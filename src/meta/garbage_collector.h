@@ -1,0 +1,34 @@
+// A leader's reclamation: releases unlinked inodes that no session holds (I14), drives deferred record deletion, and
+// deletes objects from the stores. It deletes only what committed state lists as dead (I13), which stays true under any
+// later leader, so it is safe to stop at any point.
+#pragma once
+
+#include "meta/expiry_monitor.h"
+#include "payload/payload_client.h"
+
+namespace rowan {
+
+class GarbageCollector {
+ public:
+  GarbageCollector(Runtime& runtime, Shard& shard, ExpiryMonitor& expiry_monitor, PayloadClient& payload,
+                   ShardOptions options);
+
+  // One bounded round.
+  Task<Result<GarbageReport>> Collect(Duration grace_period);
+
+ private:
+  Task<> Run();
+  Task<Status> ReleaseInodes(VolumeId volume);
+  Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);
+
+  Runtime& runtime_;
+  Shard& shard_;
+  ExpiryMonitor& expiry_monitor_;
+  PayloadClient& payload_;
+  ShardOptions options_;
+  // The last command per volume, which is not worth repeating.
+  std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_releases_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,119 @@
+#include "meta/meta_server.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/log.h"
+#include "meta/shard_service.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kOpenRetryInterval = 1s;
+
+bool HasMember(const std::vector<GroupMember>& members, NodeId node) {
+  return std::ranges::find(members, node, &GroupMember::node) != members.end();
+}
+
+std::vector<Address> ListWitnesses(const Topology& topology) {
+  std::vector<Address> addresses;
+  for (const auto& [id, node] : topology.nodes) {
+    const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
+    if (is_witness && node.state != NodeState::kRemoved) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+struct MetaServer::State {
+  State(NodeContext node_context, MetaOptions meta_options)
+      : context(node_context),
+        options(std::move(meta_options)),
+        raft_host(context.runtime, context.rpc_client, context.rpc_server,
+                  {context.cluster.self().id, context.cluster.self().address}, options.raft,
+                  [&cluster = context.cluster] { return ListWitnesses(cluster.topology()); }),
+        shard_service(context, options.shard) {}
+
+  Task<Status> OpenGroup(GroupConfig config) {
+    RaftGroup* group = nullptr;
+    if (config.id == kCatalogGroup) {
+      catalog = std::make_unique<CatalogService>(context, options.catalog);
+      ROWAN_CO_ASSIGN_OR_RETURN(group, co_await catalog->Start(raft_host, std::move(config)));
+    } else {
+      ROWAN_CO_ASSIGN_OR_RETURN(group, co_await Shard::OpenGroup(raft_host, std::move(config), options.shard_state));
+      shard_service.AddShard(*group);
+    }
+    groups[group->id()] = group;
+    tasks.Spawn(FollowDesiredMembers(*group));
+    co_return {};
+  }
+
+  // Opens each group that the topology assigns to this node.
+  Task<> FollowTopology() {
+    while (true) {
+      const LogIndex version = context.cluster.topology().version;
+      const bool is_confirmed = context.cluster.is_topology_confirmed();
+      open_errors.clear();
+      for (const auto& [id, info] : std::map(context.cluster.topology().groups)) {
+        if (groups.contains(id) || !HasMember(info.members, context.cluster.self().id)) continue;
+        // Only the catalog's present word that a shard has never run lets this node format itself as a voter (I15).
+        if (!info.has_started && !is_confirmed) continue;
+        const Status status = co_await OpenGroup({id, info.members, !info.has_started && id != kCatalogGroup});
+        if (status.ok()) continue;
+        open_errors.push_back(fmt::format("cannot open group {}: {}", id, status));
+        LogError("{}", open_errors.back());
+      }
+      for (const auto& [id, group] : groups) SetDesiredMembers(*group);
+      if (version == context.cluster.topology().version) {
+        co_await WaitUntil(context.runtime, context.cluster.topology_changed(),
+                           context.runtime.Now() + kOpenRetryInterval);
+      }
+    }
+  }
+
+  Task<> FollowDesiredMembers(RaftGroup& group) {
+    while (true) {
+      co_await group.leadership_changed().Wait();
+      SetDesiredMembers(group);
+    }
+  }
+
+  void SetDesiredMembers(RaftGroup& group) const {
+    const auto& infos = context.cluster.topology().groups;
+    const auto found = infos.find(group.id());
+    if (found != infos.end() && context.cluster.is_topology_confirmed()) group.SetDesiredMembers(found->second.members);
+  }
+
+  void FillReport(NodeReport& report) const {
+    for (const auto& [id, group] : groups) report.groups.push_back(group->GetStatus());
+    report.problems.insert(report.problems.end(), open_errors.begin(), open_errors.end());
+  }
+
+  NodeContext context;
+  MetaOptions options;
+  RaftHost raft_host;
+  std::unique_ptr<CatalogService> catalog;
+  ShardService shard_service;
+  std::map<GroupId, RaftGroup*> groups;
+  std::vector<std::string> open_errors;
+  TaskGroup tasks;
+};
+
+MetaServer::MetaServer(NodeContext context, MetaOptions options)
+    : state_(std::make_unique<State>(context, std::move(options))) {}
+
+MetaServer::~MetaServer() = default;
+
+Task<Status> MetaServer::Start() {
+  State& state = *state_;
+  if (HasMember(state.options.catalog_members, state.context.cluster.self().id)) {
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await state.OpenGroup({kCatalogGroup, state.options.catalog_members, state.options.is_bootstrap}));
+  }
+  state.context.cluster.SetReportFiller(std::bind_front(&State::FillReport, &state));
+  state.tasks.Spawn(state.FollowTopology());
+  co_return {};
+}
+
+}  // namespace rowan

@@ -1,0 +1,51 @@
+#include "meta/shard.h"
+
+namespace rowan {
+namespace {
+
+class ShardStateMachine final : public StateMachine {
+ public:
+  ShardStateMachine(GroupId group, WriteBehindStore& store, ShardStateOptions options)
+      : store_(store), state_(ShardState::Create(group, store, options)) {}
+
+  std::any Apply(LogIndex index, const Buffer& encoded_command) override {
+    const Result<ShardCommand> command = Decode<ShardCommand>(encoded_command);
+    if (command.ok()) return state_->Apply(*command);
+    // Skipping an entry that other members apply would make this one diverge.
+    store_.SetError(MakeError(ErrorCode::kNotSupported, "log entry {} is of an unknown format", index));
+    return {};
+  }
+
+  void FlushCaches() override { state_->FlushCaches(); }
+  ShardState& state() { return *state_; }
+
+ private:
+  WriteBehindStore& store_;
+  std::unique_ptr<ShardState> state_;
+};
+
+}  // namespace
+
+Task<Result<RaftGroup*>> Shard::OpenGroup(RaftHost& host, GroupConfig config, ShardStateOptions options) {
+  config.create_state_machine = [group = config.id, options](WriteBehindStore& store) {
+    return std::make_unique<ShardStateMachine>(group, store, options);
+  };
+  return host.OpenGroup(std::move(config));
+}
+
+ShardState& Shard::state() { return static_cast<ShardStateMachine&>(group_.state_machine()).state(); }
+
+Status Shard::CheckStorage() const {
+  const Status status = group_.GetStorageStatus();
+  return status.ok() ? status : MakeError(ErrorCode::kUnavailable, "shard {} is damaged here: {}", group_.id(), status);
+}
+
+Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
+  Result<std::any> result =
+      co_await group_.Propose(EncodeToBuffer(ShardCommand{runtime_.GetWallTime(), std::move(operation)}));
+  proposal_completed_.NotifyAll();
+  if (result.ok() && !CheckStorage().ok()) co_return Status{ErrorCode::kOutcomeUnknown, CheckStorage().message};
+  co_return result;
+}
+
+}  // namespace rowan

@@ -1,0 +1,50 @@
+// One shard on one meta server: ShardState replicated by a RaftGroup, with typed proposals.
+#pragma once
+
+#include "raft/raft_host.h"
+#include "volume/shard_state.h"
+
+namespace rowan {
+
+class Shard {
+ public:
+  static Task<Result<RaftGroup*>> OpenGroup(RaftHost& host, GroupConfig config, ShardStateOptions options);
+
+  Shard(Runtime& runtime, RaftGroup& group) : runtime_(runtime), group_(group) {}
+
+  RaftGroup& group() { return group_; }
+  // Do not keep the reference across a co_await.
+  ShardState& state();
+
+  template <typename Command>
+  Task<Result<typename Command::Response>> Propose(Command command) {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await ProposeOperation(std::move(command)));
+    auto* typed_result = std::any_cast<Result<typename Command::Response>>(&result);
+    ROWAN_CHECK(typed_result != nullptr);
+    co_return std::move(*typed_result);
+  }
+
+  // Calls `read` on state that includes every commit acknowledged before this call (I5).
+  template <typename Reader>
+  auto ReadFresh(Reader read) -> Task<decltype(read(state()))> {
+    ROWAN_CO_RETURN_IF_ERROR(co_await group_.ConfirmLeadership());
+    auto result = read(state());
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    co_return result;
+  }
+
+  // kUnavailable if anything read from state() may be wrong.
+  Status CheckStorage() const;
+  CommitPoint GetCommitPoint() const { return group_.GetStatus().commit_point; }
+  // Notified after each of this node's proposals has an outcome.
+  WaitQueue& proposal_completed() { return proposal_completed_; }
+
+ private:
+  Task<Result<std::any>> ProposeOperation(ShardOperation operation);
+
+  Runtime& runtime_;
+  RaftGroup& group_;
+  WaitQueue proposal_completed_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/units.h"
+#include "volume/shard_state.h"
+
+namespace rowan {
+
+// These decide only when something happens, never whether an answer is right.
+struct ShardOptions {
+  Duration attachment_timeout = 5s;
+  Duration session_timeout = 60s;
+  // Lets reads that have resolved a map finish before its dead objects are deleted, instead of restarting.
+  Duration deletion_grace_period = 5s;
+  Duration collection_interval = 1s;
+  // The pause between two passes of the compactor.
+  Duration compaction_interval = 10s;
+};
+
+}  // namespace rowan

@@ -1,0 +1,163 @@
+#include "meta/shard_service.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+// A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
+constexpr Duration kMaxHoldWait = 500ms;
+// Compaction reads each range once, so a cache only has to serve neighbouring extents.
+constexpr size_t kCompactionCacheBytes = 4 * kMiB;
+
+bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) {
+  VolumeId checked_volume;
+  return std::ranges::any_of(mutations, [&](const Mutation& mutation) {
+    if (std::exchange(checked_volume, mutation.volume) == mutation.volume) return false;
+    const Result<VolumeSummary> summary = state.GetVolumeSummary(mutation.volume);
+    return summary.ok() && summary->hold.has_value();
+  });
+}
+
+Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact());
+  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
+  report.relocated_bytes = compaction.relocated_bytes;
+  report.has_more_work |= compaction.has_more_work || compaction.relocated_bytes > 0;
+  co_return report;
+}
+
+Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>> task) { future.Set(co_await task); }
+
+}  // namespace
+
+ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options)
+    : expiry_monitor(context.runtime, shard, options),
+      garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
+      compactor(context, shard, payload, options) {}
+
+ShardService::Leadership::~Leadership() { requested_collection.Set(MakeError(ErrorCode::kNotLeader)); }
+
+ShardService::ShardService(NodeContext context, ShardOptions options)
+    : context_(context), options_(options), payload_(context, {.cache_bytes = kCompactionCacheBytes}) {
+  RpcServer& server = context_.rpc_server;
+  server.Register(this, &ShardService::HandleCommit);
+  server.Register(this, &ShardService::HandleValidate);
+  server.Register(this, &ShardService::HandleRenew);
+  server.Register(this, &ShardService::HandleReadDifference);
+  server.Register(this, &ShardService::HandleCheckObjects);
+  server.Register(this, &ShardService::HandleListObjects);
+  server.Register(this, &ShardService::HandleCollectGarbage);
+  server.Register(this, &ShardService::HandleProposal<AttachRequest>);
+  server.Register(this, &ShardService::HandleProposal<SetFenceRequest>);
+  server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<DeleteShardVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<ResizeShardVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<HoldVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<ResumeVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest>);
+  server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest>);
+}
+
+void ShardService::AddShard(RaftGroup& group) {
+  HostedShard& hosted = shards_.try_emplace(group.id(), context_.runtime, group).first->second;
+  tasks_.Spawn(FollowLeadership(hosted));
+}
+
+Task<> ShardService::FollowLeadership(HostedShard& hosted) {
+  RaftGroup& group = hosted.shard.group();
+  for (Term term;; co_await group.leadership_changed().Wait()) {
+    if (std::exchange(term, group.GetLeaderTerm()) == group.GetLeaderTerm()) continue;
+    hosted.leadership = nullptr;
+    if (term) hosted.leadership = std::make_unique<Leadership>(context_, hosted.shard, payload_, options_);
+    context_.cluster.RequestHeartbeat();
+  }
+}
+
+Result<ShardService::HostedShard*> ShardService::FindLedShard(GroupId group) {
+  const auto found = shards_.find(group);
+  if (found == shards_.end()) return MakeError(ErrorCode::kNotLeader);
+  HostedShard& hosted = found->second;
+  if (!hosted.leadership || !hosted.shard.group().GetLeaderTerm()) return hosted.shard.group().MakeNotLeaderError();
+  return &hosted;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  if (peer.role == Role::kAdmin) LogInfo("shard {}: {} by {:?}", request.group, Request::kMethod.name, peer.name);
+  co_return co_await hosted->shard.Propose(std::move(request));
+}
+
+Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
+  const GroupId group = request.group;
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(group));
+  Shard& shard = hosted->shard;
+  const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
+  while (IsAnyVolumeHeld(shard.state(), request.mutations) &&
+         co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
+    ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.Propose(std::move(request)));
+  response.commit_point = shard.GetCommitPoint();
+  co_return response;
+}
+
+Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& /*peer*/, ValidateRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<ValidateResponse> {
+    ValidateResponse response{hosted->shard.GetCommitPoint()};
+    response.answers.reserve(request.queries.size());
+    for (const ViewQuery& query : request.queries) response.answers.push_back(state.AnswerQuery(query));
+    return response;
+  });
+}
+
+Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer*/, RenewRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  // A deposed leader would not know newer attachments and sessions, and would report them as ended.
+  co_return co_await hosted->shard.ReadFresh([&](ShardState&) -> Result<RenewResponse> {
+    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
+    return hosted->leadership->expiry_monitor.Renew(std::move(request));
+  });
+}
+
+Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
+                                                                ReadDifferenceRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.ReadDifference(request); });
+}
+
+Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
+                                                                        CheckObjectsRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<std::vector<ObjectState>> {
+    std::vector<ObjectState> states;
+    states.reserve(request.objects.size());
+    for (const ObjectId& object : request.objects) states.push_back(state.GetObjectState(object));
+    return states;
+  });
+}
+
+Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,
+                                                                       ListVolumeObjectsRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.ListObjects(request); });
+}
+
+Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,
+                                                               CollectGarbageRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  // The work belongs to the term, not to this handler. Concurrent requests share it.
+  Leadership& leadership = *hosted->leadership;
+  if (leadership.tasks.size() == 0) {
+    leadership.requested_collection = {};
+    leadership.tasks.Spawn(Fulfill(leadership.requested_collection,
+                                   CompactAndCollect(leadership.compactor, leadership.garbage_collector)));
+  }
+  co_return co_await leadership.requested_collection.Get();
+}
+
+}  // namespace rowan

@@ -1,0 +1,58 @@
+// The RPC handlers of all shards on one meta server, and the work that each shard's leader runs for its term.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "meta/compactor.h"
+#include "meta/garbage_collector.h"
+
+namespace rowan {
+
+class ShardService {
+ public:
+  ShardService(NodeContext context, ShardOptions options);
+
+  void AddShard(RaftGroup& group);
+
+ private:
+  // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.
+  struct Leadership {
+    Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options);
+    ~Leadership();
+
+    ExpiryMonitor expiry_monitor;
+    GarbageCollector garbage_collector;
+    Compactor compactor;
+    Future<Result<GarbageReport>> requested_collection;
+    TaskGroup tasks;
+  };
+  struct HostedShard {
+    HostedShard(Runtime& runtime, RaftGroup& group) : shard(runtime, group) {}
+
+    Shard shard;
+    std::unique_ptr<Leadership> leadership;
+  };
+
+  Task<> FollowLeadership(HostedShard& hosted);
+  // kNotLeader unless this node leads the group.
+  Result<HostedShard*> FindLedShard(GroupId group);
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
+  Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
+  Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
+  Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
+  Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);
+  Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);
+  Task<Result<std::vector<ObjectUsage>>> HandleListObjects(const PeerIdentity& peer, ListVolumeObjectsRequest request);
+  Task<Result<GarbageReport>> HandleCollectGarbage(const PeerIdentity& peer, CollectGarbageRequest request);
+
+  NodeContext context_;
+  ShardOptions options_;
+  PayloadClient payload_;
+  std::map<GroupId, HostedShard> shards_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

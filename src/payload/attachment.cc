@@ -1,0 +1,147 @@
+#include "payload/attachment.h"
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+// Bounds a batch by its size: an ordinary mutation costs 1.
+size_t GetCommitCost(const Operation& operation) {
+  if (const auto* xattr = std::get_if<SetXattr>(&operation)) return 1 + xattr->value.size() / kKiB;
+  return 1;
+}
+
+}  // namespace
+
+Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions options)
+    : context_(context),
+      group_(group),
+      options_(options),
+      attaches_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendAttach, this)),
+      current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
+      stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
+      renewals_(context.runtime, {.max_batch_cost = 256 * kKiB}, std::bind_front(&Attachment::SendRenewal, this)) {
+  tasks_.Spawn(RunRenewals());
+}
+
+Task<Result<Generation>> Attachment::GetGeneration() {
+  if (generation_) co_return generation_;
+  co_return co_await attaches_.Submit({});
+}
+
+Task<Result<std::vector<Result<Generation>>>> Attachment::SendAttach(std::vector<Empty> waiters, Duration timeout) {
+  if (!generation_) {
+    ROWAN_CO_ASSIGN_OR_RETURN(generation_, co_await context_.cluster.GetGroupClient(group_).Call(
+                                               AttachRequest{group_, context_.cluster.self().id}, timeout));
+    open_objects_ = std::make_shared<OpenObjects>();
+    committed_watermark_ = GetWatermark();
+    LogInfo("attached to shard {} with generation {}", group_, generation_);
+  }
+  co_return std::vector<Result<Generation>>(waiters.size(), generation_);
+}
+
+void Attachment::HandleFence(Generation generation) {
+  if (!generation_ || generation != generation_) return;
+  LogWarning("generation {} on shard {} is fenced", generation_, group_);
+  ++context_.runtime.metrics().GetValue("attachment_fences_total");
+  generation_ = Generation();
+}
+
+Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, PlacementGroupId placement_group) {
+  if (!generation_) return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
+  struct Holder {
+    ~Holder() { open_objects->sequences.erase(id.sequence); }
+    ObjectId id;
+    std::shared_ptr<OpenObjects> open_objects;
+  };
+  const auto holder = std::make_shared<Holder>();
+  holder->id = {volume, generation_, open_objects_->next_sequence++, placement_group};
+  holder->open_objects = open_objects_;
+  open_objects_->sequences.insert(holder->id.sequence);
+  return ObjectReservation(holder, &holder->id);
+}
+
+uint64_t Attachment::GetWatermark() const {
+  return open_objects_->sequences.empty() ? open_objects_->next_sequence : *open_objects_->sequences.begin();
+}
+
+Task<Result<MutationResult>> Attachment::Commit(Generation generation, Mutation mutation) {
+  const size_t cost = GetCommitCost(mutation.operation);
+  return (generation == generation_ ? current_commits_ : stale_commits_)
+      .Submit({generation, std::move(mutation)}, cost);
+}
+
+Task<Result<std::vector<Result<MutationResult>>>> Attachment::SendMutations(std::vector<StampedMutation> items,
+                                                                            Duration timeout) {
+  // A commit has one generation. Items of another, which only a fence brings together, stay kUnavailable.
+  const Generation generation = items.front().generation;
+  CommitRequest request{.generation = generation};
+  request.mutations.reserve(items.size());
+  for (StampedMutation& item : items) {
+    if (item.generation == generation) request.mutations.push_back(std::move(item.mutation));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await SendCommit(std::move(request), timeout));
+  std::vector<Result<MutationResult>> results(items.size());
+  auto next_result = response.mutation_results.begin();
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (items[index].generation != generation) continue;
+    results[index] = std::move(*next_result++);
+    if (results[index].code() == ErrorCode::kFenced) HandleFence(generation);
+  }
+  co_return results;
+}
+
+Task<Status> Attachment::Relocate(Relocation relocation) {
+  CommitRequest request{.generation = relocation.payload.range.object.generation};
+  request.relocations.push_back(std::move(relocation));
+  ROWAN_CO_ASSIGN_OR_RETURN(const CommitResponse response,
+                            co_await SendCommit(std::move(request), options_.commits.timeout));
+  co_return response.relocation_results.front();
+}
+
+Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Duration timeout) {
+  request.group = group_;
+  request.node = context_.cluster.self().id;
+  if (generation_ && request.generation == generation_) request.object_watermark = GetWatermark();
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
+                            co_await context_.cluster.GetGroupClient(group_).Call(request, timeout));
+  if (response.mutation_results.size() != request.mutations.size() ||
+      response.relocation_results.size() != request.relocations.size()) {
+    co_return MakeError(ErrorCode::kOutcomeUnknown, "shard {} returned the wrong number of results", group_);
+  }
+  context_.cluster.ObserveCommitPoint(group_, response.commit_point);
+  if (request.generation == generation_)
+    committed_watermark_ = std::max(committed_watermark_, request.object_watermark);
+  co_return response;
+}
+
+Task<Result<Version>> Attachment::RenewSession(SessionReport report) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await GetGeneration());
+  const size_t cost = 1 + report.held_inodes.size();
+  co_return co_await renewals_.Submit(std::move(report), cost);
+}
+
+Task<Result<std::vector<Result<Version>>>> Attachment::SendRenewal(std::vector<SessionReport> reports,
+                                                                   Duration timeout) {
+  const RenewRequest request{group_, context_.cluster.self().id, generation_, std::move(reports)};
+  Result<RenewResponse> response = co_await context_.cluster.GetGroupClient(group_).Call(request, timeout);
+  if (response.code() == ErrorCode::kFenced) HandleFence(request.generation);
+  ROWAN_CO_RETURN_IF_ERROR(response);
+  context_.cluster.ObserveCommitPoint(group_, response->commit_point);
+  co_return std::move(response->session_results);
+}
+
+Task<> Attachment::RunRenewals() {
+  while (true) {
+    co_await context_.runtime.Sleep(options_.renewal_interval);
+    if (!generation_) continue;
+    // Failures need no handling here: the next renewal follows, and a fence has been noted.
+    std::ignore = co_await SendRenewal({}, options_.commits.timeout);
+    // Without this, the objects of the last writes could never be proven dead.
+    if (generation_ && committed_watermark_ < GetWatermark()) {
+      std::ignore = co_await SendCommit({.generation = generation_}, options_.commits.timeout);
+    }
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,57 @@
+#include "payload/object_packer.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxPutAttempts = 3;
+
+}  // namespace
+
+ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
+                           BatcherOptions options)
+    : runtime_(runtime),
+      payload_client_(payload_client),
+      attachment_(attachment),
+      volume_(volume),
+      objects_(runtime, options, std::bind_front(&ObjectPacker::StoreObject, this)) {}
+
+Task<Result<PackedData>> ObjectPacker::Store(BufferList data) {
+  const size_t size = data.size();
+  return objects_.Submit(std::move(data), size);
+}
+
+Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vector<BufferList> pieces,
+                                                                        Duration timeout) {
+  BufferList data;
+  for (const BufferList& piece : pieces) data.Append(piece);
+
+  // A retry can choose another placement group. None starts late, so that the caller is answered in time (I8).
+  const TimePoint last_start_time = runtime_.Now() + timeout / 4;
+  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data);
+  for (size_t attempt = 1; !reservation.ok() && attempt < kMaxPutAttempts && runtime_.Now() < last_start_time;
+       ++attempt) {
+    reservation = co_await PutUnderFreshId(data);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(reservation);
+
+  std::vector<Result<PackedData>> results;
+  results.reserve(pieces.size());
+  uint32_t offset = 0;
+  for (const BufferList& piece : pieces) {
+    const auto length = static_cast<uint32_t>(piece.size());
+    results.emplace_back(
+        PackedData{{{**reservation, offset, length}, static_cast<uint32_t>(data.size())}, *reservation});
+    offset += length;
+  }
+  co_return results;
+}
+
+Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementGroupId placement_group, payload_client_.ChoosePlacementGroup());
+  ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation,
+                            attachment_.ReserveObject(volume_, placement_group));
+  ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data)));
+  co_return reservation;
+}
+
+}  // namespace rowan

@@ -1,0 +1,81 @@
+// Turns concurrent single requests into batches, with few batches in flight. An idle Batcher adds no delay; under load
+// the open batch grows while it waits for a slot, so the message rate stays bounded.
+//
+// A batch is closed before its sender starts, so whatever the sender does begins after every item was submitted (I5).
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+struct BatcherOptions {
+  size_t max_in_flight = 2;
+  // A batch exceeds this only if it has a single item.
+  size_t max_batch_cost = 1024;
+  // From a batch's first item to its outcome. It also bounds the queue: a batch that waits longer fails.
+  Duration timeout = 1500ms;
+};
+
+// `Outcome` is constructible from the Status with which a whole batch fails.
+template <typename Item, typename Outcome>
+class Batcher {
+ public:
+  // Returns one outcome per item, within the given time.
+  using Sender = std::function<Task<Result<std::vector<Outcome>>>(std::vector<Item>, Duration)>;
+
+  Batcher(Runtime& runtime, BatcherOptions options, Sender sender)
+      : runtime_(runtime), options_(options), sender_(std::move(sender)), slots_(options.max_in_flight) {}
+
+  // Cancelling the task does not withdraw the item.
+  Task<Outcome> Submit(Item item, size_t cost = 1) {
+    if (open_batch_ == nullptr || open_batch_->cost + cost > options_.max_batch_cost) {
+      open_batch_ = std::make_shared<Batch>();
+      tasks_.Spawn(SendBatch(open_batch_, runtime_.Now() + options_.timeout));
+    }
+    const std::shared_ptr<Batch> batch = open_batch_;
+    const size_t index = batch->items.size();
+    batch->items.push_back(std::move(item));
+    batch->cost += cost;
+    co_await batch->completed.Wait();
+    if (!batch->outcomes.ok()) co_return Outcome(batch->outcomes.status());
+    co_return std::move((*batch->outcomes)[index]);
+  }
+
+ private:
+  struct Batch {
+    std::vector<Item> items;
+    size_t cost = 0;
+    Result<std::vector<Outcome>> outcomes;
+    WaitQueue completed;
+  };
+
+  Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
+    co_await runtime_.Yield();
+    const Semaphore::Permit slot = co_await slots_.Acquire();
+    if (open_batch_ == batch) open_batch_ = nullptr;
+    const size_t item_count = batch->items.size();
+    if (const Duration remaining = deadline - runtime_.Now(); remaining > Duration::zero()) {
+      batch->outcomes = co_await sender_(std::move(batch->items), remaining);
+    } else {
+      batch->outcomes = MakeError(ErrorCode::kUnavailable, "request timed out in a queue");
+    }
+    if (batch->outcomes.ok() && batch->outcomes->size() != item_count) {
+      batch->outcomes =
+          MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
+    }
+    batch->completed.NotifyAll();
+  }
+
+  Runtime& runtime_;
+  BatcherOptions options_;
+  Sender sender_;
+  Semaphore slots_;
+  std::shared_ptr<Batch> open_batch_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
