@@ -61,15 +61,13 @@ void RaftCore::TickLeader() {
   }
   time_since_transfer_ += elapsed;
   if (time_since_transfer_ > config_.options.election_timeout) transfer_target_ = NodeId();
-  // A change that precedes the first commit of the term could race with an uncommitted change of an earlier leader.
-  const bool is_settled =
-      log_.GetPosition(commit_index_).term == state_.term && log_.membership_index() <= commit_index_;
-  if (!is_settled || transfer_target_) return;
-  ChangeMembership();
-  if (log_.membership_index() <= commit_index_) TransferIfBeneficial();
+  if (!transfer_target_) TransferIfBeneficial();
+  if (!transfer_target_) ChangeMembership();
 }
 
 void RaftCore::ChangeMembership() {
+  // A change that precedes the first commit of the term could race with an uncommitted change of an earlier leader.
+  if (log_.GetPosition(commit_index_).term != state_.term || log_.membership_index() > commit_index_) return;
   std::optional<Membership> next = PlanMembershipChange(log_.membership(), desired_members_, config_.self.node,
                                                         [this](NodeId node) { return replicator_->GetHealth(node); });
   if (!next) return;
@@ -85,8 +83,10 @@ void RaftCore::TransferIfBeneficial() {
   // A transfer refuses proposals while it lasts, so a failed one is not repeated at once.
   if (time_since_transfer_ < options.leadership_return_delay) return;
   const bool is_disk_stalled = write_duration_ >= 2 * options.election_timeout && commit_index_ > log_.durable_index();
-  if (needs_snapshot_ || is_disk_stalled || !IsDesired(desired_members_, config_.self.node)) {
-    (void)BeginTransfer(NodeId());
+  const NodeId successor = ChooseSuccessor();
+  const bool is_being_removed = !IsDesired(desired_members_, config_.self.node);
+  if (needs_snapshot_ || is_disk_stalled || (is_being_removed && IsDesired(desired_members_, successor))) {
+    (void)BeginTransfer(successor);
   } else if (preferred_leader_ != config_.self.node &&
              replicator_->GetCaughtUpDuration(preferred_leader_) >= options.leadership_return_delay) {
     (void)BeginTransfer(preferred_leader_);
@@ -94,13 +94,15 @@ void RaftCore::TransferIfBeneficial() {
 }
 
 NodeId RaftCore::ChooseSuccessor() const {
+  const auto get_rank = [&](NodeId node) {
+    return std::pair(IsDesired(desired_members_, node), replicator_->GetDurableIndex(node));
+  };
   NodeId best;
   for (const Replica& replica : log_.membership()) {
-    if (!replica.is_voter || replica.node == config_.self.node || !IsDesired(desired_members_, replica.node) ||
-        !replicator_->GetHealth(replica.node).is_caught_up) {
+    if (!replica.is_voter || replica.node == config_.self.node || !replicator_->GetHealth(replica.node).is_caught_up) {
       continue;
     }
-    if (replicator_->GetDurableIndex(replica.node) > replicator_->GetDurableIndex(best)) best = replica.node;
+    if (!best || get_rank(replica.node) > get_rank(best)) best = replica.node;
   }
   return best;
 }
@@ -120,12 +122,12 @@ Status RaftCore::BeginTransfer(NodeId target) {
   return {};
 }
 
-// Waiting for the commit as well gives every pending proposal a definite result.
 void RaftCore::ContinueTransfer() {
-  if (!transfer_target_ || is_transfer_request_sent_ || commit_index_ < log_.last_index() ||
-      replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) {
-    return;
-  }
+  if (!transfer_target_ || is_transfer_request_sent_) return;
+  if (replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) return;
+  // Waiting for the commit gives every pending proposal a definite result. A leader without a store has no proposals,
+  // and may be unable to commit because it cannot send snapshots.
+  if (commit_index_ < log_.last_index() && !needs_snapshot_) return;
   is_transfer_request_sent_ = true;
   Send({transfer_target_, FindReplica(log_.membership(), transfer_target_)->address}, TransferRequest{});
 }
