@@ -172,7 +172,7 @@ class FaultRun {
     group_.SetWitnessesAvailable(true);
     ASSERT_TRUE(group_.WaitForProgress(60s)) << group_.DescribeMembers();
     ASSERT_TRUE(group_.WaitForConvergence(60s)) << group_.DescribeMembers();
-    // The new membership is committed and checkpointed before the next round damages another minority.
+    // The last membership change is committed before the next round damages another minority.
     ASSERT_TRUE(group_.WaitForProgress(60s)) << group_.DescribeMembers();
   }
 

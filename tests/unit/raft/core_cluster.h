@@ -1,0 +1,110 @@
+// RaftCores connected by hand, so that a test decides each delivery, write and tick. Nodes are numbered from 1.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/log.h"
+#include "raft/raft_core.h"
+
+namespace rowan {
+
+class CoreCluster {
+ public:
+  struct Node {
+    std::unique_ptr<RaftCore> core;
+    std::vector<LogBatch> disk;
+    std::optional<LogBatch> pending_write;
+    bool is_disk_stalled = false;
+  };
+  using Filter = std::function<bool(const RaftMessage&)>;
+
+  // Starts with node 1 as the leader, and its no-op at index 2 committed everywhere.
+  explicit CoreCluster(size_t node_count, RaftOptions options = {}) : options_(options), nodes_(node_count) {
+    SetLogLevel(LogLevel::kOff);
+    for (size_t number = 1; number <= node_count; ++number)
+      members_.push_back({NodeId(number), std::to_string(number)});
+    for (size_t number = 1; number <= node_count; ++number) Restart(number, /*is_bootstrap=*/true);
+    Deliver();
+    Tick({1}, options_.heartbeat_interval);
+  }
+
+  Node& GetNode(size_t number) { return nodes_[number - 1]; }
+  RaftCore& GetCore(size_t number) { return *GetNode(number).core; }
+  const std::vector<GroupMember>& members() const { return members_; }
+  // Every message that was not delivered, in order.
+  std::vector<RaftMessage>& dropped_messages() { return dropped_messages_; }
+
+  void Restart(size_t number, bool is_bootstrap = false) {
+    Node& node = GetNode(number);
+    node.pending_write.reset();
+    node.core = std::make_unique<RaftCore>(
+        CoreConfig{GroupId(1), members_[number - 1], members_, is_bootstrap, ++random_seed_, options_},
+        MergeBatches(node.disk, {}), metrics_);
+  }
+
+  void SetFilter(Filter should_deliver) { should_deliver_ = std::move(should_deliver); }
+  // Delivers only the messages between `numbers`.
+  void Connect(std::vector<size_t> numbers) {
+    SetFilter([numbers](const RaftMessage& message) {
+      return std::ranges::count(numbers, message.sender.node.value()) &&
+             std::ranges::count(numbers, message.receiver.value());
+    });
+  }
+
+  // Completes writes and delivers messages until none is left.
+  void Deliver() {
+    for (bool has_progressed = true; std::exchange(has_progressed, false);) {
+      for (Node& node : nodes_) {
+        has_progressed |= AdvanceWrite(node);
+        for (OutgoingMessage& outgoing : node.core->TakeMessages()) {
+          has_progressed = true;
+          RaftMessage& message = outgoing.message;
+          should_deliver_(message) ? GetCore(message.receiver.value()).Receive(message)
+                                   : dropped_messages_.push_back(message);
+        }
+      }
+    }
+  }
+
+  void Tick(const std::vector<size_t>& numbers, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += GetTickInterval(options_)) {
+      for (const size_t number : numbers) GetCore(number).Tick();
+      Deliver();
+    }
+  }
+
+  // Makes `voters` forget their leader, then advances only the clock of `number` until it leads or has had its chance.
+  bool Elect(size_t number, const std::vector<size_t>& voters) {
+    for (const size_t voter : voters) GetCore(voter).StepDown();
+    for (int tick = 0; tick < 100 && !GetCore(number).is_leader(); ++tick) Tick({number}, GetTickInterval(options_));
+    return GetCore(number).is_leader();
+  }
+
+  LogIndex Propose(size_t number, std::string_view command) {
+    const LogIndex index = *GetCore(number).Propose(Buffer::Copy(command));
+    Deliver();
+    return index;
+  }
+
+ private:
+  static bool AdvanceWrite(Node& node) {
+    if (node.core->NeedsWrite()) node.pending_write = node.core->BeginWrite();
+    if (!node.pending_write || node.is_disk_stalled) return false;
+    node.disk.push_back(*std::exchange(node.pending_write, std::nullopt));
+    node.core->CompleteWrite();
+    return true;
+  }
+
+  RaftOptions options_;
+  Metrics metrics_;
+  uint64_t random_seed_ = 0;
+  std::vector<GroupMember> members_;
+  std::vector<Node> nodes_;
+  Filter should_deliver_ = [](const RaftMessage&) { return true; };
+  std::vector<RaftMessage> dropped_messages_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,148 @@
+#include <gtest/gtest.h>
+
+#include "unit/raft/core_cluster.h"
+
+namespace rowan {
+namespace {
+
+TEST(RaftCoreTest, PreferredLeaderWinsAtBootstrapWithoutATimeout) {
+  CoreCluster cluster(3);
+  EXPECT_TRUE(cluster.GetCore(1).is_leader());
+  for (size_t number = 1; number <= 3; ++number) {
+    EXPECT_EQ(cluster.GetCore(number).commit_index(), LogIndex(2));
+    EXPECT_EQ(cluster.GetCore(number).GetBlockedReason(), "");
+  }
+}
+
+TEST(RaftCoreTest, IsolatedFollowerDoesNotRaiseItsTerm) {
+  CoreCluster cluster(3);
+  const Term term = cluster.GetCore(1).term();
+  cluster.Connect({1, 2});
+  cluster.Tick({1, 2, 3}, 10s);
+  cluster.Connect({1, 2, 3});
+  cluster.Tick({1, 2, 3}, 1s);
+  EXPECT_EQ(cluster.GetCore(3).term(), term);
+  EXPECT_TRUE(cluster.GetCore(1).is_leader());
+}
+
+TEST(RaftCoreTest, FollowerThatHearsTheLeaderRefusesPreVotes) {
+  CoreCluster cluster(3);
+  const Term term = cluster.GetCore(1).term();
+  cluster.SetFilter(
+      [](const RaftMessage& message) { return message.sender.node != NodeId(1) || message.receiver != NodeId(3); });
+  cluster.Tick({1, 2, 3}, 10s);
+  EXPECT_EQ(cluster.GetCore(2).term(), term);
+  EXPECT_TRUE(cluster.GetCore(1).is_leader());
+}
+
+TEST(RaftCoreTest, LeaderWithoutAQuorumStepsDown) {
+  CoreCluster cluster(3);
+  cluster.Connect({1});
+  cluster.Tick({1}, 1100ms);
+  EXPECT_FALSE(cluster.GetCore(1).is_leader());
+}
+
+TEST(RaftCoreTest, ReadsShareTheRoundAfterTheOneInFlight) {
+  CoreCluster cluster(3);
+  Replicator& replicator = cluster.GetCore(1).replicator();
+  const uint64_t first_round = replicator.RequestRound();
+  const std::vector<OutgoingMessage> first_requests = cluster.GetCore(1).TakeMessages();
+  ASSERT_EQ(first_requests.size(), 2);
+
+  const uint64_t second_round = replicator.RequestRound();
+  EXPECT_GT(second_round, first_round);
+  EXPECT_EQ(replicator.RequestRound(), second_round);
+  EXPECT_TRUE(cluster.GetCore(1).TakeMessages().empty());
+
+  cluster.GetCore(2).Receive(first_requests[0].message);
+  cluster.GetCore(1).Receive(cluster.GetCore(2).TakeMessages().at(0).message);
+  EXPECT_EQ(replicator.GetConfirmedRound(), first_round);
+  cluster.Deliver();
+  EXPECT_EQ(replicator.GetConfirmedRound(), second_round);
+}
+
+TEST(RaftCoreTest, DeposedLeaderConfirmsNoRound) {
+  CoreCluster cluster(3);
+  cluster.Connect({2, 3});
+  ASSERT_TRUE(cluster.Elect(2, {3}));
+  const uint64_t round = cluster.GetCore(1).replicator().RequestRound();
+  cluster.Deliver();
+  EXPECT_LT(cluster.GetCore(1).replicator().GetConfirmedRound(), round);
+  cluster.Connect({1, 3});
+  cluster.Tick({1}, 100ms);
+  EXPECT_FALSE(cluster.GetCore(1).is_leader());
+}
+
+TEST(RaftCoreTest, BoundsEntriesInFlightAndUncommitted) {
+  CoreCluster cluster(
+      3, {.max_batch_bytes = 2 * kKiB, .max_in_flight_bytes = 4 * kKiB, .max_uncommitted_bytes = 16 * kKiB});
+  cluster.GetNode(2).is_disk_stalled = cluster.GetNode(3).is_disk_stalled = true;
+  size_t accepted_count = 0;
+  while (cluster.GetCore(1).Propose(Buffer::AllocateZeroed(kKiB)).ok()) ASSERT_LE(++accepted_count, 16);
+  cluster.Deliver();
+  EXPECT_EQ(cluster.GetCore(2).log().last_index(), LogIndex(2 + 4));
+
+  cluster.GetNode(2).is_disk_stalled = false;
+  cluster.Deliver();
+  EXPECT_EQ(cluster.GetCore(1).commit_index(), LogIndex(2 + accepted_count));
+}
+
+TEST(RaftCoreTest, TransferCommitsPendingEntriesFirst) {
+  CoreCluster cluster(3);
+  const LogIndex index = *cluster.GetCore(1).Propose(Buffer::Copy("pending"));
+  EXPECT_EQ(cluster.GetCore(1).BeginTransfer(NodeId(9)).code, ErrorCode::kInvalidArgument);
+  ASSERT_TRUE(cluster.GetCore(1).BeginTransfer(NodeId(3)).ok());
+  EXPECT_EQ(cluster.GetCore(1).Propose(Buffer()).code(), ErrorCode::kUnavailable);
+  cluster.Deliver();
+  EXPECT_TRUE(cluster.GetCore(3).is_leader());
+  EXPECT_GE(cluster.GetCore(1).commit_index(), index);
+}
+
+TEST(RaftCoreTest, LeaderWithAStalledDiskTransfersLeadership) {
+  CoreCluster cluster(3);
+  cluster.GetNode(1).is_disk_stalled = true;
+  cluster.Propose(1, "command");
+  cluster.Tick({1, 2, 3}, 2s);
+  EXPECT_TRUE(cluster.GetCore(2).is_leader() || cluster.GetCore(3).is_leader());
+}
+
+TEST(RaftCoreTest, LeaderWithoutAStoreTransfersEvenToAVoterThatIsBeingRemoved) {
+  CoreCluster cluster(3);
+  cluster.Connect({1, 2});
+  cluster.Tick({1, 2}, 1s);
+  cluster.GetCore(1).SetDesiredMembers({cluster.members()[0], cluster.members()[2]});
+  cluster.GetCore(1).SetNeedsSnapshot(true);
+  cluster.Tick({1, 2}, 200ms);
+  EXPECT_TRUE(cluster.GetCore(2).is_leader());
+}
+
+TEST(RaftCoreTest, IgnoresMalformedMessages) {
+  CoreCluster cluster(3);
+  const Term term = cluster.GetCore(1).term();
+  const auto send = [&](size_t sender, size_t receiver, RaftMessage::Body body) {
+    cluster.GetCore(receiver).Receive(
+        {GroupId(1), NodeId(receiver), cluster.members()[sender - 1], kBootstrapDisk, term, std::move(body)});
+    cluster.Deliver();
+  };
+  const LogPosition last = cluster.GetCore(2).log().last();
+  send(1, 2, AppendRequest{.previous = last, .entries = {{term + 1, Empty{}}}});
+  send(1, 2, AppendRequest{.previous = last, .entries = {{Term(), Empty{}}}});
+  send(1, 2, AppendRequest{.previous = {term, LogIndex(UINT64_MAX)}, .entries = {{term, Empty{}}}});
+  send(2, 1,
+       AppendResponse{.round = 1, .matched_index = LogIndex(99), .durable_index = LogIndex(99), .is_counted = true});
+  EXPECT_EQ(cluster.GetCore(2).log().last(), last);
+  EXPECT_EQ(cluster.GetCore(1).commit_index(), last.index);
+}
+
+TEST(RaftCoreTest, FollowerKeepsCommittedEntriesThatALeaderContradicts) {
+  CoreCluster cluster(3);
+  const LogPosition last = cluster.GetCore(2).log().last();
+  cluster.GetCore(2).Receive({GroupId(1), NodeId(2), cluster.members()[2], kBootstrapDisk, Term(9),
+                              AppendRequest{.previous = kBootstrapPosition, .entries = {{Term(9), Empty{}}}}});
+  EXPECT_EQ(cluster.GetCore(2).log().last(), last);
+  EXPECT_NE(cluster.GetCore(2).GetBlockedReason().find("contradicts"), std::string::npos);
+  EXPECT_TRUE(cluster.GetCore(2).TakeMessages().empty());
+}
+
+}  // namespace
+}  // namespace rowan
