@@ -11,6 +11,18 @@ namespace rowan {
 
 struct PayloadOptions {
   size_t cache_bytes = 256 * kMiB;
+  // Of a whole put or read, and of the silence of one store during it.
+  Duration timeout = 1800ms;
+  Duration silence_timeout = 1s;
+  // A read also asks the next store when the last one has sent nothing at all for the first delay, or has not answered
+  // within the second.
+  Duration min_hedge_delay = 30ms;
+  Duration max_hedge_delay = 150ms;
+  // Per store: the third copies in flight, above which it gets only those that a put needs.
+  size_t max_backlog_bytes = 64 * kMiB;
+  // Either moves puts on to another placement group.
+  uint64_t group_rotation_bytes = 8 * kMiB;
+  Duration group_rotation_interval = 250ms;
 };
 
 class PayloadClient : public RangeReader {

@@ -1,0 +1,55 @@
+// The space of an object log: how much new objects may take, and the compaction that returns what is dead.
+//
+// New objects never use the reserve, which holds the live records of any one segment. So compaction can always proceed,
+// and a full log can still delete.
+#pragma once
+
+#include "payload/log/log_writer.h"
+
+namespace rowan {
+
+class LogCompactor {
+ public:
+  LogCompactor(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index,
+               LogWriter& writer)
+      : runtime_(runtime), options_(options), segments_(segments), index_(index), writer_(writer) {}
+
+  // Measures the file system again, and lets the memory of recent puts decay.
+  Task<> RefreshCapacity();
+  uint64_t GetLiveBytesLimit(PutKind kind) const;
+  // False if a record of `size` bytes must wait for compaction.
+  bool HasRoom(uint64_t size) const;
+  void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
+
+  // Frees the empty segments, or else compacts one. Returns false if there was nothing to do. With `is_urgent`, all
+  // garbage that is worth the copying is too much. It must not overlap with another use of ObjectIndex::Checkpoint.
+  Task<Result<bool>> RunStep(bool is_urgent);
+
+ private:
+  uint64_t GetWritableBytes() const;
+  uint64_t GetSegmentBytes() const;
+  uint64_t GetAllowedGarbage() const;
+  std::optional<SegmentNumber> ChooseVictim(bool skips_active_segment) const;
+  Task<Result<bool>> ReleaseEmptySegments(bool keeps_spares);
+  Task<Status> CompactSegment(SegmentNumber number);
+  Task<Result<std::vector<LogRecord>>> FindRecordsInIndex(SegmentNumber number);
+  // Queues the copy, and waits for all queued ones when they fill a batch.
+  Task<Status> Relocate(SegmentScanner& scanner, LogRecord record);
+  Task<Status> WaitForRelocations();
+
+  Runtime& runtime_;
+  const ObjectLogOptions& options_;
+  SegmentSet& segments_;
+  ObjectIndex& index_;
+  LogWriter& writer_;
+
+  uint64_t capacity_bytes_ = 0;
+  uint64_t recent_put_bytes_ = 0;
+  TimePoint last_refresh_time_;
+  std::vector<Future<Status>> relocations_;
+  uint64_t relocation_bytes_ = 0;
+  // Its compaction failed, so the next choice passes over it.
+  SegmentNumber failed_victim_ = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,90 @@
+// Where each object of a log is, with the totals and digests that follow from that. Updates go to memory, and a
+// checkpoint saves them atomically with the log position that they cover.
+//
+// After any read error status() stays set, and lookups find nothing, until the next Open.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+
+#include "payload/log/log_record.h"
+#include "rpc/schema/store.h"
+#include "runtime/write_behind_store.h"
+
+namespace rowan {
+
+struct LogPosition {
+  SegmentNumber segment = 0;
+  uint64_t offset = 0;
+};
+
+class ObjectIndex {
+ public:
+  ObjectIndex(Runtime& runtime, std::string path, size_t cache_entries)
+      : runtime_(runtime), path_(std::move(path)), location_cache_(cache_entries) {}
+
+  // Returns to the last checkpoint. Neither may overlap with Checkpoint.
+  Task<Status> Open();
+  Task<Status> Destroy();
+  // Durable on success.
+  Task<Status> Checkpoint();
+
+  std::optional<ObjectLocation> Find(const ObjectId& object);
+  void Insert(const LogRecord& record);
+  void Erase(const ObjectId& object);
+  // Every record before `position` has been inserted or is not needed.
+  void SetLogPosition(LogPosition position) { summary_.position = position; }
+
+  // In key order, starting at `first`, until `visitor` returns false.
+  void ScanObjects(const ObjectId& first, const std::function<bool(const LogRecord&)>& visitor);
+  std::vector<BucketDigest> ListBuckets(const BucketId& first, size_t limit);
+  ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
+  uint64_t GetLiveBytes(SegmentNumber segment) const;
+
+  Status status() const;
+  bool is_dirty() const { return is_dirty_; }
+  uint64_t id() const { return summary_.id; }
+  LogPosition log_position() const { return summary_.position; }
+  uint64_t object_count() const { return summary_.object_count; }
+  uint64_t live_bytes() const { return summary_.live_bytes; }
+  const absl::btree_map<SegmentNumber, uint64_t>& live_bytes_by_segment() const { return live_bytes_by_segment_; }
+
+ private:
+  static constexpr uint32_t kFormatVersion = 1;
+
+  struct Summary {
+    uint32_t format_version = kFormatVersion;
+    uint64_t id = 0;
+    LogPosition position;
+    uint64_t object_count = 0;
+    uint64_t live_bytes = 0;
+  };
+
+  template <typename T>
+  T DecodeEntry(std::string_view value);
+  void LoadTotals();
+  // `sign` is 1 or -1.
+  void AddLiveBytes(const ObjectLocation& location, int sign);
+  void AddToDigests(const ObjectId& object, int sign);
+
+  Runtime& runtime_;
+  std::string path_;
+  std::unique_ptr<KeyValueStore> backing_store_;
+  std::unique_ptr<WriteBehindStore> store_;
+  LruCache<ObjectId, ObjectLocation> location_cache_;
+
+  Summary summary_;
+  absl::btree_map<SegmentNumber, uint64_t> live_bytes_by_segment_;
+  absl::flat_hash_map<PlacementGroupId, ObjectDigest> group_digests_;
+  absl::btree_set<SegmentNumber> dirty_segments_;
+  absl::btree_set<PlacementGroupId> dirty_groups_;
+  bool is_dirty_ = false;
+};
+
+inline BucketId GetBucket(const ObjectId& object) {
+  return {object.placement_group, object.generation, object.sequence / BucketId::kSequencesPerBucket};
+}
+
+}  // namespace rowan

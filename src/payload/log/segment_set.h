@@ -1,0 +1,62 @@
+// The segment files of an object log. A file's name holds its number, its salt and the format version, so that the file
+// itself has no part whose loss would take other records with it. Numbers only increase.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/lru_cache.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+using SegmentNumber = uint64_t;
+
+struct Segment {
+  // Random, and new when the file is recycled. It keeps old records, and payload that looks like a record, invalid.
+  uint64_t salt = 0;
+  uint64_t size = 0;
+};
+
+class SegmentSet {
+ public:
+  SegmentSet(Runtime& runtime, std::string directory) : runtime_(runtime), directory_(std::move(directory)) {}
+
+  // Lists the directory. Returns kNotSupported for an unknown format version.
+  Task<Status> Load();
+  Task<Result<std::shared_ptr<File>>> Open(SegmentNumber number);
+  // Recycles a spare if there is one. Calls must not overlap.
+  Task<Result<SegmentNumber>> Create();
+  Task<Status> Remove(SegmentNumber number);
+
+  void SetSize(SegmentNumber number, uint64_t size);
+  // Offers a segment without live records to Create.
+  void AddSpare(SegmentNumber number) { spares_.insert(number); }
+  void ClearSpares() { spares_.clear(); }
+  void RaiseNextNumber(SegmentNumber number) { next_number_ = std::max(next_number_, number); }
+
+  const std::map<SegmentNumber, Segment>& segments() const { return segments_; }
+  const std::set<SegmentNumber>& spares() const { return spares_; }
+  SegmentNumber next_number() const { return next_number_; }
+  uint64_t total_bytes() const { return total_bytes_; }
+
+ private:
+  static constexpr size_t kMaxOpenFiles = 512;
+
+  std::string GetPath(SegmentNumber number, uint64_t salt) const;
+  Task<Status> Add(SegmentNumber number, uint64_t salt, Disk::OpenMode mode);
+  void Forget(SegmentNumber number);
+
+  Runtime& runtime_;
+  std::string directory_;
+  std::map<SegmentNumber, Segment> segments_;
+  std::set<SegmentNumber> spares_;
+  LruCache<SegmentNumber, std::shared_ptr<File>> open_files_{kMaxOpenFiles};
+  SegmentNumber next_number_ = 1;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace rowan

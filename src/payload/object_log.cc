@@ -1,0 +1,324 @@
+#include "payload/object_log.h"
+
+#include "base/log.h"
+#include "payload/log/log_compactor.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+// How long a put waits for the writer's queue or for compaction.
+constexpr Duration kAdmissionTimeout = 1500ms;
+constexpr size_t kMaxQueuedBatches = 16;
+
+}  // namespace
+
+struct ObjectLog::State {
+  State(Runtime& runtime, const std::string& directory, ObjectLogOptions log_options)
+      : runtime(runtime),
+        directory(directory),
+        options(log_options),
+        segments(runtime, directory + "/segments"),
+        index(runtime, directory + "/index", options.index_cache_entries),
+        writer(runtime, options, segments, index),
+        compactor(runtime, options, segments, index, writer) {}
+
+  Status GetStatus() {
+    if (!is_recovering && index.status().ok()) return {};
+    if (!is_recovering) RequestMaintenance();
+    return MakeError(ErrorCode::kUnavailable, "the index of {:?} is being recovered", directory);
+  }
+
+  void RequestMaintenance() {
+    is_maintenance_requested = true;
+    maintenance_requested.NotifyAll();
+  }
+
+  Task<Status> Recover() {
+    const bool is_corrupt = index.status().code == ErrorCode::kCorrupt;
+    is_recovering = true;
+    const Semaphore::Permit suspension = co_await writer.Suspend();
+    segments.ClearSpares();
+    Status status = is_corrupt ? index.status() : co_await LoadIndex();
+    if (status.code == ErrorCode::kCorrupt) {
+      LogWarning("rebuilding the index of {:?} from its segments: {}", directory, status);
+      ++runtime.metrics().GetValue("object_log_index_rebuilds_total");
+      ROWAN_CO_RETURN_IF_ERROR(co_await index.Destroy());
+      status = co_await LoadIndex();
+    }
+    is_recovering = !status.ok();
+    co_return status;
+  }
+
+  Task<Status> LoadIndex() {
+    ROWAN_CO_RETURN_IF_ERROR(co_await index.Open());
+    for (const auto& [number, live_bytes] : index.live_bytes_by_segment()) {
+      if (!segments.segments().contains(number))
+        co_return MakeError(ErrorCode::kCorrupt, "segment {} is missing", number);
+    }
+    const LogPosition start = index.log_position();
+    segments.RaiseNextNumber(start.segment + (start.offset > 0 ? 1 : 0));
+    for (auto next = segments.segments().lower_bound(start.segment); next != segments.segments().end(); ++next) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaySegment(next->first, next->first == start.segment ? start.offset : 0));
+      index.SetLogPosition({next->first + 1, 0});
+      if (bytes_since_checkpoint >= options.checkpoint_bytes) std::ignore = co_await Checkpoint();
+    }
+    co_return index.status();
+  }
+
+  // A record with a damaged block is skipped. Nearly always it is from a torn batch, which was not acknowledged.
+  Task<Status> ReplaySegment(SegmentNumber number, uint64_t offset) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await segments.Open(number));
+    // After the death of a process, its last batch may be only in the page cache.
+    ROWAN_CO_RETURN_IF_ERROR(co_await file->Sync());
+    SegmentScanner scanner(file, number, segments.segments().at(number).salt, offset);
+    while (true) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, co_await scanner.FindNextRecord());
+      if (!record) co_return index.status();
+      ROWAN_CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await scanner.ReadBlocks(record->location));
+      if (VerifyBlocks(record->object, 0, blocks.view()).ok()) index.Insert(*record);
+      bytes_since_checkpoint += blocks.size();
+      runtime.metrics().GetValue("object_log_replayed_bytes_total") += blocks.size();
+    }
+  }
+
+  Task<Status> Checkpoint() {
+    bytes_since_checkpoint = 0;
+    last_checkpoint_time = runtime.Now();
+    return index.Checkpoint();
+  }
+
+  // Returns true if there may be more to do at once.
+  Task<Result<bool>> RunMaintenanceStep(bool is_urgent) {
+    const Semaphore::Permit permit = co_await maintenance_mutex.Acquire();
+    if (is_recovering || !index.status().ok()) ROWAN_CO_RETURN_IF_ERROR(co_await Recover());
+    co_await compactor.RefreshCapacity();
+    const Result<bool> has_compacted = co_await compactor.RunStep(is_urgent);
+    writer.batch_completed().NotifyAll();
+    if (index.is_dirty() && (is_urgent || bytes_since_checkpoint >= options.checkpoint_bytes ||
+                             runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await Checkpoint());
+    }
+    co_return has_compacted;
+  }
+
+  Task<> RunMaintenance() {
+    Backoff backoff(runtime, 20ms, kMaintenanceInterval);
+    Status last_status;
+    while (true) {
+      is_maintenance_requested = false;
+      const Result<bool> has_more_work = co_await RunMaintenanceStep(std::exchange(is_put_blocked, false));
+      if (!has_more_work.ok() && has_more_work.code() != last_status.code) {
+        LogWarning("cannot maintain {:?}: {}", directory, has_more_work.status());
+      }
+      last_status = has_more_work.status();
+      if (!has_more_work.ok()) {
+        co_await backoff.Wait();
+        continue;
+      }
+      backoff.Reset();
+      if (*has_more_work) continue;
+      co_await runtime.Sleep(10ms);  // Bounds the rate of requests that find nothing to do.
+      if (!is_maintenance_requested) {
+        co_await WaitUntil(runtime, maintenance_requested, runtime.Now() + kMaintenanceInterval);
+      }
+    }
+  }
+
+  // Returns kWouldBlock if the put must wait.
+  Status CheckAdmission(uint64_t size, PutKind kind) {
+    ROWAN_RETURN_IF_ERROR(GetStatus());
+    const uint64_t limit = compactor.GetLiveBytesLimit(kind);
+    if (index.live_bytes() + size > limit) {
+      return MakeError(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} are in use", size, index.live_bytes(),
+                       limit);
+    }
+    if (!compactor.HasRoom(size)) {
+      is_put_blocked = true;
+      RequestMaintenance();
+      return MakeError(ErrorCode::kWouldBlock);
+    }
+    const bool must_wait = index.live_bytes() + writer.queued_bytes() + size > limit ||
+                           writer.queued_bytes() >= kMaxQueuedBatches * options.max_batch_bytes;
+    return must_wait ? MakeError(ErrorCode::kWouldBlock) : Status();
+  }
+
+  Task<Status> Append(ObjectId object, Buffer blocks, PutKind kind) {
+    if (blocks.empty() || blocks.size() > GetEncodedSize(kMaxObjectBytes)) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "object {} has {} bytes; expected 1 to {}", object,
+                          GetDecodedSize(blocks.size()), kMaxObjectBytes);
+    }
+    const uint64_t size = kRecordHeaderBytes + blocks.size();
+    Status admission = CheckAdmission(size, kind);
+    for (const TimePoint deadline = runtime.Now() + kAdmissionTimeout; admission.code == ErrorCode::kWouldBlock;) {
+      if (!co_await WaitUntil(runtime, writer.batch_completed(), deadline)) {
+        co_return MakeError(ErrorCode::kUnavailable, "the disk of {:?} is overloaded", directory);
+      }
+      admission = CheckAdmission(size, kind);
+    }
+    ROWAN_CO_RETURN_IF_ERROR(admission);
+    compactor.RecordPut(size);
+    // Free space is measured, and a checkpoint considered, several times per checkpoint_bytes.
+    const uint64_t step = options.checkpoint_bytes / 16 + 1;
+    if (bytes_since_checkpoint % step + size >= step) RequestMaintenance();
+    bytes_since_checkpoint += size;
+    const Status status = co_await writer.Append(object, std::move(blocks), std::nullopt).Take();
+    if (status.ok()) co_return status;
+    RequestMaintenance();
+    ROWAN_CO_RETURN_IF_ERROR(GetStatus());
+    co_return status;
+  }
+
+  Result<ObjectLocation> Locate(const ObjectId& object) {
+    const std::optional<ObjectLocation> location = index.Find(object);
+    ROWAN_RETURN_IF_ERROR(GetStatus());
+    if (!location) return MakeError(ErrorCode::kNotFound, "object {} does not exist", object);
+    return *location;
+  }
+
+  Task<Result<Buffer>> ReadBlocksAt(ObjectId object, ObjectLocation location, uint32_t first_block,
+                                    uint32_t block_count) {
+    const uint64_t offset = uint64_t{first_block} * kEncodedBlockBytes;
+    const uint64_t encoded_size = GetEncodedSize(location.size);
+    if (offset >= encoded_size || block_count == 0) {
+      co_return MakeError(ErrorCode::kOutOfRange, "object {} of {} bytes has no {} blocks from block {} on", object,
+                          location.size, block_count, first_block);
+    }
+    const size_t length = std::min(uint64_t{block_count} * kEncodedBlockBytes, encoded_size - offset);
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await segments.Open(location.segment));
+    ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await file->Read(location.GetBlocksOffset() + offset, length));
+    if (blocks.size() < length) co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", object);
+    ROWAN_CO_RETURN_IF_ERROR(VerifyBlocks(object, first_block, blocks.view()));
+    co_return blocks;
+  }
+
+  Runtime& runtime;
+  const std::string directory;
+  const ObjectLogOptions options;
+  SegmentSet segments;
+  ObjectIndex index;
+  LogWriter writer;
+  LogCompactor compactor;
+
+  bool is_recovering = true;
+  bool is_put_blocked = false;
+  bool is_maintenance_requested = false;
+  uint64_t bytes_since_checkpoint = 0;
+  TimePoint last_checkpoint_time;
+  WaitQueue maintenance_requested;
+  // Held for recovery, checkpoints and compaction.
+  Semaphore maintenance_mutex{1};
+  TaskGroup tasks;
+};
+
+ObjectLog::ObjectLog(std::unique_ptr<State> state) : state_(std::move(state)) {}
+ObjectLog::~ObjectLog() = default;
+
+Task<Result<std::unique_ptr<ObjectLog>>> ObjectLog::Open(Runtime& runtime, std::string directory,
+                                                         ObjectLogOptions options) {
+  auto state = std::make_unique<State>(runtime, directory, options);
+  ROWAN_CO_RETURN_IF_ERROR(co_await state->segments.Load());
+  ROWAN_CO_RETURN_IF_ERROR(co_await state->Recover());
+  // Saves a new index_id. A full disk must not prevent the start.
+  const Status saved = co_await state->Checkpoint();
+  if (!saved.ok() && saved.code != ErrorCode::kNoSpace) co_return saved;
+  co_await state->compactor.RefreshCapacity();
+  state->tasks.Spawn(state->RunMaintenance());
+  co_return std::unique_ptr<ObjectLog>(new ObjectLog(std::move(state)));
+}
+
+Task<Status> ObjectLog::Put(ObjectId object, const BufferList& data) {
+  return state_->Append(object, EncodeBlocks(object, data), PutKind::kNew);
+}
+
+Task<Status> ObjectLog::PutBlocks(ObjectId object, Buffer blocks, PutKind kind) {
+  ROWAN_CO_RETURN_IF_ERROR(VerifyBlocks(object, 0, blocks.view()));
+  co_return co_await state_->Append(object, std::move(blocks), kind);
+}
+
+Task<Result<Buffer>> ObjectLog::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const ObjectLocation location, state_->Locate(object));
+    Result<Buffer> blocks = co_await state_->ReadBlocksAt(object, location, first_block, block_count);
+    // Compaction may have moved the object and recycled its segment during the read.
+    if (blocks.ok() || state_->index.Find(object) == location) co_return blocks;
+  }
+}
+
+Task<Result<BufferList>> ObjectLog::ReadRange(ObjectRange range) {
+  ROWAN_CO_RETURN_IF_ERROR(ValidateObjectRange(range));
+  if (range.length == 0) co_return BufferList();
+  const uint32_t first_block = range.offset / kChecksumBlockBytes;
+  const uint32_t block_count = CountBlocks(range.offset + range.length) - first_block;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await ReadBlocks(range.object, first_block, block_count));
+  const Buffer data = StripChecksums(blocks.view());
+  const size_t skipped_size = range.offset % kChecksumBlockBytes;
+  if (skipped_size + range.length > data.size()) {
+    co_return MakeError(ErrorCode::kOutOfRange, "object {} ends before offset {}", range.object,
+                        range.offset + range.length);
+  }
+  co_return BufferList(data.Slice(skipped_size, range.length));
+}
+
+Result<uint32_t> ObjectLog::GetObjectSize(const ObjectId& object) {
+  ROWAN_ASSIGN_OR_RETURN(const ObjectLocation location, state_->Locate(object));
+  return location.size;
+}
+
+Status ObjectLog::Delete(const ObjectId& object) {
+  ROWAN_RETURN_IF_ERROR(status());
+  state_->index.Erase(object);
+  return status();
+}
+
+Task<Status> ObjectLog::Compact() {
+  // The bound ends the loop when concurrent deletions keep making garbage.
+  for (size_t step_count = state_->segments.segments().size() + 2; step_count > 0; --step_count) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await state_->RunMaintenanceStep(/*is_urgent=*/true));
+    if (!has_more_work) break;
+  }
+  co_return Status();
+}
+
+Result<std::vector<StoredObject>> ObjectLog::ListObjects(const std::optional<ObjectId>& after, size_t limit) {
+  std::vector<StoredObject> objects;
+  state_->index.ScanObjects(after.value_or(ObjectId()), [&](const LogRecord& record) {
+    if (objects.size() < limit && record.object != after) objects.push_back({record.object, record.location.size});
+    return objects.size() < limit;
+  });
+  ROWAN_RETURN_IF_ERROR(status());
+  return objects;
+}
+
+Result<std::vector<ObjectId>> ObjectLog::ListBucketObjects(const BucketId& bucket) {
+  std::vector<ObjectId> objects;
+  const ObjectId first{{}, bucket.generation, bucket.quotient * BucketId::kSequencesPerBucket, bucket.placement_group};
+  state_->index.ScanObjects(first, [&](const LogRecord& record) {
+    if (GetBucket(record.object) != bucket) return false;
+    objects.push_back(record.object);
+    return true;
+  });
+  ROWAN_RETURN_IF_ERROR(status());
+  return objects;
+}
+
+Result<std::vector<BucketDigest>> ObjectLog::ListBuckets(const BucketId& first, size_t limit) {
+  std::vector<BucketDigest> buckets = state_->index.ListBuckets(first, limit);
+  ROWAN_RETURN_IF_ERROR(status());
+  return buckets;
+}
+
+ObjectDigest ObjectLog::GetGroupDigest(PlacementGroupId placement_group) const {
+  return state_->index.GetGroupDigest(placement_group);
+}
+
+Status ObjectLog::status() const { return state_->GetStatus(); }
+
+ObjectLogUsage ObjectLog::GetUsage() const {
+  return {state_->index.object_count(), state_->index.live_bytes(), state_->segments.total_bytes(),
+          state_->compactor.GetLiveBytesLimit(PutKind::kNew)};
+}
+
+uint64_t ObjectLog::index_id() const { return state_->index.id(); }
+
+}  // namespace rowan

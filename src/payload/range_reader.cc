@@ -1,0 +1,110 @@
+#include "payload/range_reader.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 64;
+
+// A hole of `hole_size` bytes, followed by `source`.
+struct Piece {
+  uint64_t hole_size = 0;
+  ObjectRange source;
+  BufferList data;
+};
+
+struct ReadPlan {
+  absl::InlinedVector<Piece, 1> pieces;
+  uint64_t trailing_hole_size = 0;
+};
+
+struct ReadProgress {
+  size_t next_index = 0;
+  size_t completed_count = 0;
+  Status status;
+  WaitQueue finished;
+};
+
+// Merges extents that are adjacent both in the file and in one object.
+ReadPlan PlanRead(const ExtentMap& map, ByteRange range) {
+  ReadPlan plan;
+  if (range.offset >= map.file_size) return plan;
+  const uint64_t end = range.offset + std::min(range.length, map.file_size - range.offset);
+  uint64_t position = range.offset;
+  auto extent = std::ranges::upper_bound(map.extents, position, {}, &Extent::GetEndOffset);
+  for (; extent != map.extents.end() && extent->file_offset < end; ++extent) {
+    const uint64_t clipped_begin = std::max(position, extent->file_offset);
+    const uint64_t clipped_end = std::min(end, extent->GetEndOffset());
+    if (clipped_begin >= clipped_end) continue;
+    const ObjectRange source{extent->source.object,
+                             static_cast<uint32_t>(extent->source.offset + (clipped_begin - extent->file_offset)),
+                             static_cast<uint32_t>(clipped_end - clipped_begin)};
+    ObjectRange* last = plan.pieces.empty() ? nullptr : &plan.pieces.back().source;
+    if (last && clipped_begin == position && last->object == source.object &&
+        last->offset + last->length == source.offset) {
+      last->length += source.length;
+    } else {
+      plan.pieces.push_back({clipped_begin - position, source});
+    }
+    position = clipped_end;
+  }
+  plan.trailing_hole_size = end - position;
+  return plan;
+}
+
+void AppendZeros(BufferList& list, uint64_t size) {
+  static const Buffer zeros = Buffer::AllocateZeroed(256 * kKiB);
+  while (size > 0) {
+    const size_t slice_size = std::min<uint64_t>(size, zeros.size());
+    list.Append(zeros.Slice(0, slice_size));
+    size -= slice_size;
+  }
+}
+
+Task<> ReadPieces(RangeReader& reader, std::span<Piece> pieces, ReadProgress& progress) {
+  while (progress.status.ok() && progress.next_index < pieces.size()) {
+    Piece& piece = pieces[progress.next_index++];
+    Result<BufferList> data = co_await reader.ReadRange(piece.source);
+    if (data.ok()) {
+      piece.data = *std::move(data);
+      ++progress.completed_count;
+    } else if (progress.status.ok()) {
+      progress.status = data.status();
+    }
+  }
+  if (!progress.status.ok() || progress.completed_count == pieces.size()) progress.finished.NotifyAll();
+}
+
+Task<Result<BufferList>> ExecutePlan(RangeReader& reader, ReadPlan plan) {
+  if (!plan.pieces.empty()) {
+    ReadProgress progress;
+    TaskGroup readers;
+    while (readers.size() < std::min(plan.pieces.size(), kMaxConcurrentReads)) {
+      readers.Spawn(ReadPieces(reader, {plan.pieces.data(), plan.pieces.size()}, progress));
+    }
+    co_await progress.finished.Wait();
+    ROWAN_CO_RETURN_IF_ERROR(progress.status);
+  }
+  BufferList result;
+  for (const Piece& piece : plan.pieces) {
+    AppendZeros(result, piece.hole_size);
+    result.Append(piece.data);
+  }
+  AppendZeros(result, plan.trailing_hole_size);
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<BufferList>> ReadFileRange(RangeReader& reader, const ExtentMap& map, ByteRange range) {
+  ReadPlan plan = PlanRead(map, range);
+  if (plan.pieces.size() == 1 && plan.pieces[0].hole_size == 0 && plan.trailing_hole_size == 0) {
+    return reader.ReadRange(plan.pieces[0].source);
+  }
+  return ExecutePlan(reader, std::move(plan));
+}
+
+}  // namespace rowan

@@ -1,0 +1,46 @@
+#include "payload/store_health.h"
+
+#include "payload/placement.h"
+#include "rpc/schema/store.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kFullStoreRetryDelay = 500ms;
+
+}  // namespace
+
+bool StoreHealth::IsResponsive(NodeId store) {
+  return !records_[store].is_suspect && FindStore(context_.cluster.topology(), store) != nullptr;
+}
+
+bool StoreHealth::IsReadyForPuts(NodeId store) {
+  return IsResponsive(store) && records_[store].backlog_bytes < options_.max_backlog_bytes;
+}
+
+bool StoreHealth::IsFull(NodeId store) {
+  const TimePoint full_until = records_[store].full_until;
+  return full_until != TimePoint() && context_.runtime.Now() < full_until;
+}
+
+void StoreHealth::RecordFailure(NodeId store, ErrorCode code) {
+  Record& record = records_[store];
+  if (code == ErrorCode::kNoSpace) record.full_until = context_.runtime.Now() + kFullStoreRetryDelay;
+  const bool is_store_fault =
+      code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kIoError;
+  if (is_store_fault && !std::exchange(record.is_suspect, true)) probes_.Spawn(ProbeUntilResponsive(store));
+}
+
+Task<> StoreHealth::ProbeUntilResponsive(NodeId store) {
+  ++context_.runtime.metrics().GetValue("payload_suspected_stores_total");
+  Backoff backoff(context_.runtime, 20ms, 500ms);
+  while (true) {
+    co_await backoff.Wait();
+    const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+    if (node == nullptr) break;
+    if ((co_await context_.rpc_client.Call(node->address, InspectObjectsRequest{}, options_.timeout)).ok()) break;
+  }
+  records_[store].is_suspect = false;
+}
+
+}  // namespace rowan

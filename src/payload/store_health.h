@@ -1,0 +1,43 @@
+// What one client has observed of the stores. It steers requests away from a store and never forbids one, so a wrong
+// opinion costs only time.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "cluster/cluster_view.h"
+#include "payload/payload_client.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+class StoreHealth {
+ public:
+  StoreHealth(NodeContext context, const PayloadOptions& options) : context_(context), options_(options) {}
+
+  // False from a failure until a probe succeeds, and for a store that is removed.
+  bool IsResponsive(NodeId store);
+  // Responsive, and not far behind with third copies.
+  bool IsReadyForPuts(NodeId store);
+  bool IsFull(NodeId store);
+
+  // Interprets the error of a call.
+  void RecordFailure(NodeId store, ErrorCode code);
+  // The bytes of the puts that the store has not answered, although they succeeded elsewhere.
+  size_t& GetBacklogBytes(NodeId store) { return records_[store].backlog_bytes; }
+
+ private:
+  struct Record {
+    bool is_suspect = false;
+    TimePoint full_until;
+    size_t backlog_bytes = 0;
+  };
+
+  Task<> ProbeUntilResponsive(NodeId store);
+
+  NodeContext context_;
+  const PayloadOptions& options_;
+  absl::node_hash_map<NodeId, Record> records_;
+  TaskGroup probes_;
+};
+
+}  // namespace rowan
