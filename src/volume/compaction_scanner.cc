@@ -1,0 +1,105 @@
+#include "volume/compaction_scanner.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+// Objects that are left alone take at most 1 / 0.8 = 1.25 times their live bytes.
+constexpr double kMinObjectUtilization = 0.8;
+// Above this, the volume as a whole is within the same bound, and a pass is not worth its reads.
+constexpr double kMinVolumeUtilization = 0.85;
+// A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
+constexpr size_t kMaxCandidateExtents = 256;
+constexpr size_t kChunksPerScan = 64;
+constexpr RecordKey kEndChunkKey{RecordKind::kChunk, InodeId(kMaxInteger)};
+
+void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent) {
+  const auto has_capacity = [&](const std::vector<Extent>& extents) {
+    uint64_t length = extent.source.length;
+    for (const Extent& other : extents) length += other.source.length;
+    return extents.size() < kMaxCandidateExtents && length <= kMaxObjectBytes;
+  };
+  if (candidates.empty() || candidates.back().inode != inode || !has_capacity(candidates.back().extents)) {
+    candidates.push_back({inode});
+  }
+  candidates.back().extents.push_back(extent);
+}
+
+// The number of extents that a rewrite would eliminate. It is 0 afterwards, so no range is rewritten forever.
+size_t CountMergeableExtents(const std::vector<Extent>& extents) {
+  size_t count = 0;
+  for (size_t index = 1; index < extents.size(); ++index) {
+    count += extents[index - 1].GetEndOffset() == extents[index].file_offset;
+  }
+  return count;
+}
+
+}  // namespace
+
+std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes) {
+  auto volume = next_key_ ? volumes.find(*current_volume_) : volumes.end();
+  if (volume == volumes.end()) {
+    volume = current_volume_ ? volumes.upper_bound(*current_volume_) : volumes.begin();
+    while (volume != volumes.end() && !BeginPass(volume->second)) ++volume;
+    if (volume == volumes.end()) {
+      current_volume_.reset();
+      next_key_.reset();
+      return std::nullopt;
+    }
+    current_volume_ = volume->first;
+    next_key_ = {RecordKind::kChunk};
+  }
+  std::vector<CompactionCandidate> candidates;
+  for (size_t work_count = 0; next_key_ && work_count < page_record_count_;) {
+    const RecordPage page = volume->second.map.history().List(*next_key_, kEndChunkKey, Version(), kChunksPerScan);
+    next_key_ = page.next_key;
+    for (const Record& record : page.records) work_count += 1 + ExamineChunk(volume->second, record.key, candidates);
+  }
+  return candidates;
+}
+
+bool CompactionScanner::BeginPass(LiveVolume& volume) {
+  const VolumeHeader& header = volume.header;
+  const ObjectTotals& totals = header.map.objects;
+  const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
+  // References from history and from copies count twice, so then the totals do not bound the garbage.
+  const bool is_compact = !newest_snapshot && !header.has_shared_extents &&
+                          totals.referenced_bytes >= kMinVolumeUtilization * totals.stored_bytes;
+  if (is_compact && header.fragmented_chunk_count == 0) return false;
+  const std::tuple fingerprint(header.version, totals.referenced_bytes, newest_snapshot);
+  Pass& pass = passes_[volume.map.volume()];
+  if (!pass.needs_repeat && pass.fingerprint == fingerprint) return false;
+  pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/false};
+  return true;
+}
+
+size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
+                                       std::vector<CompactionCandidate>& candidates) {
+  VolumeMap& map = volume.map;
+  const Cached<Chunk>& chunk = map.Load<Chunk>(key.inode, key.index);
+  if (map.history().IsCovered(chunk.stamp)) return 0;
+  const Inode& file = map.Load<Inode>(key.inode).value;
+  if (file.is_released || file.IsChunkRemoved(key.index, chunk.value)) return 0;
+
+  std::vector<Extent> movable_extents;
+  std::vector<Extent> sparse_object_extents;
+  for (const ChunkExtent& chunk_extent : chunk->extents) {
+    const Extent extent{key.index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.volume())};
+    const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
+    if (map.history().IsCovered(object.stamp)) continue;
+    movable_extents.push_back(extent);
+    if (object->referenced_bytes < kMinObjectUtilization * object->size) sparse_object_extents.push_back(extent);
+  }
+  Pass& pass = passes_[map.volume()];
+  const bool is_fragmented = CountMergeableExtents(movable_extents) >= kMaxUnfragmentedExtents;
+  if (is_fragmented || !sparse_object_extents.empty()) pass.needs_repeat = true;
+  // A chunk that is still being written would only fragment again.
+  const bool should_merge = is_fragmented && chunk->version <= pass.previous_version;
+  for (const Extent& extent : should_merge ? movable_extents : sparse_object_extents) {
+    AddExtent(candidates, key.inode, extent);
+  }
+  return chunk->extents.size();
+}
+
+}  // namespace rowan::volume

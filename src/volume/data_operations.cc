@@ -1,0 +1,170 @@
+// Operations that change a file's extents.
+#include <algorithm>
+
+#include "volume/extent_editor.h"
+#include "volume/operations.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr uint64_t kMaxCopyBytes = 64 * kMiB;
+constexpr size_t kMaxExtentsPerOperation = 4096;
+
+Result<Cached<Inode>*> LoadFile(LiveVolume& volume, InodeId id) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(id));
+  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(file->value));
+  return file;
+}
+
+uint64_t SumLengths(std::span<const Extent> extents) {
+  uint64_t length = 0;
+  for (const Extent& extent : extents) length += extent.source.length;
+  return length;
+}
+
+Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
+  const ObjectRange& range = payload.range;
+  if (range.object.volume != volume.map.volume()) {
+    return MakeError(ErrorCode::kInvalidArgument, "object belongs to volume {}, not {}", range.object.volume,
+                     volume.map.volume());
+  }
+  if (payload.object_size > kMaxObjectBytes || uint64_t{range.offset} + range.length > payload.object_size) {
+    return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are invalid for an object of {} bytes",
+                     range.offset, range.length, payload.object_size);
+  }
+  if (range.object.placement_group.value() > std::numeric_limits<uint32_t>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument, "placement group {} exceeds 32 bits", range.object.placement_group);
+  }
+  return {};
+}
+
+// Checks that the file may grow to include `range`.
+Status ValidateTargetRange(const LiveVolume& volume, const Inode& file, const ByteRange& range) {
+  ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+  if (!volume.header.is_block || range.offset + range.length <= file.attributes.size) return {};
+  return MakeError(ErrorCode::kNoSpace, "offset {} plus length {} exceeds the block volume's size {}", range.offset,
+                   range.length, file.attributes.size);
+}
+
+// Checks that `range` may be replaced with `mapped_bytes` of data. An overwrite needs no quota.
+Status CheckQuota(LiveVolume& volume, const Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
+  const Usage& usage = volume.header.usage;
+  if (usage.quota_bytes == 0 || usage.used_bytes + mapped_bytes <= usage.quota_bytes) return {};
+  const uint64_t replaced_bytes = SumLengths(volume.GetReader().ListExtents(file, range));
+  if (mapped_bytes <= replaced_bytes || usage.used_bytes + (mapped_bytes - replaced_bytes) <= usage.quota_bytes) {
+    return {};
+  }
+  return MakeError(ErrorCode::kQuotaExceeded, "volume uses {} bytes, and {} more would exceed its quota of {}",
+                   usage.used_bytes, mapped_bytes - replaced_bytes, usage.quota_bytes);
+}
+
+OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& file, const ByteRange& range,
+                             std::span<const Extent> extents, uint32_t object_size) {
+  if (range.length == 0) return MakeResult(file, range);
+  ROWAN_RETURN_IF_ERROR(ValidateTargetRange(context.volume, file.value, range));
+  ROWAN_RETURN_IF_ERROR(CheckQuota(context.volume, file.value, range, SumLengths(extents)));
+  ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
+  file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
+  MarkUnfinished(context, file.value);
+  context.SaveModified(file);
+  return MakeResult(file, range);
+}
+
+Status ValidateRelocation(const LiveVolume& volume, const Relocation& relocation) {
+  ROWAN_RETURN_IF_ERROR(ValidatePayload(volume, relocation.payload));
+  const std::vector<Extent>& extents = relocation.expected_extents;
+  if (extents.size() > kMaxExtentsPerOperation || SumLengths(extents) != relocation.payload.range.length) {
+    return MakeError(ErrorCode::kInvalidArgument, "relocation has {} extents of {} bytes, and a payload of {} bytes",
+                     extents.size(), SumLengths(extents), relocation.payload.range.length);
+  }
+  uint64_t end_offset = 0;
+  for (const Extent& extent : extents) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange({extent.file_offset, extent.source.length}));
+    if (extent.file_offset < std::exchange(end_offset, extent.GetEndOffset())) {
+      return MakeError(ErrorCode::kInvalidArgument, "relocated extent at offset {} is out of order",
+                       extent.file_offset);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
+  const StoredRange& payload = operation.payload;
+  if (payload.range.length > 0) ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
+  const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
+  return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size);
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
+  const ByteRange& range = operation.range;
+  ROWAN_RETURN_IF_ERROR(operation.extends_size ? ValidateTargetRange(context.volume, file->value, range)
+                                               : ValidateRange(range));
+  Attributes& attributes = file->value.attributes;
+  const uint64_t size = std::max(attributes.size, operation.extends_size ? range.offset + range.length : 0);
+  if (!operation.punches_hole && size == attributes.size) return MakeResult(*file);
+  if (operation.punches_hole) {
+    ExtentEditor editor(context.volume, file->value);
+    ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
+    editor.PunchHole(range);
+  }
+  attributes.size = size;
+  MarkUnfinished(context, file->value);
+  context.SaveModified(*file);
+  return MakeResult(*file);
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * source, LoadFile(context.volume, operation.source_inode));
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * target, LoadFile(context.volume, operation.target_inode));
+  const uint64_t source_size = source->value.attributes.size;
+  const uint64_t source_offset = std::min(operation.source_range.offset, source_size);
+  ByteRange range{operation.target_offset, std::min(operation.source_range.length, source_size - source_offset)};
+  ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+  if (source == target && source_offset < range.offset + range.length && range.offset < source_offset + range.length) {
+    return MakeError(ErrorCode::kInvalidArgument, "source offset {} and target offset {} overlap within length {}",
+                     source_offset, range.offset, range.length);
+  }
+  range.length = std::min(range.length, kMaxCopyBytes);
+  std::vector<Extent> extents = context.volume.GetReader().ListExtents(source->value, {source_offset, range.length});
+  if (extents.size() > kMaxExtentsPerOperation) {
+    range.length = extents[kMaxExtentsPerOperation].file_offset - source_offset;
+    extents.resize(kMaxExtentsPerOperation);
+  }
+  for (Extent& extent : extents) extent.file_offset = extent.file_offset - source_offset + range.offset;
+  OperationResult result = WriteExtents(context, *target, range, extents, /*object_size=*/0);
+  if (result.ok()) context.volume.header.has_shared_extents = true;
+  return result;
+}
+
+Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation) {
+  ROWAN_RETURN_IF_ERROR(ValidateRelocation(volume, relocation));
+  const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
+  if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
+  Inode& inode = (*file)->value;
+  for (const Extent& expected : relocation.expected_extents) {
+    const ByteRange range{expected.file_offset, expected.source.length};
+    // Moving what a snapshot covers would free nothing, and would add unchanged payload to the next difference.
+    if (volume.GetReader().ListExtents(inode, range) != std::vector{expected} ||
+        volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp)) {
+      return MakeError(ErrorCode::kConflict, "extent at offset {} of inode {} has changed or is in a snapshot",
+                       expected.file_offset, inode.id());
+    }
+  }
+  ++volume.header.version;
+  ExtentEditor editor(volume, inode);
+  Extent extent{.source = relocation.payload.range};
+  for (const Extent& expected : relocation.expected_extents) {
+    extent.file_offset = expected.file_offset;
+    extent.source.length = expected.source.length;
+    editor.ReplaceRange({extent.file_offset, extent.source.length}, {&extent, 1}, relocation.payload.object_size);
+    extent.source.offset += extent.source.length;
+  }
+  volume.SaveInode(**file);
+  return {};
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,15 @@
+// Pages of the records that differ between two snapshots of one volume.
+#pragma once
+
+#include "rpc/schema/shard_admin.h"
+#include "volume/record_history.h"
+
+namespace rowan::volume {
+
+// `base` and `target` are snapshots of `history` in either order, and one of them may be Version(), an empty volume.
+// A key appears in at most one page. A page examines about `max_count` records, and may be empty without being the
+// last.
+Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, Version target, std::string_view cursor,
+                                          size_t max_count);
+
+}  // namespace rowan::volume

@@ -1,0 +1,110 @@
+#include "volume/extent_editor.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+// Up to this many chunks, point reads are cheaper than a scan.
+constexpr uint64_t kMaxPointReadChunks = 8;
+constexpr size_t kDeletionBatchSize = 32;
+constexpr size_t kMaxRemovals = 64;
+
+uint64_t CountChunks(uint64_t size) { return (size + kChunkBytes - 1) / kChunkBytes; }
+
+}  // namespace
+
+void ExtentEditor::ReplaceRange(const ByteRange& range, std::span<const Extent> extents, uint32_t object_size) {
+  for (const Extent& extent : extents) volume_.map.objects().AddReference(extent.source, object_size);
+  const uint64_t range_end = range.offset + range.length;
+  for (uint64_t offset = range.offset; offset < range_end;) {
+    const uint64_t index = offset / kChunkBytes;
+    const uint64_t chunk_offset = index * kChunkBytes;
+    const uint64_t end = std::min(range_end, chunk_offset + kChunkBytes);
+    while (!extents.empty() && extents.front().GetEndOffset() <= offset) extents = extents.subspan(1);
+    const auto last = std::ranges::lower_bound(extents, end, {}, &Extent::file_offset);
+    ChangeChunk(index, offset - chunk_offset, end - chunk_offset, {extents.begin(), last});
+    offset = end;
+  }
+}
+
+Status ExtentEditor::CheckRemovalCapacity() const {
+  if (file_.removals.size() < kMaxRemovals) return {};
+  return MakeError(ErrorCode::kUnavailable, "inode {} has {} unmapped ranges that await reclamation", file_.id(),
+                   file_.removals.size());
+}
+
+void ExtentEditor::PunchHole(const ByteRange& range) {
+  UnmapRange(range.offset, std::min(range.offset + range.length, file_.attributes.size));
+}
+
+void ExtentEditor::Resize(uint64_t size) {
+  if (size < file_.attributes.size) UnmapRange(size, CountChunks(file_.attributes.size) * kChunkBytes);
+  file_.attributes.size = size;
+}
+
+void ExtentEditor::AdvanceRemoval() {
+  if (DeleteChunks(file_.removals.front())) file_.removals.erase(file_.removals.begin());
+}
+
+void ExtentEditor::UnmapRange(uint64_t begin, uint64_t end) {
+  if (begin >= end || file_.mapped_bytes == 0) return;
+  if (end - begin <= kMaxPointReadChunks * kChunkBytes) return ReplaceRange({begin, end - begin}, {});
+  VolumeHeader& header = volume_.header;
+  ChunkRemoval removal{CountChunks(begin), end / kChunkBytes, header.version};
+  ReplaceRange({begin, removal.first_index * kChunkBytes - begin}, {});
+  ReplaceRange({removal.end_index * kChunkBytes, end % kChunkBytes}, {});
+  if (DeleteChunks(removal)) return;
+  if (file_.removals.empty()) {
+    volume_.store().Put(volume_.MakeKey(VolumeTable::kRemovalQueue, header.removal_queue_end++),
+                        EncodeToString(file_.id()));
+  }
+  file_.removals.push_back(removal);
+  file_.map_version = file_.unmap_version = header.version;
+}
+
+bool ExtentEditor::DeleteChunks(ChunkRemoval& removal) {
+  const RecordPage page =
+      volume_.map.history().List({RecordKind::kChunk, file_.id(), removal.first_index},
+                                 {RecordKind::kChunk, file_.id(), removal.end_index}, Version(), kDeletionBatchSize);
+  for (const Record& record : page.records) {
+    const uint64_t index = record.key.index;
+    ++work_count_;
+    if (removal.Covers(index, volume_.map.Load<Chunk>(file_.id(), index).value)) ChangeChunk(index, 0, kChunkBytes, {});
+  }
+  if (page.next_key) removal.first_index = page.next_key->index;
+  return !page.next_key;
+}
+
+void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std::span<const Extent> extents) {
+  VolumeMap& map = volume_.map;
+  Cached<Chunk>& chunk = map.Load<Chunk>(file_.id(), index);
+  if (extents.empty() && chunk->FindExtents(begin, end).empty()) return;
+  map.BeginChunkChange(chunk);
+  VolumeHeader& header = volume_.header;
+  header.fragmented_chunk_count -= chunk->extents.size() > kMaxUnfragmentedExtents;
+
+  const bool is_removed = file_.IsChunkRemoved(index, chunk.value);
+  chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
+    map.objects().ReleaseReference(extent.GetSource(map.volume()));
+    file_.mapped_bytes -= extent.length;
+    ++work_count_;
+  });
+  const uint64_t chunk_offset = index * kChunkBytes;
+  for (const Extent& extent : extents) {
+    const uint64_t first_offset = std::max(extent.file_offset, chunk_offset);
+    ObjectRange source = extent.source;
+    source.offset += first_offset - extent.file_offset;
+    source.length = std::min(extent.GetEndOffset(), chunk_offset + kChunkBytes) - first_offset;
+    chunk->InsertExtent(ChunkExtent::Create(first_offset - chunk_offset, source));
+    file_.mapped_bytes += source.length;
+  }
+
+  header.fragmented_chunk_count += chunk->extents.size() > kMaxUnfragmentedExtents;
+  chunk->version = file_.map_version = header.version;
+  if (!chunk->extents.empty()) return map.Save(chunk);
+  file_.unmap_version = header.version;
+  map.Delete(chunk);
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,77 @@
+// One volume of a shard: its header, which stays in memory, and its map.
+#pragma once
+
+#include <set>
+
+#include "volume/map_reader.h"
+#include "volume/shard_state.h"
+
+namespace rowan::volume {
+
+// A ReleaseUnlinkedInodes command that ReclaimRecords is working through.
+struct InodeRelease {
+  Version next_version;
+  Version as_of_version;
+  std::set<InodeId> held_inodes;
+  bool has_skipped_inode = false;
+};
+
+struct VolumeHeader {
+  Version version{1};
+  bool is_block = false;
+  Usage usage;
+  MapState map;
+  uint64_t fragmented_chunk_count = 0;
+  bool has_shared_extents = false;  // Whether a CopyRange has ever succeeded.
+  InodeId last_inode = kRootInode;
+
+  uint64_t session_count = 0;
+  SessionId exclusive_session;
+  Version first_writer_version;  // Sessions that were opened earlier cannot change files.
+  uint64_t lock_record_count = 0;
+
+  uint64_t snapshot_name_count = 0;
+  std::optional<VolumeHold> hold;
+  uint64_t ended_hold_id = 0;
+
+  uint64_t unlinked_inode_count = 0;
+  Version first_unlinked_version;  // No kUnlinkedInodes key is lower, so scans need not pass over deleted keys.
+  std::optional<InodeRelease> inode_release;
+  // The bounds of kRemovalQueue, which lists each inode that has a ChunkRemoval.
+  uint64_t removal_queue_begin = 0;
+  uint64_t removal_queue_end = 0;
+};
+
+struct LiveVolume {
+  LiveVolume(RecordCache& cache, VolumeId id, VolumeHeader initial_header, ObjectObserver& observer)
+      : header(std::move(initial_header)), map(cache, id, header.map, observer) {}
+
+  WriteBehindStore& store() { return map.store(); }
+  MapReader GetReader() { return {map, Version(), header.version}; }
+  template <typename... Parts>
+  Key MakeKey(VolumeTable table, const Parts&... parts) const {
+    return MakeVolumeKey(map.volume(), table, parts...);
+  }
+  std::string MakeNameKey(VolumeTable table, std::string_view name) const {
+    return std::string(MakeKey(table)).append(name);
+  }
+
+  // kStale if the inode is missing.
+  Result<Cached<Inode>*> LoadInode(InodeId id) {
+    Cached<Inode>& inode = map.Load<Inode>(id);
+    if (!inode.exists() || inode->is_released) return MakeStaleInodeError(id);
+    return &inode;
+  }
+  // Also updates its allocated bytes and the volume's usage. Chunks that await removal still count, up to the size.
+  void SaveInode(Cached<Inode>& inode) {
+    const uint64_t allocated_bytes = std::min(inode->mapped_bytes, inode->attributes.size);
+    header.usage.used_bytes += allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes);
+    map.Save(inode);
+  }
+
+  VolumeHeader header;
+  VolumeMap map;
+  bool is_header_dirty = false;
+};
+
+}  // namespace rowan::volume

@@ -1,0 +1,99 @@
+// The versioned records: what a snapshot covers and what a difference carries. Chunk is in chunk.h.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/checksum.h"
+#include "rpc/schema/file_types.h"
+#include "volume/chunk.h"
+
+namespace rowan::volume {
+
+// Chunks in [first_index, end_index) that were last changed at or before `version` read as holes. This makes a large
+// truncation take effect at once, while their records are deleted later.
+struct ChunkRemoval {
+  uint64_t first_index = 0;
+  uint64_t end_index = 0;
+  Version version;
+
+  bool Covers(uint64_t index, const Chunk& chunk) const {
+    return index >= first_index && index < end_index && chunk.version <= version;
+  }
+};
+
+struct Inode {
+  static constexpr RecordKind kKind = RecordKind::kInode;
+
+  InodeId id() const { return attributes.inode; }
+  bool IsDirectory() const { return S_ISDIR(attributes.mode); }
+  bool IsChunkRemoved(uint64_t index, const Chunk& chunk) const {
+    for (const ChunkRemoval& removal : removals) {
+      if (removal.Covers(index, chunk)) return true;
+    }
+    return false;
+  }
+  size_t EstimateHeapBytes() const {
+    return name.size() + symlink_target.size() + removals.size() * sizeof(ChunkRemoval) +
+           writers.size() * sizeof(SessionId);
+  }
+
+  Attributes attributes;
+  // The most recent link. It is exact for a directory, and otherwise serves only error messages.
+  InodeId parent;
+  std::string name;
+  std::string symlink_target;
+  uint64_t entry_count = 0;
+  uint64_t mapped_bytes = 0;  // Of all stored chunks, those under `removals` included.
+  Version map_version;        // Of the last change to any chunk.
+  Version unmap_version;      // Of the last removal of a whole chunk.
+  std::vector<ChunkRemoval> removals;
+  std::vector<SessionId> writers;  // Sorted. The sessions for which the file is unfinished.
+  bool is_released = false;        // It is being reclaimed, and counts as missing.
+};
+
+// Its key's index is the cookie, so that one record serves both lookups and listings.
+struct Entry {
+  static constexpr RecordKind kKind = RecordKind::kEntry;
+
+  size_t EstimateHeapBytes() const { return name.size(); }
+
+  std::string name;
+  InodeId inode;
+};
+
+inline constexpr uint64_t kMinCookie = 3;
+inline constexpr uint64_t kEndCookie = uint64_t{1} << 63;
+
+inline uint64_t ComputeCookie(InodeId directory, std::string_view name) {
+  return kMinCookie + ComputeChecksum(name, directory.value()) % (kEndCookie - kMinCookie);
+}
+
+struct Xattrs {
+  static constexpr RecordKind kKind = RecordKind::kXattrs;
+
+  size_t EstimateHeapBytes() const {
+    constexpr size_t kNodeBytes = 96;
+    size_t size = 0;
+    for (const auto& [name, value] : values) size += name.size() + value.size() + kNodeBytes;
+    return size;
+  }
+
+  std::map<std::string, std::string, std::less<>> values;
+};
+
+// Written when a snapshot is taken. The live totals are in the volume's header.
+struct Usage {
+  static constexpr RecordKind kKind = RecordKind::kUsage;
+
+  uint64_t used_bytes = 0;
+  uint64_t quota_bytes = 0;
+  uint64_t inode_count = 0;
+
+  bool operator==(const Usage&) const = default;
+};
+
+}  // namespace rowan::volume

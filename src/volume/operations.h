@@ -1,0 +1,75 @@
+// The operations of a session on a volume. The header's version has already been advanced to that of the operation. An
+// operation that fails has changed nothing.
+#pragma once
+
+#include "volume/live_volume.h"
+
+namespace rowan::volume {
+
+struct OperationContext {
+  // Saves an inode after a change to its attributes, links or xattrs.
+  void SaveChanged(Cached<Inode>& inode) const {
+    inode->attributes.change_time = time;
+    inode->attributes.content_version = volume.header.version;
+    volume.SaveInode(inode);
+  }
+  // Saves an inode after a change to its data or entries.
+  void SaveModified(Cached<Inode>& inode) const {
+    inode->attributes.modification_time = time;
+    SaveChanged(inode);
+  }
+
+  LiveVolume& volume;
+  SessionId session;
+  WallTime time;
+};
+
+using OperationResult = Result<MutationResult>;
+
+inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {}) {
+  return {.attributes = inode->attributes, .range = range};
+}
+
+// namespace_operations.cc
+void CreateRootInode(const OperationContext& context, const CreateShardVolumeRequest& request);
+OperationResult ApplyOperation(const OperationContext& context, const CreateInode& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CreateLink& operation);
+OperationResult ApplyOperation(const OperationContext& context, const RemoveEntry& operation);
+OperationResult ApplyOperation(const OperationContext& context, const RenameEntry& operation);
+
+// attribute_operations.cc
+OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation);
+OperationResult ApplyOperation(const OperationContext& context, const SetXattr& operation);
+// Sets the mode and ACLs of a new inode from the default ACL of `parent`, or else from `umask`.
+void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask);
+
+// data_operations.cc
+OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation);
+OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation);
+Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation);
+
+// locks.cc
+OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation);
+Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query);
+void ReleaseSessionLocks(LiveVolume& volume, SessionId session);
+void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
+
+// unfinished_files.cc
+OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
+OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
+// The caller of these two saves the inode.
+void MarkUnfinished(const OperationContext& context, Inode& file);
+void ClearUnfinishedMarks(LiveVolume& volume, Inode& file);
+// kBusy, with path and host, if a file or import is unfinished.
+Status CheckAllFinished(LiveVolume& volume);
+
+// snapshots.cc
+OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation);
+OperationResult ApplyOperation(const OperationContext& context, const DeletePin& operation);
+
+// sessions.cc
+OperationResult ApplyOperation(const OperationContext& context, const OpenSession& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CloseSession& operation);
+
+}  // namespace rowan::volume

@@ -1,0 +1,105 @@
+#include "volume/reclamation.h"
+
+#include "volume/extent_editor.h"
+#include "volume/operations.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kReleaseBatchSize = 64;
+
+// Deletes a released inode once its last chunk is gone.
+void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
+  if (inode->is_released && inode->removals.empty()) {
+    volume.header.usage.used_bytes -= inode->attributes.allocated_bytes;
+    volume.map.Delete(inode);
+  } else {
+    volume.SaveInode(inode);
+  }
+}
+
+size_t ReleaseInode(LiveVolume& volume, InodeId id) {
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  if (!inode.exists()) {
+    static_cast<void>(ReportMissingRecord(volume.store(), "unlinked inode", id.value()));
+    return 0;
+  }
+  inode->is_released = true;
+  --volume.header.usage.inode_count;
+  ReleaseInodeLocks(volume, id);
+  if (std::exchange(inode->attributes.has_xattrs, false)) volume.map.Delete(volume.map.Load<Xattrs>(id));
+  ExtentEditor editor(volume, inode.value);
+  editor.Resize(0);
+  SaveOrDeleteInode(volume, inode);
+  return editor.work_count();
+}
+
+size_t AdvanceInodeRelease(LiveVolume& volume) {
+  VolumeHeader& header = volume.header;
+  InodeRelease& release = *header.inode_release;
+  const std::vector<StoredPair> unlinks =
+      ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, release.next_version),
+                 volume.MakeKey(VolumeTable::kUnlinkedInodes, release.as_of_version + 1), kReleaseBatchSize);
+  size_t work_count = 1;
+  for (const auto& [key, value] : unlinks) {
+    if (work_count++ >= kReclamationBudget) return work_count;
+    release.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
+    const auto inode = DecodeStored<InodeId>(volume.store(), value);
+    if (release.held_inodes.contains(inode)) {
+      release.has_skipped_inode = true;
+      continue;
+    }
+    work_count += ReleaseInode(volume, inode);
+    volume.store().Delete(key);
+    --header.unlinked_inode_count;
+    if (!release.has_skipped_inode) header.first_unlinked_version = release.next_version;
+  }
+  if (unlinks.size() < kReleaseBatchSize) header.inode_release.reset();
+  return work_count;
+}
+
+size_t AdvanceRemovalQueue(LiveVolume& volume) {
+  const Key key = volume.MakeKey(VolumeTable::kRemovalQueue, volume.header.removal_queue_begin);
+  const InodeId id = LoadStored<InodeId>(volume.store(), key).value_or(InodeId());
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  if (inode->removals.empty()) {
+    static_cast<void>(ReportMissingRecord(volume.store(), "truncated inode", id.value()));
+    return kReclamationBudget;
+  }
+  ExtentEditor editor(volume, inode.value);
+  editor.AdvanceRemoval();
+  if (inode->removals.empty()) {
+    volume.store().Delete(key);
+    ++volume.header.removal_queue_begin;
+  }
+  SaveOrDeleteInode(volume, inode);
+  return 1 + editor.work_count();
+}
+
+bool HasRemovals(const VolumeHeader& header) { return header.removal_queue_begin < header.removal_queue_end; }
+
+}  // namespace
+
+void AddUnlinkedInode(LiveVolume& volume, InodeId inode) {
+  volume.store().Put(volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.version), EncodeToString(inode));
+  ++volume.header.unlinked_inode_count;
+}
+
+void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command) {
+  VolumeHeader& header = volume.header;
+  if (header.unlinked_inode_count == 0) return;
+  header.inode_release = {header.first_unlinked_version,
+                          std::min(command.as_of_version, header.version),
+                          {command.held_inodes.begin(), command.held_inodes.end()}};
+}
+
+bool HasReclaimableRecords(LiveVolume& volume) {
+  return HasRemovals(volume.header) || volume.header.inode_release || volume.map.history().HasSweeps();
+}
+
+size_t ReclaimBatch(LiveVolume& volume) {
+  if (HasRemovals(volume.header)) return AdvanceRemovalQueue(volume);
+  return volume.header.inode_release ? AdvanceInodeRelease(volume) : volume.map.SweepHistory();
+}
+
+}  // namespace rowan::volume

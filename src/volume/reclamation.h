@@ -1,0 +1,17 @@
+// The deferred deletion of a live volume's unlinked inodes, unmapped chunks and uncovered history.
+#pragma once
+
+#include "volume/live_volume.h"
+
+namespace rowan::volume {
+
+// Records that the operation at the header's version removed the last link of `inode`.
+void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
+// Replaces any release that is in progress.
+void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command);
+
+bool HasReclaimableRecords(LiveVolume& volume);
+// Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.
+size_t ReclaimBatch(LiveVolume& volume);
+
+}  // namespace rowan::volume

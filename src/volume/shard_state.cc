@@ -1,0 +1,357 @@
+#include "volume/shard_state.h"
+
+#include "volume/compaction_scanner.h"
+#include "volume/difference.h"
+#include "volume/object_lifecycle.h"
+#include "volume/reclamation.h"
+#include "volume/sessions.h"
+#include "volume/snapshots.h"
+
+namespace rowan {
+namespace volume {
+namespace {
+
+constexpr size_t kMaxListedObjects = 4096;
+
+struct ShardHeader {
+  LifecycleState lifecycle;
+  uint64_t session_counter = 0;
+  // The deleted volumes that still have records, each with the key at which their deletion continues.
+  std::map<VolumeId, std::string> deletion_cursors;
+  // Where ReclaimRecords last stopped, so that one volume's backlog does not starve the others.
+  VolumeId last_reclaimed_volume;
+};
+
+Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }
+
+Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
+  if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
+  if (std::holds_alternative<ListSnapshotsQuery>(query)) return Answer(ListNamedSnapshots(volume));
+  if (std::holds_alternative<GetUsageQuery>(query)) {
+    const VolumeHeader& header = volume.header;
+    return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,
+                              header.session_count, header.snapshot_name_count});
+  }
+  return volume.GetReader().AnswerQuery(query);
+}
+
+class StoredShardState final : public ShardState {
+ public:
+  StoredShardState(GroupId group, WriteBehindStore& store, const ShardStateOptions& options)
+      : group_(group),
+        store_(store),
+        options_(options),
+        cache_(store, options.cache_bytes),
+        lifecycle_(store, group, header_.lifecycle),
+        compaction_scanner_(options.page_record_count) {
+    if (!InitializeFormat(store)) return;
+    header_ = LoadStored<ShardHeader>(store, Key(Table::kShard)).value_or(ShardHeader());
+    for (const VolumeId id : ListStoredVolumes(store)) {
+      auto header = DecodeStored<VolumeHeader>(store, store.Get(MakeVolumeKey(id, VolumeTable::kHeader)).value_or(""));
+      volumes_.try_emplace(id, cache_, id, std::move(header), lifecycle_);
+    }
+  }
+
+  std::any Apply(const ShardCommand& command) override {
+    is_header_dirty_ = true;
+    time_ = command.time;
+    lifecycle_.set_time(command.time);
+    std::any result = std::visit(
+        [&]<typename T>(const T& operation) { return std::any(Result<typename T::Response>(Execute(operation))); },
+        command.operation);
+    cache_.Trim();
+    return result;
+  }
+
+  void FlushCaches() override {
+    cache_.Flush();
+    if (std::exchange(is_header_dirty_, false)) store_.Put(Key(Table::kShard), EncodeToString(header_));
+    for (auto& [id, volume] : volumes_) {
+      if (!std::exchange(volume.is_header_dirty, false)) continue;
+      store_.Put(volume.MakeKey(VolumeTable::kHeader), EncodeToString(volume.header));
+    }
+  }
+
+  VersionedAnswer AnswerQuery(const ViewQuery& query) override {
+    cache_.Trim();
+    const Result<LiveVolume*> found = FindVolume(query.view.volume);
+    if (!found.ok()) return {Version(), found.status()};
+    LiveVolume& volume = **found;
+    const Version version = volume.header.version;
+    const Version snapshot = query.view.snapshot;
+    if (snapshot && volume.map.history().HasSnapshot(snapshot)) {
+      return {snapshot, MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)};
+    }
+    if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
+    if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
+    return {version, AnswerLiveQuery(volume, query.query)};
+  }
+
+  Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) override {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolume(request.volume));
+    RecordHistory& history = volume->map.history();
+    const Version base = request.base_snapshot;
+    const Version target = request.target_snapshot;
+    if (base && !history.HasSnapshot(base)) return MakeStaleSnapshotError({request.volume, base});
+    if (!history.HasSnapshot(target)) return MakeStaleSnapshotError({request.volume, target});
+    return ReadDifferencePage(history, base, target, request.cursor, options_.page_record_count);
+  }
+
+  const std::map<NodeId, Generation>& GetAttachments() override { return header_.lifecycle.generations; }
+
+  std::vector<VolumeId> ListVolumes() override {
+    std::vector<VolumeId> ids;
+    for (const auto& [id, volume] : volumes_) ids.push_back(id);
+    return ids;
+  }
+
+  Result<VolumeSummary> GetVolumeSummary(VolumeId id) override {
+    ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, FindVolume(id));
+    return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0};
+  }
+
+  std::map<SessionId, Version> ListSessions(VolumeId id) override {
+    const Result<LiveVolume*> found = FindVolume(id);
+    return found.ok() ? volume::ListSessions(**found) : std::map<SessionId, Version>();
+  }
+
+  bool HasSession(VolumeId id, SessionId session) override {
+    cache_.Trim();
+    const Result<LiveVolume*> found = FindVolume(id);
+    return found.ok() && LoadSession(**found, session).exists();
+  }
+
+  bool HasReclaimableRecords() override { return !header_.deletion_cursors.empty() || FindReclaimableVolume(); }
+
+  ObjectState GetObjectState(const ObjectId& object) override {
+    cache_.Trim();
+    const Result<LiveVolume*> found = FindVolume(object.volume);
+    if (found.ok() && (*found)->map.objects().Load(object).exists()) return ObjectState::kReferenced;
+    const bool is_deleted = found.code() == ErrorCode::kStale;
+    const bool is_dead = found.ok() ? lifecycle_.IsSealed(object) : is_deleted && lifecycle_.IsIssued(object);
+    // A failed read looks like an absent record, and proves nothing.
+    return is_dead && store_.status().ok() ? ObjectState::kDead : ObjectState::kUndecided;
+  }
+
+  Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request) override {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolume(request.volume));
+    return volume->map.objects().List(request.after, kMaxListedObjects);
+  }
+
+  std::vector<DeadObject> ListDeadObjects(size_t max_count) override { return lifecycle_.ListDeadObjects(max_count); }
+
+  std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates() override {
+    cache_.Trim();
+    return compaction_scanner_.FindCandidates(volumes_);
+  }
+
+ private:
+  Result<LiveVolume*> FindVolume(VolumeId id) {
+    if (const auto found = volumes_.find(id); found != volumes_.end()) return &found->second;
+    if (store_.Get(Key(Table::kDeletedVolumes, id)))
+      return MakeError(ErrorCode::kStale, "volume {} has been deleted", id);
+    return MakeError(ErrorCode::kVolumeMoved, "volume {} is not on shard {}", id, group_);
+  }
+
+  Result<LiveVolume*> FindVolumeForUpdate(VolumeId id) {
+    Result<LiveVolume*> volume = FindVolume(id);
+    if (volume.ok()) (*volume)->is_header_dirty = true;
+    return volume;
+  }
+
+  LiveVolume* FindReclaimableVolume() {
+    auto next = volumes_.upper_bound(header_.last_reclaimed_volume);
+    for (size_t count = 0; count < volumes_.size(); ++count, ++next) {
+      if (next == volumes_.end()) next = volumes_.begin();
+      if (volume::HasReclaimableRecords(next->second)) return &next->second;
+    }
+    return nullptr;
+  }
+
+  Result<CommitResponse> Execute(const CommitRequest& request) {
+    const Status attachment_status = lifecycle_.CheckGeneration(request.node, request.generation);
+    CommitResponse response;
+    response.mutation_results.reserve(request.mutations.size());
+    for (const Mutation& mutation : request.mutations) {
+      response.mutation_results.push_back(ExecuteMutation(mutation, request.generation, attachment_status));
+      cache_.Trim();
+    }
+    for (const Relocation& relocation : request.relocations) {
+      response.relocation_results.push_back(attachment_status.ok() ? ExecuteRelocation(relocation, request.generation)
+                                                                   : attachment_status);
+      cache_.Trim();
+    }
+    if (attachment_status.ok()) lifecycle_.AdvanceWatermark(request.generation, request.object_watermark);
+    return response;
+  }
+
+  OperationResult ExecuteMutation(const Mutation& mutation, Generation generation, Status admission) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(mutation.volume));
+    const auto* write = std::get_if<WriteData>(&mutation.operation);
+    if (admission.ok() && write != nullptr && write->payload.range.length > 0) {
+      admission = lifecycle_.CheckCommittable(generation, write->payload.range.object);
+    }
+    const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
+                                  ? SessionId(group_.value() << kShardCounterBits) + ++header_.session_counter
+                                  : mutation.session;
+    return ApplyMutation({*volume, session, time_}, mutation, admission);
+  }
+
+  Status ExecuteRelocation(const Relocation& relocation, Generation generation) {
+    const ObjectId& object = relocation.payload.range.object;
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(object.volume));
+    ROWAN_RETURN_IF_ERROR(lifecycle_.CheckCommittable(generation, object));
+    return ApplyRelocation(*volume, relocation);
+  }
+
+  Result<Generation> Execute(const AttachRequest& request) { return lifecycle_.Attach(request.node); }
+
+  Empty Execute(const SetFenceRequest& request) {
+    lifecycle_.SetFence(request.node, request.is_fenced);
+    return {};
+  }
+
+  Empty Execute(const ExpireAttachment& command) {
+    if (lifecycle_.CheckGeneration(command.node, command.generation).ok()) lifecycle_.Detach(command.node);
+    return {};
+  }
+
+  Result<Empty> Execute(const CreateShardVolumeRequest& request) {
+    const VolumeId id = request.volume;
+    if (!id) return MakeError(ErrorCode::kInvalidArgument, "volume id is 0");
+    ROWAN_RETURN_IF_ERROR(ValidateRange({0, request.block_size_bytes}));
+    if (const auto found = FindVolume(id); found.code() != ErrorCode::kVolumeMoved)
+      return ConvertToResult(found.status());
+    VolumeHeader header{.is_block = request.block_size_bytes > 0, .usage = {.quota_bytes = request.quota_bytes}};
+    LiveVolume& volume = volumes_.try_emplace(id, cache_, id, std::move(header), lifecycle_).first->second;
+    volume.is_header_dirty = true;
+    store_.Put(Key(Table::kVolumeList, id), {});
+    CreateRootInode({volume, SessionId(), time_}, request);
+    return Empty();
+  }
+
+  // An unknown volume also gets a tombstone, so that a delayed creation cannot follow its deletion.
+  Empty Execute(const DeleteShardVolumeRequest& request) {
+    const VolumeId id = request.volume;
+    store_.Put(Key(Table::kDeletedVolumes, id), {});
+    if (volumes_.erase(id) == 0) return {};
+    cache_.Flush();
+    store_.Delete(Key(Table::kVolumeList, id));
+    // Whether the header is in the store depends on the last flush, which must not affect the later batches.
+    store_.Delete(MakeVolumeKey(id, VolumeTable::kHeader));
+    header_.deletion_cursors[id] = Key(Table::kVolumeData, id).view();
+    compaction_scanner_.ForgetVolume(id);
+    return {};
+  }
+
+  Result<Empty> Execute(const ResizeShardVolumeRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    Cached<Inode>& root = volume->map.Load<Inode>(kRootInode);
+    if (const std::optional<uint64_t> size = request.block_size_bytes) {
+      ROWAN_RETURN_IF_ERROR(ValidateRange({0, *size}));
+      if (!volume->header.is_block) return MakeError(ErrorCode::kInvalidArgument, "a file volume has no block size");
+      if (*size < root->attributes.size) {
+        return MakeError(ErrorCode::kInvalidArgument, "block volume of {} bytes cannot shrink to {}",
+                         root->attributes.size, *size);
+      }
+    }
+    ++volume->header.version;
+    volume->header.usage.quota_bytes = request.quota_bytes.value_or(volume->header.usage.quota_bytes);
+    if (request.block_size_bytes) {
+      root->attributes.size = *request.block_size_bytes;
+      OperationContext{*volume, SessionId(), time_}.SaveModified(root);
+    }
+    return Empty();
+  }
+
+  Result<Empty> Execute(const HoldVolumeRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    return ConvertToResult(BeginHold(*volume, request));
+  }
+
+  Result<Empty> Execute(const ResumeVolumeRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    EndHold(*volume, request.hold_id);
+    return Empty();
+  }
+
+  Result<SnapshotInfo> Execute(const CreateSnapshotRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    return CreateNamedSnapshot(*volume, request, time_);
+  }
+
+  Result<Empty> Execute(const DeleteSnapshotRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    return ConvertToResult(DeleteNamedSnapshot(*volume, request.name));
+  }
+
+  Result<Empty> Execute(const ExpireSessions& command) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(command.volume));
+    ++volume->header.version;
+    for (const SessionId session : command.sessions) EndSession(*volume, session);
+    return Empty();
+  }
+
+  Result<Empty> Execute(const ReleaseUnlinkedInodes& command) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(command.volume));
+    BeginInodeRelease(*volume, command);
+    return Empty();
+  }
+
+  Empty Execute(const ReclaimRecords&) {
+    if (!header_.deletion_cursors.empty()) DeleteVolumeRecords();
+    for (size_t work_count = 0; work_count < kReclamationBudget;) {
+      LiveVolume* volume = FindReclaimableVolume();
+      if (volume == nullptr) break;
+      volume->is_header_dirty = true;
+      header_.last_reclaimed_volume = volume->map.volume();
+      work_count += ReclaimBatch(*volume);
+      cache_.Trim();
+    }
+    return {};
+  }
+
+  Empty Execute(const ForgetObjects& command) {
+    lifecycle_.ForgetObjects(command.objects);
+    return {};
+  }
+
+  void DeleteVolumeRecords() {
+    auto& [id, cursor] = *header_.deletion_cursors.begin();
+    const Key object_prefix = MakeVolumeKey(id, VolumeTable::kObjects);
+    const std::vector<StoredPair> pairs =
+        ListStored(store_, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget);
+    for (const StoredPair& pair : pairs) {
+      if (pair.key.starts_with(object_prefix.view())) {
+        const ObjectUsage usage = DecodeObjectUsage(store_, id, pair);
+        lifecycle_.AddDeadObject(usage.object, usage.size);
+      }
+      store_.Delete(pair.key);
+    }
+    if (pairs.size() < kReclamationBudget) {
+      header_.deletion_cursors.erase(header_.deletion_cursors.begin());
+    } else {
+      cursor = pairs.back().key;
+    }
+  }
+
+  GroupId group_;
+  WriteBehindStore& store_;
+  ShardStateOptions options_;
+  RecordCache cache_;
+  ShardHeader header_;
+  bool is_header_dirty_ = false;
+  ObjectLifecycle lifecycle_;
+  LiveVolumes volumes_;
+  CompactionScanner compaction_scanner_;
+  WallTime time_{};  // Of the entry that is being applied.
+};
+
+}  // namespace
+}  // namespace volume
+
+std::unique_ptr<ShardState> ShardState::Create(GroupId group, WriteBehindStore& store, ShardStateOptions options) {
+  return std::make_unique<volume::StoredShardState>(group, store, options);
+}
+
+}  // namespace rowan

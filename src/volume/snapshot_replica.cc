@@ -1,0 +1,378 @@
+// A replica applies differences to live records, and takes a local snapshot of them when one is complete. Local
+// snapshots are numbered in that order, so the source's versions may arrive in any order. When the next difference has
+// another base, or the live records belong to no snapshot any more, a local difference rewinds them.
+#include "volume/snapshot_replica.h"
+
+#include "volume/difference.h"
+#include "volume/map_reader.h"
+
+namespace rowan {
+namespace volume {
+namespace {
+
+// Turns the live records into those of `target`. It holds a reference to each of its two local snapshots.
+struct Rewind {
+  Version source;
+  Version target;
+  std::string cursor;
+};
+
+struct ReplicaHeader {
+  MapState map;
+  std::map<Version, Version> local_snapshots;  // By the source's version.
+  // The local snapshot that the live records equal: Version() if there are no records, nullopt if they equal none.
+  std::optional<Version> live_snapshot = Version();
+  std::optional<Rewind> rewind;
+  std::optional<PartialSnapshot> partial;
+};
+
+using AnyRecord = std::variant<Chunk, Entry, Inode, Usage, Xattrs>;
+
+struct DecodedChange {
+  RecordKey key;
+  AnyRecord record;
+  bool is_deletion = false;
+};
+
+template <size_t Index = 0>
+Result<DecodedChange> DecodeChange(const RecordChange& change) {
+  if constexpr (Index == std::variant_size_v<AnyRecord>) {
+    return MakeError(ErrorCode::kInvalidArgument, "difference has a record with the invalid key {:?}",
+                     change.key.substr(0, 2 * RecordKey::kEncodedSize));
+  } else {
+    using T = std::variant_alternative_t<Index, AnyRecord>;
+    const RecordKey key = KeyReader(change.key).ReadRecordKey();
+    if (key.kind != T::kKind || change.key.size() != RecordKey::kEncodedSize) return DecodeChange<Index + 1>(change);
+    Result<T> record = change.value ? Decode<T>(*change.value) : T();
+    if (record.ok()) return DecodedChange{key, *std::move(record), !change.value};
+    return MakeError(ErrorCode::kInvalidArgument, "difference has an undecodable record of inode {}", key.inode);
+  }
+}
+
+Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page) {
+  std::vector<DecodedChange> changes;
+  changes.reserve(page.changes.size());
+  for (const RecordChange& change : page.changes) {
+    ROWAN_ASSIGN_OR_RETURN(changes.emplace_back(), DecodeChange(change));
+  }
+  return changes;
+}
+
+// Appends the payload ranges of `chunk` that `base` does not map at the same offsets.
+void AppendNewRanges(VolumeId volume, Chunk chunk, const Chunk* base, std::vector<ObjectRange>& ranges) {
+  for (const ChunkExtent& old : base != nullptr ? std::span(base->extents) : std::span<const ChunkExtent>()) {
+    Chunk unchanged;
+    for (const ChunkExtent& extent : chunk.FindExtents(old.offset, old.GetEndOffset())) {
+      const ChunkExtent overlap = extent.Clip(old.offset, old.GetEndOffset());
+      if (overlap.GetSource(volume) == old.Clip(overlap.offset, overlap.GetEndOffset()).GetSource(volume)) {
+        unchanged.extents.push_back(overlap);
+      }
+    }
+    for (const ChunkExtent& part : unchanged.extents) chunk.RemoveRange(part.offset, part.GetEndOffset(), [](auto&) {});
+  }
+  for (const ChunkExtent& extent : chunk.extents) {
+    const ObjectRange range = extent.GetSource(volume);
+    if (!ranges.empty() && ranges.back().object == range.object &&
+        ranges.back().offset + ranges.back().length == range.offset) {
+      ranges.back().length += range.length;
+    } else {
+      ranges.push_back(range);
+    }
+  }
+}
+
+struct ReplicaVolume {
+  ReplicaVolume(RecordCache& cache, VolumeId id, ReplicaHeader initial_header, ObjectObserver& observer)
+      : header(std::move(initial_header)), map(cache, id, header.map, observer) {}
+
+  // Version() for Version(), and nullopt if the snapshot is not complete.
+  std::optional<Version> FindLocalSnapshot(Version snapshot) const {
+    if (!snapshot) return Version();
+    const auto found = header.local_snapshots.find(snapshot);
+    return found != header.local_snapshots.end() ? std::optional(found->second) : std::nullopt;
+  }
+
+  // The snapshot that was finished last, as the source's version and the local one.
+  std::pair<Version, Version> FindLastSnapshot() const {
+    std::pair<Version, Version> last;
+    for (const auto& snapshot : header.local_snapshots) {
+      if (snapshot.second > last.second) last = snapshot;
+    }
+    return last;
+  }
+
+  Version SnapshotLiveRecords() {
+    const Version snapshot = map.history().stamp();
+    map.CreateSnapshot(snapshot);
+    return snapshot;
+  }
+
+  void ApplyChange(DecodedChange& change) {
+    std::visit(
+        [&]<typename T>(T& value) {
+          Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
+          if constexpr (std::is_same_v<T, Chunk>) {
+            map.AddReferences(value);
+            // A covered record takes its references into history.
+            if (!map.history().IsCovered(record.stamp)) map.ReleaseReferences(record.value);
+          }
+          record.value = std::move(value);
+          change.is_deletion ? map.Delete(record) : map.Save(record);
+        },
+        change.record);
+    map.cache().Trim();
+  }
+
+  // Whether the live records hold references that no complete or partial snapshot needs.
+  bool NeedsRewind() const { return !header.partial && !header.live_snapshot; }
+
+  void CancelRewind() {
+    if (!header.rewind) return;
+    map.history().RemoveSnapshotReference(header.rewind->source);
+    map.history().RemoveSnapshotReference(header.rewind->target);
+    header.rewind.reset();
+  }
+
+  // Applies one page of the rewind to the local snapshot `target`.
+  void AdvanceRewind(Version target, size_t page_record_count) {
+    if (!header.rewind || header.rewind->target != target) {
+      CancelRewind();
+      if (target) map.history().AddSnapshotReference(target);
+      header.rewind = {SnapshotLiveRecords(), target};
+      header.live_snapshot.reset();
+    }
+    Result<DifferencePage> page =
+        ReadDifferencePage(map.history(), header.rewind->source, target, header.rewind->cursor, page_record_count);
+    Result<std::vector<DecodedChange>> changes = page.ok() ? DecodeChanges(*page) : page.status();
+    if (!changes.ok()) return map.store().SetError({ErrorCode::kCorrupt, changes.status().message});
+    for (DecodedChange& change : *changes) ApplyChange(change);
+    header.rewind->cursor = page->next_cursor;
+    if (!page->next_cursor.empty()) return;
+    CancelRewind();
+    if (!target || map.history().HasSnapshot(target)) header.live_snapshot = target;
+  }
+
+  bool HasReclaimableRecords() { return NeedsRewind() || map.history().HasSweeps(); }
+
+  ReplicaHeader header;
+  VolumeMap map;
+};
+
+class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserver {
+ public:
+  StoredSnapshotReplica(WriteBehindStore& store, const MapOptions& options)
+      : store_(store), options_(options), cache_(store, options.cache_bytes) {
+    if (!InitializeFormat(store)) return;
+    for (const VolumeId id : ListStoredVolumes(store)) {
+      AddVolume(id,
+                DecodeStored<ReplicaHeader>(store, store.Get(MakeVolumeKey(id, VolumeTable::kHeader)).value_or("")));
+    }
+  }
+
+  std::vector<VolumeId> ListVolumes() override {
+    std::vector<VolumeId> ids;
+    for (const auto& [id, volume] : volumes_) {
+      if (!volume.header.local_snapshots.empty() || volume.header.partial) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  std::vector<Version> ListSnapshots(VolumeId id) override {
+    std::vector<Version> snapshots;
+    if (const ReplicaVolume* volume = FindVolume(id)) {
+      for (const auto& [snapshot, local_snapshot] : volume->header.local_snapshots) snapshots.push_back(snapshot);
+    }
+    return snapshots;
+  }
+
+  bool HasSnapshot(const View& view) override {
+    const ReplicaVolume* volume = FindVolume(view.volume);
+    return volume != nullptr && volume->header.local_snapshots.contains(view.snapshot);
+  }
+
+  Version GetPreferredBase(VolumeId id) override {
+    const ReplicaVolume* volume = FindVolume(id);
+    return volume != nullptr ? volume->FindLastSnapshot().first : Version();
+  }
+
+  Result<bool> BeginSnapshot(VolumeId id, Version base, Version target) override {
+    ROWAN_RETURN_IF_ERROR(store_.status());
+    if (!target) return MakeError(ErrorCode::kInvalidArgument, "target snapshot of volume {} is version 0", id);
+    if (HasSnapshot({id, target})) {
+      return MakeError(ErrorCode::kAlreadyExists, "snapshot {} of volume {} is already complete", target, id);
+    }
+    if (base && !HasSnapshot({id, base})) return MakeStaleSnapshotError({id, base});
+    if (!volumes_.contains(id)) store_.Put(Key(Table::kVolumeList, id), {});
+    ReplicaVolume& volume = AddVolume(id, {});
+    ReplicaHeader& header = volume.header;
+    if (header.partial && header.partial->base == base && header.partial->target == target) return true;
+    header.partial.reset();
+    const Version local_base = *volume.FindLocalSnapshot(base);
+    if (header.live_snapshot != local_base) volume.AdvanceRewind(local_base, options_.page_record_count);
+    if (header.live_snapshot == local_base) header.partial = {base, target};
+    SaveVolume(volume);
+    return header.partial.has_value();
+  }
+
+  std::optional<PartialSnapshot> GetPartialSnapshot(VolumeId id) override {
+    const ReplicaVolume* volume = FindVolume(id);
+    return volume != nullptr ? volume->header.partial : std::nullopt;
+  }
+
+  Result<std::vector<ObjectRange>> ApplyPage(VolumeId id, const DifferencePage& page) override {
+    if (!GetPartialSnapshot(id)) return MakeError(ErrorCode::kConflict, "volume {} has no partial snapshot", id);
+    ROWAN_ASSIGN_OR_RETURN(std::vector<DecodedChange> changes, DecodeChanges(page));
+    ReplicaVolume& volume = *FindVolume(id);
+    PartialSnapshot& partial = *volume.header.partial;
+    const Version local_base = volume.FindLocalSnapshot(partial.base).value_or(Version());
+    std::vector<ObjectRange> ranges;
+    for (DecodedChange& change : changes) {
+      if (const auto* chunk = std::get_if<Chunk>(&change.record); chunk != nullptr && !change.is_deletion) {
+        const Chunk* base =
+            local_base ? volume.map.Find<Chunk>(local_base, change.key.inode, change.key.index) : nullptr;
+        AppendNewRanges(id, *chunk, base, ranges);
+      }
+      volume.ApplyChange(change);
+    }
+    volume.header.live_snapshot.reset();
+    partial.cursor = page.next_cursor;
+    partial.has_last_page = page.next_cursor.empty();
+    SaveVolume(volume);
+    return ranges;
+  }
+
+  Status FinishSnapshot(VolumeId id) override {
+    const std::optional<PartialSnapshot> partial = GetPartialSnapshot(id);
+    if (!partial || !partial->has_last_page) {
+      return MakeError(ErrorCode::kConflict, "volume {} has no partial snapshot whose last page is applied", id);
+    }
+    ReplicaVolume& volume = *FindVolume(id);
+    volume.header.live_snapshot = volume.header.local_snapshots[partial->target] = volume.SnapshotLiveRecords();
+    volume.header.partial.reset();
+    SaveVolume(volume);
+    return store_.status();
+  }
+
+  void AbortSnapshot(VolumeId id) override {
+    if (ReplicaVolume* volume = FindVolume(id)) {
+      volume->header.partial.reset();
+      SaveVolume(*volume);
+    }
+  }
+
+  void DeleteSnapshot(const View& view) override {
+    if (!HasSnapshot(view)) return;
+    ReplicaVolume& volume = *FindVolume(view.volume);
+    ReplicaHeader& header = volume.header;
+    const Version local_snapshot = header.local_snapshots.extract(view.snapshot).mapped();
+    if (header.partial && header.partial->base == view.snapshot) header.partial.reset();
+    if (header.live_snapshot == local_snapshot) header.live_snapshot.reset();
+    volume.map.history().RemoveSnapshotReference(local_snapshot);
+    SaveVolume(volume);
+  }
+
+  VersionedAnswer AnswerQuery(const ViewQuery& query) override {
+    cache_.Trim();
+    const Version snapshot = query.view.snapshot;
+    ReplicaVolume* volume = FindVolume(query.view.volume);
+    const Version local_snapshot =
+        volume != nullptr ? volume->FindLocalSnapshot(snapshot).value_or(Version()) : Version();
+    if (!local_snapshot) return {Version(), MakeStaleSnapshotError(query.view)};
+    return {snapshot, MapReader(volume->map, local_snapshot, snapshot).AnswerQuery(query.query)};
+  }
+
+  Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) override {
+    const View base{request.volume, request.base_snapshot};
+    const View target{request.volume, request.target_snapshot};
+    if (base.snapshot && !HasSnapshot(base)) return MakeStaleSnapshotError(base);
+    if (!HasSnapshot(target)) return MakeStaleSnapshotError(target);
+    ReplicaVolume& volume = *FindVolume(request.volume);
+    return ReadDifferencePage(volume.map.history(), *volume.FindLocalSnapshot(base.snapshot),
+                              *volume.FindLocalSnapshot(target.snapshot), request.cursor, options_.page_record_count);
+  }
+
+  bool HasReclaimableRecords() override { return FindReclaimableVolume() != nullptr; }
+
+  void ReclaimRecords() override {
+    ReplicaVolume* volume = FindReclaimableVolume();
+    if (volume == nullptr) return;
+    if (volume->NeedsRewind()) {
+      // A rewind that BeginSnapshot started keeps its target, or the two would undo each other.
+      const std::optional<Rewind>& rewind = volume->header.rewind;
+      volume->AdvanceRewind(rewind ? rewind->target : volume->FindLastSnapshot().second, options_.page_record_count);
+    } else {
+      for (size_t work_count = 0; work_count < kReclamationBudget && volume->map.history().HasSweeps();) {
+        work_count += volume->map.SweepHistory();
+      }
+    }
+    SaveVolume(*volume);
+  }
+
+  bool IsObjectReferenced(const ObjectId& object) override {
+    cache_.Trim();
+    ReplicaVolume* volume = FindVolume(object.volume);
+    return volume != nullptr && volume->map.objects().Load(object).exists();
+  }
+
+  std::vector<ObjectId> ListUnreferencedObjects(size_t max_count) override {
+    const Key prefix(Table::kUnreferencedObjects);
+    std::vector<ObjectId> objects;
+    for (const StoredPair& pair : ListStored(store_, prefix, prefix.GetPrefixEnd(), max_count)) {
+      KeyReader reader(std::string_view(pair.key).substr(1));
+      objects.push_back(reader.ReadObjectId(VolumeId(reader.ReadInteger())));
+    }
+    return objects;
+  }
+
+  void ForgetObjects(const std::vector<ObjectId>& objects) override {
+    for (const ObjectId& object : objects) store_.Delete(MakeUnreferencedKey(object));
+  }
+
+ private:
+  static Key MakeUnreferencedKey(const ObjectId& object) {
+    return Key(Table::kUnreferencedObjects, object.volume, object);
+  }
+
+  void HandleFirstReference(const ObjectId& object) override {
+    // A tombstone for every new object would slow ListUnreferencedObjects.
+    if (const Key key = MakeUnreferencedKey(object); store_.Get(key)) store_.Delete(key);
+  }
+  void HandleLastRelease(const ObjectId& object, uint32_t) override { store_.Put(MakeUnreferencedKey(object), {}); }
+
+  ReplicaVolume& AddVolume(VolumeId id, ReplicaHeader header) {
+    return volumes_.try_emplace(id, cache_, id, std::move(header), static_cast<ObjectObserver&>(*this)).first->second;
+  }
+
+  ReplicaVolume* FindVolume(VolumeId id) {
+    const auto found = volumes_.find(id);
+    return found != volumes_.end() ? &found->second : nullptr;
+  }
+
+  ReplicaVolume* FindReclaimableVolume() {
+    for (auto& [id, volume] : volumes_) {
+      if (volume.HasReclaimableRecords()) return &volume;
+    }
+    return nullptr;
+  }
+
+  void SaveVolume(ReplicaVolume& volume) {
+    cache_.Flush();
+    cache_.Trim();
+    store_.Put(MakeVolumeKey(volume.map.volume(), VolumeTable::kHeader), EncodeToString(volume.header));
+  }
+
+  WriteBehindStore& store_;
+  MapOptions options_;
+  RecordCache cache_;
+  // An emptied volume keeps its header, so that its local snapshot numbers never repeat.
+  std::map<VolumeId, ReplicaVolume> volumes_;
+};
+
+}  // namespace
+}  // namespace volume
+
+std::unique_ptr<SnapshotReplica> SnapshotReplica::Create(WriteBehindStore& store, MapOptions options) {
+  return std::make_unique<volume::StoredSnapshotReplica>(store, options);
+}
+
+}  // namespace rowan

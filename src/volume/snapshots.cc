@@ -1,0 +1,123 @@
+#include "volume/snapshots.h"
+
+#include <algorithm>
+
+#include "volume/sessions.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kMaxSnapshotNameBytes = 1024;
+constexpr size_t kMaxSnapshots = 16384;
+
+struct NamedSnapshot {
+  SnapshotInfo info;
+  uint64_t request_id = 0;
+};
+
+Status CheckSnapshotCapacity(LiveVolume& volume) {
+  if (std::max(volume.header.snapshot_name_count, volume.map.history().GetSnapshotCount()) < kMaxSnapshots) return {};
+  return MakeError(ErrorCode::kNoSpace, "volume has reached the limit of {} snapshots and pins", kMaxSnapshots);
+}
+
+// The header's version must be newer than every snapshot.
+void SnapshotLiveVolume(LiveVolume& volume) {
+  Cached<Usage>& usage = volume.map.Load<Usage>(InodeId());
+  if (usage.value != volume.header.usage) {
+    usage.value = volume.header.usage;
+    volume.map.Save(usage);
+  }
+  volume.map.CreateSnapshot(volume.header.version);
+}
+
+}  // namespace
+
+Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapshotRequest& request, WallTime time) {
+  if (request.name.empty() || request.name.size() > kMaxSnapshotNameBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "snapshot name has {} bytes, but must have 1 to {}",
+                     request.name.size(), kMaxSnapshotNameBytes);
+  }
+  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, request.name);
+  if (const std::optional<NamedSnapshot> existing = LoadStored<NamedSnapshot>(volume.store(), key)) {
+    if (existing->request_id == request.request_id) return existing->info;
+    return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", request.name);
+  }
+  VolumeHeader& header = volume.header;
+  if (request.hold_id != 0 && (!header.hold || header.hold->hold_id != request.hold_id)) {
+    return MakeError(ErrorCode::kConflict, "hold {} has ended", request.hold_id);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(volume));
+  const Version source = request.source_snapshot;
+  if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({request.volume, source});
+
+  ++header.version;
+  source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(volume);
+  const NamedSnapshot snapshot{{request.name, source ? source : header.version, time}, request.request_id};
+  volume.store().Put(key, EncodeToString(snapshot));
+  ++header.snapshot_name_count;
+  return snapshot.info;
+}
+
+Status DeleteNamedSnapshot(LiveVolume& volume, std::string_view name) {
+  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, name);
+  const std::optional<NamedSnapshot> snapshot = LoadStored<NamedSnapshot>(volume.store(), key);
+  if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", name);
+  volume.map.history().RemoveSnapshotReference(snapshot->info.version);
+  volume.store().Delete(key);
+  --volume.header.snapshot_name_count;
+  ++volume.header.version;
+  return {};
+}
+
+std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume) {
+  std::vector<SnapshotInfo> snapshots;
+  ScanPrefix(volume.store(), volume.MakeKey(VolumeTable::kSnapshotNames),
+             [&](std::string_view, std::string_view value) {
+               snapshots.push_back(DecodeStored<NamedSnapshot>(volume.store(), value).info);
+               return true;
+             });
+  std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.version, info.name); });
+  return snapshots;
+}
+
+Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request) {
+  VolumeHeader& header = volume.header;
+  if (request.hold_id == 0 || request.timeout <= Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "hold_id {} and timeout {} ns must be positive", request.hold_id,
+                     request.timeout.count());
+  }
+  // Commits may have applied since, so a delayed duplicate must not make the hold look uninterrupted.
+  if (request.hold_id == header.ended_hold_id)
+    return MakeError(ErrorCode::kConflict, "hold {} has ended", request.hold_id);
+  if (header.hold) {
+    if (header.hold->hold_id == request.hold_id) return {};
+    return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
+  header.hold = {request.hold_id, request.timeout};
+  return {};
+}
+
+void EndHold(LiveVolume& volume, uint64_t hold_id) {
+  if (!volume.header.hold || volume.header.hold->hold_id != hold_id) return;
+  volume.header.hold.reset();
+  volume.header.ended_hold_id = hold_id;
+}
+
+// The session is saved with the operation's result.
+OperationResult ApplyOperation(const OperationContext& context, const CreatePin&) {
+  ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(context.volume));
+  SnapshotLiveVolume(context.volume);
+  LoadSession(context.volume, context.session)->pins.insert(context.volume.header.version);
+  return MutationResult();
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const DeletePin& operation) {
+  if (LoadSession(context.volume, context.session)->pins.erase(operation.version) == 0) {
+    return MakeError(ErrorCode::kStale, "session {} has no pin at version {}", context.session, operation.version);
+  }
+  context.volume.map.history().RemoveSnapshotReference(operation.version);
+  return MutationResult();
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,89 @@
+// Typed, cached access to the versioned records of one volume. Shards and replicas share it.
+//
+// Only an in-place change of a live inode or chunk that no snapshot covers is left dirty in the cache. So the store
+// always has the exact set of keys, and the exact values of every snapshot.
+#pragma once
+
+#include "volume/map_records.h"
+#include "volume/object_table.h"
+
+namespace rowan::volume {
+
+struct MapState {
+  HistoryState history;
+  ObjectTotals objects;
+};
+
+class VolumeMap {
+ public:
+  // The owner persists `state`.
+  VolumeMap(RecordCache& cache, VolumeId volume, MapState& state, ObjectObserver& observer)
+      : cache_(cache),
+        history_(cache.store(), volume, state.history),
+        objects_(cache, history_, state.objects, observer) {}
+  VolumeMap(const VolumeMap&) = delete;
+
+  VolumeId volume() const { return history_.volume(); }
+  WriteBehindStore& store() { return cache_.store(); }
+  RecordCache& cache() { return cache_; }
+  RecordHistory& history() { return history_; }
+  ObjectTable& objects() { return objects_; }
+
+  // The live record, which may be absent. Follow a change with Save or Delete.
+  template <typename T>
+  Cached<T>& Load(InodeId inode, uint64_t index = 0) {
+    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}));
+  }
+
+  // The record that `snapshot` sees, or the live one for Version(). Null if there is none.
+  template <typename T>
+  const T* Find(Version snapshot, InodeId inode, uint64_t index = 0) {
+    Cached<T>* record = &Load<T>(inode, index);
+    if (snapshot && (!record->exists() || record->stamp > snapshot)) {
+      const RecordKey key{T::kKind, inode, index};
+      record = &cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kSnapshotReads, key, snapshot),
+                               [&] { return history_.ReadHistory(key, snapshot); });
+    }
+    return record->exists() ? &record->value : nullptr;
+  }
+
+  template <typename T>
+  void Save(Cached<T>& record) {
+    constexpr bool kIsWrittenBack = std::is_same_v<T, Inode> || std::is_same_v<T, Chunk>;
+    if (kIsWrittenBack && record.stamp == history_.stamp()) return cache_.MarkDirty(record);
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, /*will_exist=*/true);
+    record.stamp = history_.stamp();
+    cache_.Write(record);
+  }
+
+  template <typename T>
+  void Delete(Cached<T>& record) {
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, /*will_exist=*/false);
+    cache_.Delete(record);
+  }
+
+  // Call once before changing a chunk: if a copy of it goes to history, that copy needs its own references.
+  void BeginChunkChange(const Cached<Chunk>& chunk);
+  void AddReferences(const Chunk& chunk);
+  void ReleaseReferences(const Chunk& chunk);
+
+  // `snapshot` is at least history().stamp(), and is added with one reference.
+  void CreateSnapshot(Version snapshot);
+  // Requires history().HasSweeps(). Returns the number of records and extents processed, at least 1.
+  size_t SweepHistory();
+
+ private:
+  static RecordKey GetRecordKey(const CacheEntry& record) {
+    return KeyReader::SkipVolumePrefix(record.key).ReadRecordKey();
+  }
+
+  RecordCache& cache_;
+  RecordHistory history_;
+  ObjectTable objects_;
+};
+
+// The records and extents that one reclamation step may process. It is part of the state machine's definition, so all
+// replicas of a shard must agree on it.
+inline constexpr size_t kReclamationBudget = 2048;
+
+}  // namespace rowan::volume
