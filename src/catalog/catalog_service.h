@@ -2,19 +2,12 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
+#include "catalog/catalog_options.h"
 #include "cluster/cluster_view.h"
 #include "raft/raft_host.h"
 
 namespace rowan {
-
-struct CatalogOptions {
-  // The nodes of a new cluster. The first leader derives groups and placement from them; later they are ignored.
-  std::vector<NodeInfo> initial_nodes;
-  // Shards per cell; 0 is one per meta server.
-  uint32_t shards_per_cell = 0;
-};
 
 class CatalogService {
  public:

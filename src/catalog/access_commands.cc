@@ -1,0 +1,65 @@
+// Commands that change grants and revoke certificates.
+#include <algorithm>
+
+#include "catalog/catalog_commands.h"
+#include "catalog/names.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxGrants = 65536;
+constexpr size_t kMaxRevokedCertificates = 65536;
+constexpr size_t kMaxSerialBytes = 128;
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const SetGrantRequest& request) {
+  const Grant& grant = request.grant;
+  ROWAN_RETURN_IF_ERROR(ValidateName("client", grant.client_name));
+  if (grant.scope > GrantScope::kChannel) {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown grant scope {}", static_cast<int>(grant.scope));
+  }
+  if (grant.target_name != kAnyGrantTarget) {
+    ROWAN_RETURN_IF_ERROR(ValidateName(grant.scope == GrantScope::kVolume ? "volume" : "channel", grant.target_name));
+  }
+  std::vector<Grant> grants = context.state.topology.grants;
+  std::erase_if(grants, [&](const Grant& other) {
+    return other.client_name == grant.client_name && other.scope == grant.scope &&
+           other.target_name == grant.target_name;
+  });
+  if (grants.size() >= kMaxGrants)
+    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} grants", kMaxGrants);
+  grants.push_back(grant);
+  context.topology_change = {.grants = std::move(grants)};
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const RemoveGrantRequest& request) {
+  std::vector<Grant> grants = context.state.topology.grants;
+  const size_t removed_count = std::erase_if(grants, [&](const Grant& grant) {
+    return grant.client_name == request.client_name &&
+           (request.target_name.empty() || (grant.scope == request.scope && grant.target_name == request.target_name));
+  });
+  if (removed_count == 0) {
+    return MakeError(ErrorCode::kNotFound, "client {:?} has no grant{}", request.client_name,
+                     request.target_name.empty() ? "" : fmt::format(" for {:?}", request.target_name));
+  }
+  context.topology_change = {.grants = std::move(grants)};
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const RevokeCertificateRequest& request) {
+  if (request.serial.empty() || request.serial.size() > kMaxSerialBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "a certificate serial has 1 to {} bytes, not {}", kMaxSerialBytes,
+                     request.serial.size());
+  }
+  const std::vector<std::string>& serials = context.state.topology.revoked_certificate_serials;
+  if (std::ranges::count(serials, request.serial) > 0) return {};
+  if (serials.size() >= kMaxRevokedCertificates) {
+    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} revoked certificates", kMaxRevokedCertificates);
+  }
+  context.topology_change = {.added_revoked_serials = {request.serial}};
+  return {};
+}
+
+}  // namespace rowan

@@ -1,0 +1,173 @@
+#include "catalog/admin_handlers.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "catalog/audit_log.h"
+#include "catalog/cluster_status.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kVolumeCreationTimeout = 5s;
+
+}  // namespace
+
+template <typename Request>
+Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (!request.request_id) co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+  const LogIndex topology_version = replica_.state().topology.version;
+  const Result<Outcome> outcome = co_await replica_.Propose(request, peer.name);
+  LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), outcome.status());
+  if (outcome.ok() && replica_.state().topology.version != topology_version) {
+    co_await monitor_.WaitForTopologyPropagation();
+  }
+  co_return outcome;
+}
+
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::HandleMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await ExecuteMutation(peer, std::move(request)));
+  co_return Empty();
+}
+
+template <typename Request>
+Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await ExecuteMutation(peer, request));
+  const TimePoint deadline = replica_.runtime().Now() + kVolumeCreationTimeout;
+  do {
+    const CatalogState& state = replica_.state();
+    // The shard's refusal replaces the outcome.
+    if (const auto found = state.outcomes.find(request.request_id); found != state.outcomes.end()) {
+      ROWAN_CO_RETURN_IF_ERROR(found->second.status);
+    }
+    const auto found = state.volumes.find(outcome.volume);
+    if (found == state.volumes.end()) co_return MakeError(ErrorCode::kStale, "volume {:?} was deleted", request.name);
+    if (found->second.phase != VolumePhase::kCreating) co_return found->second.info;
+  } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
+  co_return MakeError(ErrorCode::kOutcomeUnknown, "volume {:?} will be created once its shard is available",
+                      request.name);
+}
+
+Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await ExecuteMutation(peer, std::move(request)));
+  const auto& known_nodes = replica_.state().topology.nodes;
+  std::vector<NodeInfo> nodes;
+  for (const NodeId id : outcome.added_nodes) {
+    const auto found = known_nodes.find(id);
+    if (found == known_nodes.end()) co_return MakeError(ErrorCode::kOutcomeUnknown, "the catalog is being rebuilt");
+    nodes.push_back(found->second);
+  }
+  co_return nodes;
+}
+
+Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request) {
+  if (request.serial == peer.certificate_serial) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "certificate {:?} is the caller's own; revoke it with another",
+                        request.serial);
+  }
+  co_return co_await HandleMutation(peer, std::move(request));
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> AdminHandlers::HandleQuery(const PeerIdentity&, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  co_return AnswerQuery(request);
+}
+
+Result<Topology> AdminHandlers::AnswerQuery(const GetTopologyRequest&) const { return replica_.state().topology; }
+
+Result<ClusterStatus> AdminHandlers::AnswerQuery(const GetClusterStatusRequest&) const {
+  return BuildClusterStatus(replica_, monitor_);
+}
+
+Result<VolumeInfo> AdminHandlers::AnswerQuery(const LookUpVolumeRequest& request) const {
+  if (!request.volume) return FindActiveVolume(replica_.state(), request.name);
+  const auto found = replica_.state().volumes.find(request.volume);
+  if (found != replica_.state().volumes.end() && found->second.phase == VolumePhase::kActive) return found->second.info;
+  return MakeError(ErrorCode::kStale, "volume {} was deleted", request.volume);
+}
+
+Result<std::vector<VolumeOverview>> AdminHandlers::AnswerQuery(const ListVolumesRequest& request) const {
+  std::vector<VolumeOverview> volumes;
+  for (const auto& [id, record] : replica_.state().volumes) {
+    if (record.phase == VolumePhase::kActive || (record.phase == VolumePhase::kDeleted && request.includes_deleted)) {
+      volumes.push_back({record.info, record.creation_time, record.deletion_time});
+    }
+  }
+  std::ranges::sort(volumes, {}, [](const auto& volume) { return std::tie(volume.info.name, volume.creation_time); });
+  return volumes;
+}
+
+Result<std::vector<ChannelOverview>> AdminHandlers::AnswerQuery(const ListChannelsRequest& request) const {
+  std::vector<ChannelOverview> overviews;
+  for (const auto& [name, channel] : replica_.state().channels) {
+    if (channel.releases.empty() || (!request.channel.empty() && name != request.channel)) continue;
+    ChannelOverview overview{name, channel.GetCurrentNumber(), channel.retention_count};
+    for (const auto& [number, record] : channel.releases) {
+      overview.releases.push_back({record.release, record.state, record.publisher, record.rollback_source,
+                                   std::vector(record.holds.begin(), record.holds.end())});
+      if (request.includes_sites) overview.releases.back().sites = staging_.GetSiteStatuses({name, number});
+    }
+    retirement_.AddHostUsage(overview);
+    overviews.push_back(std::move(overview));
+  }
+  if (overviews.empty() && !request.channel.empty()) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist or has no release", request.channel);
+  }
+  return overviews;
+}
+
+Result<PublishStatus> AdminHandlers::GetPublishStatus(RequestId request_id) const {
+  const CatalogState& state = replica_.state();
+  for (const auto& [key, publish] : state.pending_publishes) {
+    if (publish.request_id != request_id) continue;
+    return PublishStatus{.waiting_reason = publishes_.GetWaitingReason(publish.channel)};
+  }
+  const auto found = state.outcomes.find(request_id);
+  if (found == state.outcomes.end() || (found->second.status.ok() && !found->second.release.number)) {
+    return MakeError(ErrorCode::kNotFound, "there is no publish with the request id {}", request_id);
+  }
+  if (!found->second.status.ok()) return PublishStatus{.phase = PublishPhase::kFailed, .error = found->second.status};
+  const ReleaseKey& release = found->second.release;
+  const bool is_activated = state.channels.at(release.channel).last_activated_number >= release.number;
+  return PublishStatus{.phase = is_activated ? PublishPhase::kActivated : PublishPhase::kStaging,
+                       .number = release.number,
+                       .sites = staging_.GetSiteStatuses(release)};
+}
+
+Task<Result<PublishStatus>> AdminHandlers::HandleGetPublishStatus(const PeerIdentity&,
+                                                                  GetPublishStatusRequest request) {
+  const TimePoint deadline = replica_.GetLongPollDeadline(request.max_wait);
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(PublishStatus status, GetPublishStatus(request.request_id));
+    if (status.phase >= PublishPhase::kActivated || replica_.runtime().Now() >= deadline) co_return status;
+    co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline);
+    ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  }
+}
+
+void AdminHandlers::RegisterHandlers() {
+  RpcServer& server = replica_.context().rpc_server;
+  const auto register_queries = [&]<typename... Requests>() {
+    (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
+  };
+  register_queries.operator()<GetTopologyRequest, GetClusterStatusRequest, LookUpVolumeRequest, ListVolumesRequest,
+                              ListChannelsRequest>();
+  const auto register_mutations = [&]<typename... Requests>() {
+    (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
+  };
+  register_mutations.operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, SetGrantRequest,
+                                RemoveGrantRequest, PublishReleaseRequest, RollBackReleaseRequest,
+                                SetReleaseHoldRequest, SetRetentionRequest, DeleteChannelRequest>();
+  server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
+  server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
+  server.Register(this, &AdminHandlers::HandleAddNodes);
+  server.Register(this, &AdminHandlers::HandleRevokeCertificate);
+  server.Register(this, &AdminHandlers::HandleGetPublishStatus);
+}
+
+}  // namespace rowan

@@ -1,0 +1,51 @@
+// Serves the administrative requests of catalog_admin.h and release_admin.h, and the lookups of catalog.h.
+#pragma once
+
+#include <vector>
+
+#include "catalog/node_monitor.h"
+#include "catalog/publish_controller.h"
+#include "catalog/retirement_controller.h"
+#include "catalog/staging_controller.h"
+
+namespace rowan {
+
+class AdminHandlers {
+ public:
+  AdminHandlers(CatalogReplica& replica, NodeMonitor& monitor, PublishController& publishes, StagingController& staging,
+                RetirementController& retirement)
+      : replica_(replica), monitor_(monitor), publishes_(publishes), staging_(staging), retirement_(retirement) {}
+
+  void RegisterHandlers();
+
+ private:
+  // Commits `request`, logs it, and waits until the nodes have any topology change that it made.
+  template <typename Request>
+  Task<Result<Outcome>> ExecuteMutation(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<Empty>> HandleMutation(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<VolumeInfo>> HandleVolumeMutation(const PeerIdentity& peer, Request request);
+  Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
+  Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
+
+  // Answers a request with AnswerQuery, as a fresh read.
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleQuery(const PeerIdentity& peer, Request request);
+  Result<Topology> AnswerQuery(const GetTopologyRequest& request) const;
+  Result<ClusterStatus> AnswerQuery(const GetClusterStatusRequest& request) const;
+  Result<VolumeInfo> AnswerQuery(const LookUpVolumeRequest& request) const;
+  Result<std::vector<VolumeOverview>> AnswerQuery(const ListVolumesRequest& request) const;
+  Result<std::vector<ChannelOverview>> AnswerQuery(const ListChannelsRequest& request) const;
+
+  Task<Result<PublishStatus>> HandleGetPublishStatus(const PeerIdentity& peer, GetPublishStatusRequest request);
+  Result<PublishStatus> GetPublishStatus(RequestId request_id) const;
+
+  CatalogReplica& replica_;
+  NodeMonitor& monitor_;
+  PublishController& publishes_;
+  StagingController& staging_;
+  RetirementController& retirement_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,26 @@
+// Describes administrative requests for the log, which records each with the caller's name and its result.
+#pragma once
+
+#include <string>
+
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/release_admin.h"
+
+namespace rowan {
+
+std::string DescribeRequest(const AddNodesRequest& request);
+std::string DescribeRequest(const DrainNodeRequest& request);
+std::string DescribeRequest(const RemoveNodeRequest& request);
+std::string DescribeRequest(const CreateVolumeRequest& request);
+std::string DescribeRequest(const DeleteVolumeRequest& request);
+std::string DescribeRequest(const RestoreVolumeRequest& request);
+std::string DescribeRequest(const SetGrantRequest& request);
+std::string DescribeRequest(const RemoveGrantRequest& request);
+std::string DescribeRequest(const RevokeCertificateRequest& request);
+std::string DescribeRequest(const PublishReleaseRequest& request);
+std::string DescribeRequest(const RollBackReleaseRequest& request);
+std::string DescribeRequest(const SetReleaseHoldRequest& request);
+std::string DescribeRequest(const SetRetentionRequest& request);
+std::string DescribeRequest(const DeleteChannelRequest& request);
+
+}  // namespace rowan

@@ -1,0 +1,106 @@
+// Everything that the catalog replicates. These structs are a disk format: append only.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/release_admin.h"
+
+namespace rowan {
+
+enum class VolumePhase : uint8_t {
+  kCreating,  // It has its name, but may not exist on its shard yet.
+  kActive,
+  kDeleted,  // It can be restored.
+  kPurging,
+};
+
+struct VolumeRecord {
+  VolumeInfo info;
+  VolumePhase phase = VolumePhase::kCreating;
+  CreateVolumeRequest creation;
+  WallTime creation_time{};
+  WallTime deletion_time{};
+  LogIndex deletion_index;
+};
+
+// One try at the snapshots of a publish, named by the log entry that began it. Each has its own snapshot name, so that
+// a delayed message of one attempt cannot affect the snapshots of another.
+using AttemptId = LogIndex;
+
+struct ReleaseRecord {
+  Release release;
+  AttemptId attempt;
+  ReleaseState state = ReleaseState::kStaging;
+  // In kRetiring: the channel version from which hosts are told so.
+  LogIndex retiring_version;
+  std::string publisher;
+  ReleaseNumber rollback_source;
+  std::set<std::string> holds;
+};
+
+// Never erased, so that release numbers never repeat (I10).
+struct ChannelRecord {
+  LogIndex version;
+  ReleaseNumber last_number;
+  ReleaseNumber last_activated_number;
+  ReleaseNumber last_deleted_number;  // `last_number` when the channel was last deleted.
+  uint32_t retention_count = 5;
+  std::map<ReleaseNumber, ReleaseRecord> releases;
+
+  ReleaseNumber GetCurrentNumber() const {
+    return last_activated_number > last_deleted_number ? last_activated_number : ReleaseNumber();
+  }
+};
+
+// The live volume, unless `snapshot_name` or `snapshot` is set.
+struct SnapshotSource {
+  VolumeInfo volume;
+  std::string snapshot_name;
+  Version snapshot;
+
+  bool is_live() const { return snapshot_name.empty() && !snapshot; }
+};
+
+// A publish that does not have its snapshots, or its number, yet.
+struct PendingPublish {
+  RequestId request_id;
+  std::string channel;
+  std::string publisher;
+  std::vector<SnapshotSource> sources;  // Sorted by volume name.
+  Duration unfinished_file_timeout{};
+  ReleaseNumber rollback_source;
+  AttemptId attempt;
+};
+
+// The snapshots of one attempt, which are to be deleted.
+struct SnapshotCleanup {
+  std::string channel;
+  std::vector<VolumeId> volumes;
+  // The attempt did not become a release, so requests that create its snapshots may still be in flight.
+  bool is_abandoned = false;
+};
+
+// The result of a command. For an administrative request it is kept, to answer retries.
+struct Outcome {
+  Status status;
+  std::vector<NodeId> added_nodes;
+  VolumeId volume;
+  ReleaseKey release;  // Of a publish, once it has its number.
+};
+
+struct CatalogState {
+  Topology topology;
+  std::map<VolumeId, VolumeRecord> volumes;
+  std::map<std::string, VolumeId> volume_names;  // Of those in kCreating or kActive.
+  std::map<std::string, ChannelRecord> channels;
+  std::map<LogIndex, PendingPublish> pending_publishes;  // In the order of arrival.
+  std::map<AttemptId, SnapshotCleanup> snapshot_cleanups;
+  std::map<RequestId, Outcome> outcomes;
+  std::map<LogIndex, RequestId> outcome_order;
+};
+
+}  // namespace rowan

@@ -1,0 +1,144 @@
+// Commands that change the nodes and the membership of the Raft groups.
+#include <algorithm>
+
+#include "catalog/catalog_commands.h"
+#include "catalog/cluster_layout.h"
+#include "catalog/placement.h"
+#include "cluster/topology_change.h"
+
+namespace rowan {
+namespace {
+
+// A cell of 5 with two replacements under way.
+constexpr size_t kMaxCellSize = 7;
+constexpr size_t kMinCellFailureDomains = 3;
+
+// The members of a group that has not started may format themselves as voters, so they must all agree on who they are.
+Result<std::vector<GroupInfo>> GetStartedGroups(const Topology& topology, uint32_t cell) {
+  std::vector<GroupInfo> groups;
+  for (const auto& [id, group] : topology.groups) {
+    if (group.cell != cell) continue;
+    if (!group.has_started) {
+      return MakeError(ErrorCode::kBusy, "cell {} cannot change before its shard {} has started", cell, id);
+    }
+    groups.push_back(group);
+  }
+  return groups;
+}
+
+Result<std::vector<GroupInfo>> AddMetaServers(const Topology& topology, const std::vector<NodeInfo>& meta_servers,
+                                              GroupId& next_group_id) {
+  const uint32_t cell = meta_servers.front().cell;
+  ROWAN_ASSIGN_OR_RETURN(std::vector<GroupInfo> groups, GetStartedGroups(topology, cell));
+  if (groups.empty()) {
+    ROWAN_RETURN_IF_ERROR(ValidateNewCell(cell, meta_servers));
+    groups = MakeGroups(meta_servers, next_group_id, meta_servers.size());
+    next_group_id = groups.back().id + 1;
+    return groups;
+  }
+  for (GroupInfo& group : groups) {
+    for (const NodeInfo& server : meta_servers) group.members.push_back({server.id, server.address});
+    if (group.members.size() > kMaxCellSize) {
+      return MakeError(ErrorCode::kInvalidArgument, "cell {} can have at most {} meta servers, not {}", cell,
+                       kMaxCellSize, group.members.size());
+    }
+  }
+  return groups;
+}
+
+// Where `leaving_node` was the preferred leader, the member that leads the fewest groups succeeds it.
+void RemoveMember(std::vector<GroupInfo>& groups, NodeId leaving_node) {
+  std::map<NodeId, size_t> leader_counts;
+  for (const GroupInfo& group : groups) ++leader_counts[group.members.front().node];
+  for (GroupInfo& group : groups) {
+    const bool needs_leader = group.members.front().node == leaving_node;
+    std::erase_if(group.members, [&](const GroupMember& member) { return member.node == leaving_node; });
+    if (!needs_leader) continue;
+    std::iter_swap(group.members.begin(), std::ranges::min_element(group.members, {}, [&](const GroupMember& member) {
+                     return leader_counts[member.node];
+                   }));
+    ++leader_counts[group.members.front().node];
+  }
+}
+
+Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& leaving) {
+  if (leaving.kind != NodeKind::kMeta && leaving.kind != NodeKind::kStore) return {};
+  const bool is_meta = leaving.kind == NodeKind::kMeta;
+  std::vector<NodeInfo> remaining;
+  for (const auto& [id, node] : topology.nodes) {
+    if (id != leaving.id && node.state == NodeState::kActive && (!is_meta || node.cell == leaving.cell)) {
+      remaining.push_back(node);
+    }
+  }
+  const size_t count = CountFailureDomains(remaining, leaving.kind);
+  const size_t required_count = is_meta ? kMinCellFailureDomains : kCopyCount;
+  if (count >= required_count) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "without {}, the {} would span {} failure domains instead of {}; add its replacement first",
+                   leaving.name, is_meta ? "meta servers of its cell" : "stores", count, required_count);
+}
+
+Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState state) {
+  const Topology& topology = context.state.topology;
+  const NodeInfo* node = FindNodeByName(topology, name);
+  if (node == nullptr) return MakeError(ErrorCode::kNotFound, "there is no node named {:?}", name);
+  ROWAN_RETURN_IF_ERROR(CheckRemainingFailureDomains(topology, *node));
+  if (const uint32_t count = CountPlacementGroups(topology)[node->id];
+      count > 0 && node->is_live && state == NodeState::kRemoved) {
+    return MakeError(ErrorCode::kBusy, "store {} still holds {} placement groups; drain it first", name, count);
+  }
+  TopologyChange change{.nodes = {*node}};
+  change.nodes.front().state = state;
+  if (state == NodeState::kRemoved) change.nodes.front().is_live = false;
+  if (node->kind == NodeKind::kMeta) {
+    ROWAN_ASSIGN_OR_RETURN(change.groups, GetStartedGroups(topology, node->cell));
+    RemoveMember(change.groups, node->id);
+  }
+  context.topology_change = std::move(change);
+  return {};
+}
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const ChangeTopologyCommand& command) {
+  if (command.base_version != context.state.topology.version) return MakeError(ErrorCode::kConflict);
+  context.topology_change = command.change;
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const AddNodesRequest& request) {
+  const Topology& topology = context.state.topology;
+  if (request.nodes.empty()) return MakeError(ErrorCode::kInvalidArgument, "the list of nodes to add is empty");
+  TopologyChange change{.nodes = request.nodes};
+  NodeId last_id = topology.nodes.rbegin()->first;
+  for (NodeInfo& node : change.nodes) {
+    node.id = ++last_id;
+    node.state = NodeState::kActive;
+    node.is_live = false;
+  }
+  std::vector<NodeInfo> all_nodes;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.state != NodeState::kRemoved) all_nodes.push_back(node);
+  }
+  std::ranges::copy(change.nodes, std::back_inserter(all_nodes));
+  ROWAN_RETURN_IF_ERROR(ValidateNodes(all_nodes));
+
+  GroupId next_group_id = topology.groups.rbegin()->first + 1;
+  for (const auto& [cell, meta_servers] : GroupMetaServersByCell(change.nodes)) {
+    ROWAN_ASSIGN_OR_RETURN(std::vector<GroupInfo> groups, AddMetaServers(topology, meta_servers, next_group_id));
+    std::ranges::move(groups, std::back_inserter(change.groups));
+  }
+  for (const NodeInfo& node : change.nodes) context.outcome.added_nodes.push_back(node.id);
+  context.topology_change = std::move(change);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const DrainNodeRequest& request) {
+  return ChangeNodeState(context, request.name, NodeState::kDraining);
+}
+
+Status ApplyCommand(ApplyContext& context, const RemoveNodeRequest& request) {
+  return ChangeNodeState(context, request.name, NodeState::kRemoved);
+}
+
+}  // namespace rowan

@@ -1,0 +1,96 @@
+#include "catalog/node_monitor.h"
+
+#include <algorithm>
+
+#include "catalog/placement.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxProblemsPerNode = 16;
+constexpr Duration kPropagationTimeout = 2s;
+// Checking on every heartbeat instead would take time quadratic in the node count.
+constexpr Duration kPropagationCheckInterval = 20ms;
+
+}  // namespace
+
+void NodeMonitor::Reset() {
+  start_time_ = replica_.runtime().Now();
+  heartbeats_.clear();
+  available_bytes_ = 0;
+}
+
+Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&, HeartbeatRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (request.needs_confirmation) ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  const auto& nodes = replica_.state().topology.nodes;
+  const NodeId node = request.report.node;
+  if (!nodes.contains(node)) co_return MakeError(ErrorCode::kNotFound, "the cluster has no node with the id {}", node);
+
+  if (request.report.problems.size() > kMaxProblemsPerNode) request.report.problems.resize(kMaxProblemsPerNode);
+  if (!request.report.groups.empty()) group_status_received_.NotifyAll();
+  const bool has_first_capacity = request.report.capacity_bytes != 0 && heartbeats_[node].report.capacity_bytes == 0;
+  heartbeats_[node] = {replica_.runtime().Now(), request.topology_version, std::move(request.report)};
+  if (has_first_capacity) UpdateAvailableBytes();
+
+  HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
+  replica_.state_machine().FillTopologyUpdate(request.topology_version, response);
+  co_return response;
+}
+
+const NodeHeartbeat* NodeMonitor::FindHeartbeat(NodeId node) const {
+  const auto found = heartbeats_.find(node);
+  return found == heartbeats_.end() ? nullptr : &found->second;
+}
+
+const NodeHeartbeat* NodeMonitor::FindRecentHeartbeat(NodeId node) const {
+  return GetSilence(node) < replica_.options().liveness_timeout ? FindHeartbeat(node) : nullptr;
+}
+
+Duration NodeMonitor::GetSilence(NodeId node) const {
+  const NodeHeartbeat* heartbeat = FindHeartbeat(node);
+  return replica_.runtime().Now() - (heartbeat != nullptr ? heartbeat->receive_time : start_time_);
+}
+
+const GroupStatus* NodeMonitor::FindMemberStatus(NodeId member, GroupId group) const {
+  const NodeHeartbeat* heartbeat = FindRecentHeartbeat(member);
+  if (heartbeat == nullptr) return nullptr;
+  const auto found = std::ranges::find(heartbeat->report.groups, group, &GroupStatus::group);
+  return found == heartbeat->report.groups.end() ? nullptr : &*found;
+}
+
+const GroupStatus* NodeMonitor::FindLeaderStatus(const GroupInfo& group) const {
+  const GroupStatus* leader_status = nullptr;
+  for (const GroupMember& member : group.members) {
+    const GroupStatus* status = FindMemberStatus(member.node, group.id);
+    if (status == nullptr || status->leader != member.node) continue;
+    if (leader_status == nullptr || status->commit_point > leader_status->commit_point) leader_status = status;
+  }
+  return leader_status;
+}
+
+Task<> NodeMonitor::WaitForTopologyPropagation() {
+  const LogIndex version = replica_.state().topology.version;
+  const TimePoint deadline = replica_.runtime().Now() + kPropagationTimeout;
+  const auto is_behind = [&](const auto& entry) {
+    const NodeHeartbeat* heartbeat = FindHeartbeat(entry.first);
+    return entry.second.is_live && (heartbeat == nullptr || heartbeat->topology_version < version);
+  };
+  while (replica_.runtime().Now() < deadline && std::ranges::any_of(replica_.state().topology.nodes, is_behind)) {
+    co_await replica_.runtime().Sleep(kPropagationCheckInterval);
+  }
+}
+
+uint64_t NodeMonitor::UpdateAvailableBytes() {
+  uint64_t free_bytes = 0;
+  for (const auto& [id, node] : replica_.state().topology.nodes) {
+    if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
+    if (const NodeHeartbeat* heartbeat = FindRecentHeartbeat(id)) {
+      const NodeReport& report = heartbeat->report;
+      free_bytes += report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
+    }
+  }
+  return available_bytes_ = free_bytes / kCopyCount;
+}
+
+}  // namespace rowan

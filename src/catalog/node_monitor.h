@@ -1,0 +1,49 @@
+// The leader's soft state about the nodes: their last heartbeats. None of it is logged, and a new leader starts empty.
+#pragma once
+
+#include <map>
+
+#include "catalog/catalog_replica.h"
+
+namespace rowan {
+
+struct NodeHeartbeat {
+  TimePoint receive_time;
+  LogIndex topology_version;
+  NodeReport report;
+};
+
+class NodeMonitor {
+ public:
+  explicit NodeMonitor(CatalogReplica& replica) : replica_(replica) {}
+
+  void Reset();
+  Task<Result<HeartbeatResponse>> HandleHeartbeat(const PeerIdentity& peer, HeartbeatRequest request);
+
+  // Null if `node` has not reported to this leader.
+  const NodeHeartbeat* FindHeartbeat(NodeId node) const;
+  // As FindHeartbeat, but also null if it is older than the liveness timeout.
+  const NodeHeartbeat* FindRecentHeartbeat(NodeId node) const;
+  // Since the last heartbeat, or else since this member became the leader.
+  Duration GetSilence(NodeId node) const;
+  // `member`'s recent status in `group`; null if it reports none.
+  const GroupStatus* FindMemberStatus(NodeId member, GroupId group) const;
+  // The status of the member that leads `group` in the highest term; null if none does.
+  const GroupStatus* FindLeaderStatus(const GroupInfo& group) const;
+  WaitQueue& group_status_received() { return group_status_received_; }
+
+  // Completes when every live node has acknowledged the current topology, or after 2 s.
+  Task<> WaitForTopologyPropagation();
+
+  // Logical bytes. It takes time proportional to the node count, so heartbeats return the last result.
+  uint64_t UpdateAvailableBytes();
+
+ private:
+  CatalogReplica& replica_;
+  TimePoint start_time_;
+  std::map<NodeId, NodeHeartbeat> heartbeats_;
+  uint64_t available_bytes_ = 0;
+  WaitQueue group_status_received_;
+};
+
+}  // namespace rowan

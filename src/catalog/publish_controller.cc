@@ -1,0 +1,88 @@
+#include "catalog/publish_controller.h"
+
+#include "base/log.h"
+#include "catalog/keyed_tasks.h"
+#include "catalog/snapshot_cut.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+// How long a publish outlasts unavailable shards and expired holds, even if it does not wait for unfinished files.
+constexpr Duration kShardOutageTimeout = 20s;
+// Another channel's publish may hold a volume for a moment, which the shard also reports as kBusy.
+constexpr Duration kMinBusyTimeout = 500ms;
+constexpr int kMaxHoldTimeoutFactor = 4;
+
+bool ShouldRetry(const Status& error, const PendingPublish& publish, Duration elapsed) {
+  if (error.code == ErrorCode::kBusy) return elapsed < std::max(publish.unfinished_file_timeout, kMinBusyTimeout);
+  return (IsRetryable(error.code) || error.code == ErrorCode::kConflict) &&
+         elapsed < std::max(publish.unfinished_file_timeout, kShardOutageTimeout);
+}
+
+}  // namespace
+
+void PublishController::Reset() {
+  inherited_index_ = replica_.group().GetStatus().applied_index;
+  waiting_reasons_.clear();
+}
+
+Task<> PublishController::Run() {
+  KeyedTasks<std::string> channel_tasks(replica_.changed());
+  while (true) {
+    for (const auto& [key, publish] : replica_.state().pending_publishes) {
+      channel_tasks.SpawnUnlessRunning(publish.channel, RunPublish(key));
+    }
+    co_await replica_.changed().Wait();
+  }
+}
+
+std::string PublishController::GetWaitingReason(const std::string& channel) const {
+  const auto found = waiting_reasons_.find(channel);
+  return found == waiting_reasons_.end() ? "" : found->second;
+}
+
+Task<> PublishController::RunPublish(LogIndex key) {
+  const TimePoint start_time = replica_.runtime().Now();
+  Backoff backoff(replica_.runtime(), 5ms, 1s);
+  for (int attempt_count = 1; replica_.state().pending_publishes.contains(key); ++attempt_count) {
+    const PendingPublish publish = replica_.state().pending_publishes.at(key);
+    CatalogCommand command = AbandonAttemptCommand{publish.attempt};
+    if (publish.attempt > inherited_index_) {
+      if (attempt_count > 1) co_await backoff.Wait();
+      const Duration hold_timeout = replica_.options().hold_timeout * std::min(attempt_count, kMaxHoldTimeoutFactor);
+      command = co_await RunAttempt(publish, start_time, hold_timeout);
+    }
+    waiting_reasons_.erase(publish.channel);
+    if (std::holds_alternative<AbandonAttemptCommand>(command)) {
+      ++replica_.runtime().metrics().GetValue("catalog_abandoned_publish_attempts_total");
+    }
+    std::ignore = co_await replica_.ProposeUntilApplied(std::move(command));
+  }
+}
+
+Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimePoint start_time,
+                                                   Duration hold_timeout) {
+  Runtime& runtime = replica_.runtime();
+  SnapshotCut cut(replica_.context(), publish, hold_timeout);
+  Backoff backoff(runtime, 5ms, 200ms);
+  Status status = co_await cut.HoldVolumes();
+  while (ShouldRetry(status, publish, runtime.Now() - start_time)) {
+    waiting_reasons_[publish.channel] = status.ToString();
+    co_await backoff.Wait();
+    status = co_await cut.HoldVolumes();
+  }
+  if (status.ok()) {
+    Result<std::vector<Version>> snapshots = co_await cut.TakeSnapshots();
+    if (snapshots.ok()) co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots)};
+    status = snapshots.status();
+    if (ShouldRetry(status, publish, runtime.Now() - start_time)) co_return AbandonAttemptCommand{publish.attempt};
+  }
+  // The failure is final, so its code must not invite a retry of the same request.
+  const Status error = MakeError(IsRetryable(status.code) ? ErrorCode::kIoError : status.code,
+                                 "cannot publish channel {:?}: {}", publish.channel, status);
+  LogWarning("{}", error);
+  co_return AbandonAttemptCommand{publish.attempt, error};
+}
+
+}  // namespace rowan

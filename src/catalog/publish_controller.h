@@ -1,0 +1,34 @@
+// The leader's task that takes the snapshots of pending publishes: one at a time per channel, so that a release with a
+// higher number never has an earlier cut.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "catalog/catalog_replica.h"
+
+namespace rowan {
+
+class PublishController {
+ public:
+  explicit PublishController(CatalogReplica& replica) : replica_(replica) {}
+
+  void Reset();
+  // Runs until it is cancelled.
+  Task<> Run();
+
+  // Why the publish that is first in the channel's queue has no snapshots yet; empty if nothing delays it.
+  std::string GetWaitingReason(const std::string& channel) const;
+
+ private:
+  Task<> RunPublish(LogIndex key);
+  // Returns the command that ends the attempt.
+  Task<CatalogCommand> RunAttempt(PendingPublish publish, TimePoint start_time, Duration hold_timeout);
+
+  CatalogReplica& replica_;
+  // An attempt up to this index may have been started by an earlier leader, and is not continued.
+  LogIndex inherited_index_;
+  std::map<std::string, std::string> waiting_reasons_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,262 @@
+// Commands that take a release from publish to retirement. Every attempt's snapshots are accounted for at all times: by
+// a PendingPublish, a ReleaseRecord or a SnapshotCleanup.
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/catalog_commands.h"
+#include "catalog/names.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxChannels = 4096;
+constexpr size_t kMaxVolumesPerRelease = 1024;
+constexpr size_t kMaxReleasesPerChannel = 1024;
+constexpr size_t kMaxPendingPublishes = 256;
+constexpr size_t kMaxSnapshotCleanups = 4096;
+constexpr size_t kMaxHoldsPerRelease = 256;
+constexpr uint32_t kMaxRetentionCount = 256;
+constexpr Duration kMaxUnfinishedFileTimeout = 1h;
+
+Result<ChannelRecord*> FindChannel(CatalogState& state, const std::string& name) {
+  const auto found = state.channels.find(name);
+  if (found == state.channels.end()) return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist", name);
+  return &found->second;
+}
+
+Result<ReleaseRecord*> FindRelease(CatalogState& state, const ReleaseKey& key) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(state, key.channel));
+  if (const auto found = channel->releases.find(key.number); found != channel->releases.end()) return &found->second;
+  return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} {}", key.number, key.channel,
+                   key.number && key.number <= channel->last_number ? "has been retired" : "does not exist");
+}
+
+bool IsRollbackSource(const CatalogState& state, const std::string& channel_name, ReleaseNumber number) {
+  return std::ranges::any_of(state.pending_publishes, [&](const auto& entry) {
+    return entry.second.channel == channel_name && entry.second.rollback_source == number;
+  });
+}
+
+// Follows every change of a channel: gives it a new version, and decides which activated releases are retiring.
+void UpdateChannel(ApplyContext& context, const std::string& name) {
+  ChannelRecord& channel = context.state.channels.at(name);
+  channel.version = context.index;
+  uint32_t newer_count = 0;
+  for (auto& [number, record] : std::views::reverse(channel.releases)) {
+    if (number > channel.last_activated_number) continue;
+    const bool is_retained = newer_count++ < channel.retention_count && number > channel.last_deleted_number;
+    if (is_retained || !record.holds.empty() || IsRollbackSource(context.state, name, number)) {
+      record.state = ReleaseState::kActive;
+    } else if (record.state != ReleaseState::kRetiring) {
+      record.state = ReleaseState::kRetiring;
+      record.retiring_version = channel.version;
+    }
+  }
+}
+
+Status EnqueuePublish(ApplyContext& context, PendingPublish publish) {
+  CatalogState& state = context.state;
+  const auto channel = state.channels.find(publish.channel);
+  if (channel == state.channels.end() && state.channels.size() >= kMaxChannels) {
+    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} channels", kMaxChannels);
+  }
+  if (channel != state.channels.end() && channel->second.releases.size() >= kMaxReleasesPerChannel) {
+    return MakeError(ErrorCode::kBusy, "channel {:?} already has {} releases that are held, used or not staged",
+                     publish.channel, kMaxReleasesPerChannel);
+  }
+  if (state.pending_publishes.size() >= kMaxPendingPublishes ||
+      state.snapshot_cleanups.size() >= kMaxSnapshotCleanups) {
+    return MakeError(ErrorCode::kBusy, "{} publishes and {} snapshot deletions are waiting; check `rowan status`",
+                     state.pending_publishes.size(), state.snapshot_cleanups.size());
+  }
+  publish.publisher = context.entry.caller_name;
+  publish.attempt = context.index;
+  state.channels.try_emplace(publish.channel);
+  state.pending_publishes[context.index] = publish;
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+std::vector<PublishSource> GetDefaultSources(const CatalogState& state, const std::string& channel_name) {
+  const auto channel = state.channels.find(channel_name);
+  if (channel == state.channels.end() || channel->second.releases.empty()) return {{.volume_name = channel_name}};
+  std::vector<PublishSource> sources;
+  for (const ReleasedVolume& volume : channel->second.releases.rbegin()->second.release.volumes) {
+    sources.push_back({.volume_name = volume.name});
+  }
+  return sources;
+}
+
+Result<std::vector<SnapshotSource>> ResolveSources(const CatalogState& state, std::vector<PublishSource> sources) {
+  if (sources.size() > kMaxVolumesPerRelease) {
+    return MakeError(ErrorCode::kTooLarge, "a release has at most {} volumes, not {}", kMaxVolumesPerRelease,
+                     sources.size());
+  }
+  std::ranges::sort(sources, {}, &PublishSource::volume_name);
+  std::vector<SnapshotSource> resolved;
+  for (const PublishSource& source : sources) {
+    ROWAN_ASSIGN_OR_RETURN(VolumeInfo volume, FindActiveVolume(state, source.volume_name));
+    if (!resolved.empty() && resolved.back().volume.id == volume.id) {
+      return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is named twice", volume.name);
+    }
+    if (source.snapshot_name.size() > kMaxNameBytes) {
+      return MakeError(ErrorCode::kNameTooLong, "a snapshot name has at most {} bytes, not {}", kMaxNameBytes,
+                       source.snapshot_name.size());
+    }
+    resolved.push_back({std::move(volume), source.snapshot_name});
+  }
+  return resolved;
+}
+
+auto FindAttempt(CatalogState& state, AttemptId attempt) {
+  return std::ranges::find(state.pending_publishes, attempt, [](const auto& entry) { return entry.second.attempt; });
+}
+
+}  // namespace
+
+Status ApplyCommand(ApplyContext& context, const PublishReleaseRequest& request) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("channel", request.channel));
+  if (request.unfinished_file_timeout < Duration() || request.unfinished_file_timeout > kMaxUnfinishedFileTimeout) {
+    return MakeError(ErrorCode::kInvalidArgument, "the timeout for unfinished files must be 0 to {:g} s, not {:g} s",
+                     ConvertToSeconds(kMaxUnfinishedFileTimeout), ConvertToSeconds(request.unfinished_file_timeout));
+  }
+  Result<std::vector<SnapshotSource>> sources = ResolveSources(
+      context.state, request.sources.empty() ? GetDefaultSources(context.state, request.channel) : request.sources);
+  if (!sources.ok() && request.sources.empty()) {
+    return MakeError(sources.code(), "{}; name the volumes of channel {:?}", sources.status(), request.channel);
+  }
+  ROWAN_RETURN_IF_ERROR(sources);
+  return EnqueuePublish(context, {.request_id = request.request_id,
+                                  .channel = request.channel,
+                                  .sources = *std::move(sources),
+                                  .unfinished_file_timeout = request.unfinished_file_timeout});
+}
+
+Status ApplyCommand(ApplyContext& context, const RollBackReleaseRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, request.channel));
+  ReleaseNumber number = request.number;
+  if (!number) {
+    const auto current = channel->releases.find(channel->GetCurrentNumber());
+    if (current == channel->releases.end() || current == channel->releases.begin()) {
+      return MakeError(ErrorCode::kNotFound, "channel {:?} has no release before the current one", request.channel);
+    }
+    number = std::prev(current)->first;
+  }
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* source, FindRelease(context.state, {request.channel, number}));
+  PendingPublish publish{.request_id = request.request_id, .channel = request.channel, .rollback_source = number};
+  for (const ReleasedVolume& volume : source->release.volumes) {
+    publish.sources.push_back(
+        {.volume = context.state.volumes.at(volume.view.volume).info, .snapshot = volume.view.snapshot});
+  }
+  return EnqueuePublish(context, std::move(publish));
+}
+
+Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command) {
+  const auto found = FindAttempt(context.state, command.attempt);
+  if (found == context.state.pending_publishes.end()) return MakeError(ErrorCode::kConflict);
+  const PendingPublish publish = found->second;
+  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[command.attempt];
+  cleanup = {.channel = publish.channel, .is_abandoned = true};
+  for (const SnapshotSource& source : publish.sources) cleanup.volumes.push_back(source.volume.id);
+  if (command.error.ok()) {
+    found->second.attempt = context.index;
+    return {};
+  }
+  context.RecordOutcome(publish.request_id, {command.error});
+  context.state.pending_publishes.erase(found);
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command) {
+  const auto found = FindAttempt(context.state, command.attempt);
+  if (found == context.state.pending_publishes.end() || found->second.sources.size() != command.snapshots.size()) {
+    return MakeError(ErrorCode::kConflict);
+  }
+  const PendingPublish publish = std::move(context.state.pending_publishes.extract(found).mapped());
+  ChannelRecord& channel = context.state.channels.at(publish.channel);
+  Release release{.channel = publish.channel, .number = ++channel.last_number, .creation_time = context.entry.time};
+  for (size_t index = 0; index < publish.sources.size(); ++index) {
+    const VolumeInfo& volume = publish.sources[index].volume;
+    release.volumes.push_back({volume.name, {volume.id, command.snapshots[index]}});
+  }
+  channel.releases[channel.last_number] = {.release = std::move(release),
+                                           .attempt = command.attempt,
+                                           .publisher = publish.publisher,
+                                           .rollback_source = publish.rollback_source};
+  context.RecordOutcome(publish.request_id, {.release = {publish.channel, channel.last_number}});
+  UpdateChannel(context, publish.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(context.state, command.release));
+  if (record->state != ReleaseState::kStaging) return MakeError(ErrorCode::kConflict);
+  context.state.channels.at(command.release.channel).last_activated_number = command.release.number;
+  UpdateChannel(context, command.release.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* record, FindRelease(context.state, command.release));
+  if (record->state != ReleaseState::kRetiring || record->retiring_version != command.retiring_version) {
+    return MakeError(ErrorCode::kConflict);
+  }
+  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[record->attempt];
+  cleanup.channel = command.release.channel;
+  for (const ReleasedVolume& volume : record->release.volumes) cleanup.volumes.push_back(volume.view.volume);
+  context.state.channels.at(command.release.channel).releases.erase(command.release.number);
+  UpdateChannel(context, command.release.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command) {
+  context.state.snapshot_cleanups.erase(command.attempt);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetReleaseHoldRequest& request) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("hold", request.hold_name));
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {request.channel, request.number}));
+  if (request.is_held) {
+    if (record->holds.size() >= kMaxHoldsPerRelease) {
+      return MakeError(ErrorCode::kTooLarge, "a release has at most {} holds", kMaxHoldsPerRelease);
+    }
+    record->holds.insert(request.hold_name);
+  } else if (record->holds.erase(request.hold_name) == 0) {
+    return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has no hold {:?}", request.number,
+                     request.channel, request.hold_name);
+  }
+  UpdateChannel(context, request.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetRetentionRequest& request) {
+  if (request.retention_count == 0 || request.retention_count > kMaxRetentionCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "the retention count must be 1 to {}, not {}", kMaxRetentionCount,
+                     request.retention_count);
+  }
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, request.channel));
+  channel->retention_count = request.retention_count;
+  UpdateChannel(context, request.channel);
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const DeleteChannelRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, request.channel));
+  const auto is_for_channel = [&](const auto& entry) { return entry.second.channel == request.channel; };
+  if (channel->last_activated_number != channel->last_number ||
+      std::ranges::any_of(context.state.pending_publishes, is_for_channel)) {
+    return MakeError(ErrorCode::kBusy, "channel {:?} has an unfinished publish", request.channel);
+  }
+  for (const auto& [number, record] : channel->releases) {
+    if (record.holds.empty()) continue;
+    return MakeError(ErrorCode::kBusy, "release {} of channel {:?} has the hold {:?}", number, request.channel,
+                     *record.holds.begin());
+  }
+  channel->last_deleted_number = channel->last_number;
+  UpdateChannel(context, request.channel);
+  return {};
+}
+
+}  // namespace rowan

@@ -1,0 +1,128 @@
+#include "catalog/retirement_controller.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "catalog/keyed_tasks.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxBatchSize = 4096;
+constexpr size_t kMaxSessionsPerChannel = 262144;
+constexpr size_t kMaxListedHosts = 8;
+// Nobody waits for a retirement, and each pass reads every session.
+constexpr Duration kRetirementCheckInterval = 500ms;
+
+ChannelState GetChannelState(const CatalogState& state, const std::string& name) {
+  const auto found = state.channels.find(name);
+  if (found == state.channels.end()) return {name};
+  ChannelState channel{name, found->second.version, found->second.GetCurrentNumber()};
+  for (const auto& [number, record] : found->second.releases) {
+    if (record.state != ReleaseState::kStaging) channel.active_releases.push_back(number);
+    if (record.state == ReleaseState::kRetiring) channel.retiring_releases.push_back(number);
+  }
+  return channel;
+}
+
+}  // namespace
+
+void RetirementController::Reset() {
+  start_time_ = replica_.runtime().Now();
+  sessions_.clear();
+  inherited_channels_.clear();
+  for (const auto& [name, channel] : replica_.state().channels) {
+    if (channel.last_activated_number) inherited_channels_.insert(name);
+  }
+}
+
+Status RetirementController::RecordReport(HostReport report) {
+  const auto channel = replica_.state().channels.find(report.channel);
+  if (channel == replica_.state().channels.end()) return {};
+  std::map<SessionId, HostSession>& sessions = sessions_[report.channel];
+  if (report.is_closing) {
+    sessions.erase(report.session);
+    return {};
+  }
+  if (sessions.size() >= kMaxSessionsPerChannel && !sessions.contains(report.session)) {
+    return MakeError(ErrorCode::kUnavailable, "channel {:?} already has {} host sessions", report.channel,
+                     kMaxSessionsPerChannel);
+  }
+  HostSession& session = sessions[report.session];
+  session.receive_time = replica_.runtime().Now();
+  // Keeps a copy of bounded size, whatever the host sent.
+  session.report = {.host_name = report.host_name.substr(0, kMaxNameBytes), .known_version = report.known_version};
+  for (const auto& [number, record] : channel->second.releases) {
+    if (std::ranges::count(report.used_releases, number) > 0) session.report.used_releases.push_back(number);
+  }
+  return {};
+}
+
+Task<Result<std::vector<ChannelState>>> RetirementController::HandleReadChannels(const PeerIdentity&,
+                                                                                 ReadChannelsRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (request.channels.size() > kMaxBatchSize || request.host_reports.size() > kMaxBatchSize) {
+    co_return MakeError(ErrorCode::kTooLarge, "a batch has at most {} channels and reports, not {} and {}",
+                        kMaxBatchSize, request.channels.size(), request.host_reports.size());
+  }
+  for (HostReport& report : request.host_reports) ROWAN_CO_RETURN_IF_ERROR(RecordReport(std::move(report)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  std::vector<ChannelState> channels;
+  for (const std::string& name : request.channels) channels.push_back(GetChannelState(replica_.state(), name));
+  co_return channels;
+}
+
+void RetirementController::AddHostUsage(ChannelOverview& channel) const {
+  const auto sessions = sessions_.find(channel.name);
+  if (sessions == sessions_.end()) return;
+  channel.host_count = sessions->second.size();
+  for (ReleaseOverview& release : channel.releases) {
+    for (const auto& [id, session] : sessions->second) {
+      if (std::ranges::count(session.report.used_releases, release.release.number) == 0) continue;
+      if (++release.host_count <= kMaxListedHosts) release.host_names.push_back(session.report.host_name);
+    }
+  }
+}
+
+void RetirementController::ExpireSessions() {
+  const TimePoint expiry_time = replica_.runtime().Now() - replica_.options().host_session_timeout;
+  for (auto& [channel, sessions] : sessions_) {
+    std::erase_if(sessions, [&](const auto& entry) { return entry.second.receive_time <= expiry_time; });
+  }
+}
+
+bool RetirementController::CanRetire(const ReleaseRecord& record) const {
+  if (record.state != ReleaseState::kRetiring) return false;
+  if (inherited_channels_.contains(record.release.channel) &&
+      replica_.runtime().Now() - start_time_ < replica_.options().host_session_timeout) {
+    return false;
+  }
+  const auto sessions = sessions_.find(record.release.channel);
+  return sessions == sessions_.end() || std::ranges::all_of(sessions->second, [&](const auto& entry) {
+           const HostReport& report = entry.second.report;
+           return report.known_version >= record.retiring_version &&
+                  std::ranges::count(report.used_releases, record.release.number) == 0;
+         });
+}
+
+Task<> RetirementController::RetireRelease(RetireReleaseCommand command) {
+  if ((co_await replica_.ProposeUntilApplied(command)).ok()) {
+    LogInfo("retired release {} of channel {:?}", command.release.number, command.release.channel);
+  }
+}
+
+Task<> RetirementController::Run() {
+  KeyedTasks<ReleaseKey> retirements(replica_.changed());
+  while (true) {
+    co_await replica_.runtime().Sleep(kRetirementCheckInterval);
+    ExpireSessions();
+    for (const auto& [name, channel] : replica_.state().channels) {
+      for (const auto& [number, record] : channel.releases) {
+        if (!CanRetire(record)) continue;
+        retirements.SpawnUnlessRunning({name, number}, RetireRelease({{name, number}, record.retiring_version}));
+      }
+    }
+  }
+}
+
+}  // namespace rowan

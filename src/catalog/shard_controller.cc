@@ -1,0 +1,104 @@
+#include "catalog/shard_controller.h"
+
+#include "base/log.h"
+#include "catalog/keyed_tasks.h"
+#include "catalog/snapshot_cut.h"
+#include "rpc/schema/shard_admin.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kShardCallTimeout = 2s;
+constexpr Duration kPurgeCheckInterval = 1min;
+// How long a deposed leader's requests are given to arrive, before an abandoned attempt's snapshots are deleted again.
+constexpr Duration kSecondCleanupDelay = 15s;
+
+template <typename Request>
+Task<Status> CallUntilAnswered(CatalogReplica& replica, Request request) {
+  Backoff backoff(replica.runtime(), 10ms, 1s);
+  while (true) {
+    const auto result =
+        co_await replica.context().cluster.GetGroupClient(request.group).Call(request, kShardCallTimeout);
+    if (!IsRetryable(result.code())) co_return result.status();
+    co_await backoff.Wait();
+  }
+}
+
+template <typename Request>
+Task<> DeleteUntilAbsent(CatalogReplica& replica, Request request) {
+  Backoff backoff(replica.runtime(), 1s, 1min);
+  while (true) {
+    const Status status = co_await CallUntilAnswered(replica, request);
+    if (status.ok() || status.code == ErrorCode::kNotFound || status.code == ErrorCode::kStale) co_return;
+    LogWarning("{} of volume {} failed on shard {}: {}", Request::kMethod.name, request.volume, request.group, status);
+    co_await backoff.Wait();
+  }
+}
+
+Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
+  const CreateVolumeRequest& creation = record.creation;
+  const Status status = co_await CallUntilAnswered(
+      replica, CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes,
+                                        creation.quota_bytes, creation.root_user_id, creation.root_group_id});
+  std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeCreationCommand{record.info.id, status});
+}
+
+Task<> BeginPurge(CatalogReplica& replica, BeginVolumePurgeCommand command) {
+  std::ignore = co_await replica.ProposeUntilApplied(command);
+}
+
+Task<> PurgeVolume(CatalogReplica& replica, VolumeInfo volume) {
+  co_await DeleteUntilAbsent(replica, DeleteShardVolumeRequest{volume.group, volume.id});
+  std::ignore = co_await replica.ProposeUntilApplied(FinishVolumePurgeCommand{volume.id});
+  LogInfo("purged volume {:?}", volume.name);
+}
+
+Task<> DeleteSnapshots(CatalogReplica& replica, AttemptId attempt, const SnapshotCleanup& cleanup) {
+  const std::string name = MakeSnapshotName(cleanup.channel, attempt);
+  TaskGroup deletions;
+  for (const VolumeId volume : cleanup.volumes) {
+    if (const auto found = replica.state().volumes.find(volume); found != replica.state().volumes.end()) {
+      deletions.Spawn(DeleteUntilAbsent(replica, DeleteSnapshotRequest{found->second.info.group, volume, name}));
+    }
+  }
+  co_await deletions.Join();
+}
+
+Task<> CleanUpSnapshots(CatalogReplica& replica, AttemptId attempt, SnapshotCleanup cleanup) {
+  co_await DeleteSnapshots(replica, attempt, cleanup);
+  if (cleanup.is_abandoned) {
+    co_await replica.runtime().Sleep(kSecondCleanupDelay);
+    co_await DeleteSnapshots(replica, attempt, cleanup);
+  }
+  std::ignore = co_await replica.ProposeUntilApplied(FinishCleanupCommand{attempt});
+}
+
+}  // namespace
+
+Task<> RunShardController(CatalogReplica& replica) {
+  Runtime& runtime = replica.runtime();
+  const Duration restore_period = replica.options().volume_restore_period;
+  KeyedTasks<VolumeId> volume_tasks(replica.changed());
+  KeyedTasks<AttemptId> cleanup_tasks(replica.changed());
+  while (true) {
+    const CatalogState& state = replica.state();
+    for (const auto& [id, record] : state.volumes) {
+      // A shard that has not started may still be formatted again, and must not hold data.
+      if (record.phase == VolumePhase::kCreating && state.topology.groups.at(record.info.group).has_started) {
+        volume_tasks.SpawnUnlessRunning(id, CreateVolume(replica, record));
+      } else if (record.phase == VolumePhase::kDeleted &&
+                 runtime.GetWallTime() - record.deletion_time >= restore_period) {
+        volume_tasks.SpawnUnlessRunning(id, BeginPurge(replica, {id, record.deletion_index}));
+      } else if (record.phase == VolumePhase::kPurging) {
+        volume_tasks.SpawnUnlessRunning(id, PurgeVolume(replica, record.info));
+      }
+    }
+    for (const auto& [attempt, cleanup] : state.snapshot_cleanups) {
+      cleanup_tasks.SpawnUnlessRunning(attempt, CleanUpSnapshots(replica, attempt, cleanup));
+    }
+    co_await WaitUntil(runtime, replica.changed(), runtime.Now() + kPurgeCheckInterval);
+  }
+}
+
+}  // namespace rowan

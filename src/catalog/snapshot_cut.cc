@@ -1,0 +1,110 @@
+#include "catalog/snapshot_cut.h"
+
+#include <algorithm>
+
+#include "rpc/schema/shard.h"
+#include "rpc/schema/shard_admin.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+std::string MakeSnapshotName(const std::string& channel, AttemptId attempt) {
+  return fmt::format("release/{}/{}", channel, attempt);
+}
+
+SnapshotCut::SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout)
+    : context_(context), publish_(publish), hold_timeout_(hold_timeout) {}
+
+template <typename Request>
+Task<Result<typename Request::Response>> SnapshotCut::CallShard(const SnapshotSource& source, Request request) {
+  auto result = co_await context_.cluster.GetGroupClient(request.group).Call(request, hold_timeout_ / 2);
+  if (result.ok()) co_return result;
+  co_return MakeError(result.code(), "volume {:?}: {}", source.volume.name, result.status());
+}
+
+Task<Status> SnapshotCut::HoldVolume(const SnapshotSource& source) {
+  const HoldVolumeRequest request{source.volume.group, source.volume.id, hold_id_, hold_timeout_};
+  co_return (co_await CallShard(source, request)).status();
+}
+
+// If it fails, the hold expires by itself.
+Task<> SnapshotCut::ResumeVolume(const SnapshotSource& source) {
+  std::ignore = co_await CallShard(source, ResumeVolumeRequest{source.volume.group, source.volume.id, hold_id_});
+}
+
+Task<Status> SnapshotCut::HoldVolumes() {
+  hold_id_ = context_.runtime.GetRandom() | 1;
+  std::vector<const SnapshotSource*> sources;
+  std::vector<Status> results;
+  if (refusing_source_ != nullptr) {
+    sources.push_back(refusing_source_);
+    results.push_back(co_await HoldVolume(*refusing_source_));
+  }
+  if (results.empty() || results.front().ok()) {
+    std::vector<Task<Status>> holds;
+    for (const SnapshotSource& source : publish_.sources) {
+      if (!source.is_live() || &source == refusing_source_) continue;
+      sources.push_back(&source);
+      holds.push_back(HoldVolume(source));
+    }
+    std::ranges::move(co_await RunAll(std::move(holds)), std::back_inserter(results));
+  }
+
+  const auto failure = std::ranges::find_if_not(results, &Status::ok);
+  if (failure == results.end()) co_return Status();
+  refusing_source_ = sources[failure - results.begin()];
+  TaskGroup resumptions;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const bool may_be_held = results[index].ok() || results[index].code == ErrorCode::kOutcomeUnknown;
+    if (may_be_held) resumptions.Spawn(ResumeVolume(*sources[index]));
+  }
+  co_await resumptions.Join();
+  co_return *failure;
+}
+
+Task<Result<Version>> SnapshotCut::FindNamedSnapshot(const SnapshotSource& source) {
+  const ViewQuery query{.view = {source.volume.id}, .query = ListSnapshotsQuery()};
+  ROWAN_CO_ASSIGN_OR_RETURN(const ValidateResponse response,
+                            co_await CallShard(source, ValidateRequest{source.volume.group, {query}}));
+  const std::vector<SnapshotInfo>* snapshots = nullptr;
+  if (response.answers.size() == 1) {
+    ROWAN_CO_RETURN_IF_ERROR(response.answers.front().answer);
+    snapshots = std::get_if<std::vector<SnapshotInfo>>(&*response.answers.front().answer);
+  }
+  if (snapshots == nullptr) {
+    co_return MakeError(ErrorCode::kCorrupt, "shard {} sent a malformed list of snapshots", source.volume.group);
+  }
+  const auto found = std::ranges::find(*snapshots, source.snapshot_name, &SnapshotInfo::name);
+  if (found != snapshots->end()) co_return found->version;
+  co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", source.volume.name,
+                      source.snapshot_name);
+}
+
+Task<Result<Version>> SnapshotCut::TakeSnapshot(const SnapshotSource& source) {
+  CreateSnapshotRequest request{.group = source.volume.group,
+                                .volume = source.volume.id,
+                                .name = MakeSnapshotName(publish_.channel, publish_.attempt),
+                                .request_id = publish_.request_id.value(),
+                                .hold_id = source.is_live() ? hold_id_ : 0,
+                                .source_snapshot = source.snapshot};
+  if (!source.snapshot_name.empty()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(request.source_snapshot, co_await FindNamedSnapshot(source));
+  }
+  const Result<SnapshotInfo> snapshot = co_await CallShard(source, request);
+  if (source.is_live()) co_await ResumeVolume(source);
+  ROWAN_CO_RETURN_IF_ERROR(snapshot);
+  co_return snapshot->version;
+}
+
+Task<Result<std::vector<Version>>> SnapshotCut::TakeSnapshots() {
+  std::vector<Task<Result<Version>>> tasks;
+  for (const SnapshotSource& source : publish_.sources) tasks.push_back(TakeSnapshot(source));
+  std::vector<Version> versions;
+  for (const Result<Version>& version : co_await RunAll(std::move(tasks))) {
+    ROWAN_CO_RETURN_IF_ERROR(version);
+    versions.push_back(*version);
+  }
+  co_return versions;
+}
+
+}  // namespace rowan

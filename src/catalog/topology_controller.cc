@@ -1,0 +1,106 @@
+#include "catalog/topology_controller.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "catalog/cluster_layout.h"
+#include "catalog/placement.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kFullStorePercent = 90;
+
+// A node that has not reported to a new leader keeps its liveness until the timeout.
+std::vector<NodeInfo> FindLivenessChanges(const CatalogReplica& replica, const NodeMonitor& monitor) {
+  std::vector<NodeInfo> changed_nodes;
+  for (const auto& [id, node] : replica.state().topology.nodes) {
+    const bool has_changed = node.is_live ? monitor.GetSilence(id) >= replica.options().liveness_timeout
+                                          : monitor.FindRecentHeartbeat(id) != nullptr;
+    if (has_changed && node.state != NodeState::kRemoved) changed_nodes.emplace_back(node).is_live = !node.is_live;
+  }
+  return changed_nodes;
+}
+
+// Waits for the live members to open the group, because from then on a member without state must join as a learner.
+std::vector<GroupInfo> FindStartedGroups(const Topology& topology, const NodeMonitor& monitor) {
+  std::vector<GroupInfo> started_groups;
+  for (const auto& [id, group] : topology.groups) {
+    if (group.has_started || monitor.FindLeaderStatus(group) == nullptr) continue;
+    const auto is_opening = [&](const GroupMember& member) {
+      return topology.nodes.at(member.node).is_live && monitor.FindMemberStatus(member.node, group.id) == nullptr;
+    };
+    if (std::ranges::none_of(group.members, is_opening)) started_groups.emplace_back(group).has_started = true;
+  }
+  return started_groups;
+}
+
+StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor) {
+  const Topology& topology = replica.state().topology;
+  StoreObservations observations;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.kind != NodeKind::kStore) continue;
+    if (monitor.GetSilence(id) >= replica.options().store_replacement_timeout) observations.failed_stores.insert(id);
+    const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
+    if (heartbeat == nullptr) continue;
+    const NodeReport& report = heartbeat->report;
+    if (report.used_bytes > report.capacity_bytes / 100 * kFullStorePercent) observations.full_stores.insert(id);
+    for (const FilledEpoch& filled : report.filled_epochs) {
+      const uint64_t index = filled.placement_group.value() - 1;
+      if (index < topology.placement_groups.size() && topology.placement_groups[index].epoch == filled.epoch) {
+        observations.filled_stores[filled.placement_group].insert(id);
+      }
+    }
+  }
+  return observations;
+}
+
+void LogChange(const TopologyChange& change) {
+  for (const NodeInfo& node : change.nodes) LogInfo("node {} is {}", node.name, node.is_live ? "live" : "not live");
+  if (change.placement_groups.empty()) return;
+  const size_t finished_count = std::ranges::count_if(
+      change.placement_groups, [](const auto& entry) { return entry.second.previous_stores.empty(); });
+  LogInfo("placement group changes: {} started, {} finished", change.placement_groups.size() - finished_count,
+          finished_count);
+}
+
+}  // namespace
+
+Task<Status> InitializeTopology(CatalogReplica& replica) {
+  if (replica.state().topology.version) co_return Status();
+  ROWAN_CO_ASSIGN_OR_RETURN(TopologyChange change,
+                            MakeInitialTopology(replica.options(), replica.runtime().GetRandom()));
+  const Status status = co_await replica.ProposeUntilApplied(ChangeTopologyCommand{.change = std::move(change)});
+  co_return replica.state().topology.version ? Status() : status;
+}
+
+Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
+  Runtime& runtime = replica.runtime();
+  const CatalogOptions& options = replica.options();
+  // The last input for which planning found nothing to do; an idle cluster does not plan again.
+  std::pair<LogIndex, StoreObservations> settled_input;
+  while (true) {
+    monitor.UpdateAvailableBytes();
+    const Topology& topology = replica.state().topology;
+    TopologyChange change{.nodes = FindLivenessChanges(replica, monitor),
+                          .groups = FindStartedGroups(topology, monitor)};
+    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor)); input != settled_input) {
+      change.placement_groups = PlanPlacementChanges(
+          topology, input.second, {options.max_repairs_per_store, options.max_balancing_moves_per_store});
+      if (change.placement_groups.empty()) settled_input = std::move(input);
+    }
+
+    const TimePoint next_pass_time = runtime.Now() + options.topology_change_interval;
+    if (!change.nodes.empty() || !change.groups.empty() || !change.placement_groups.empty()) {
+      if ((co_await replica.Propose(ChangeTopologyCommand{topology.version, change})).ok()) LogChange(change);
+    }
+    if (std::ranges::all_of(replica.state().topology.groups, [](auto& entry) { return entry.second.has_started; })) {
+      co_await runtime.Sleep(std::max(Duration(), next_pass_time - runtime.Now()));
+    } else {
+      co_await WaitUntil(runtime, monitor.group_status_received(), next_pass_time);
+    }
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,152 @@
+// Commands that move a volume through the phases of VolumePhase.
+#include <algorithm>
+
+#include "catalog/catalog_commands.h"
+#include "catalog/names.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxVolumes = 65536;
+
+// The started shard with the fewest volumes.
+GroupId SelectShard(const CatalogState& state) {
+  std::map<GroupId, size_t> volume_counts;
+  for (const auto& [name, id] : state.volume_names) ++volume_counts[state.volumes.at(id).info.group];
+  const auto& groups = state.topology.groups;
+  return std::ranges::min_element(
+             groups.upper_bound(kCatalogGroup), groups.end(), {},
+             [&](const auto& entry) { return std::pair(!entry.second.has_started, volume_counts[entry.first]); })
+      ->first;
+}
+
+Status CheckNameIsFree(const CatalogState& state, const std::string& name) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("volume", name));
+  if (state.volume_names.contains(name))
+    return MakeError(ErrorCode::kAlreadyExists, "volume {:?} already exists", name);
+  return {};
+}
+
+Status CheckNotReleased(const CatalogState& state, const VolumeInfo& volume) {
+  for (const auto& [channel_name, channel] : state.channels) {
+    for (const auto& [number, record] : channel.releases) {
+      for (const ReleasedVolume& released : record.release.volumes) {
+        if (released.view.volume != volume.id) continue;
+        return MakeError(ErrorCode::kBusy, "volume {:?} is part of release {} of channel {:?}", volume.name, number,
+                         channel_name);
+      }
+    }
+  }
+  for (const auto& [index, publish] : state.pending_publishes) {
+    for (const SnapshotSource& source : publish.sources) {
+      if (source.volume.id != volume.id) continue;
+      return MakeError(ErrorCode::kBusy, "volume {:?} is being published to channel {:?}", volume.name,
+                       publish.channel);
+    }
+  }
+  return {};
+}
+
+// Oldest deletion first.
+Result<std::vector<VolumeRecord*>> FindDeletedVolumes(CatalogState& state, const std::string& name) {
+  std::vector<VolumeRecord*> records;
+  for (auto& [id, record] : state.volumes) {
+    if (record.phase == VolumePhase::kDeleted && record.info.name == name) records.push_back(&record);
+  }
+  if (records.empty()) return MakeError(ErrorCode::kNotFound, "there is no deleted volume named {:?}", name);
+  std::ranges::sort(records, {}, &VolumeRecord::deletion_index);
+  return records;
+}
+
+VolumeRecord* FindVolumeInPhase(CatalogState& state, VolumeId volume, VolumePhase phase) {
+  const auto found = state.volumes.find(volume);
+  return found != state.volumes.end() && found->second.phase == phase ? &found->second : nullptr;
+}
+
+}  // namespace
+
+Result<VolumeInfo> FindActiveVolume(const CatalogState& state, const std::string& name) {
+  if (const auto found = state.volume_names.find(name); found != state.volume_names.end()) {
+    const VolumeRecord& record = state.volumes.at(found->second);
+    if (record.phase == VolumePhase::kActive) return record.info;
+    return MakeError(ErrorCode::kNotFound, "volume {:?} is still being created on shard {}", name, record.info.group);
+  }
+  return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
+}
+
+Status ApplyCommand(ApplyContext& context, const CreateVolumeRequest& request) {
+  CatalogState& state = context.state;
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(state, request.name));
+  if (state.volumes.size() >= kMaxVolumes) {
+    return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} volumes, including deleted ones", kMaxVolumes);
+  }
+  VolumeId id(context.entry.random_value);
+  while (!id || state.volumes.contains(id)) ++id;
+  const VolumeInfo info{id, request.name, SelectShard(state), request.block_size_bytes != 0};
+  state.volumes[id] = {.info = info, .creation = request, .creation_time = context.entry.time};
+  state.volume_names[request.name] = id;
+  context.outcome.volume = id;
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& command) {
+  VolumeRecord* record = FindVolumeInPhase(context.state, command.volume, VolumePhase::kCreating);
+  if (record == nullptr) return MakeError(ErrorCode::kConflict);
+  record->phase = command.status.ok() ? VolumePhase::kActive : VolumePhase::kPurging;
+  if (!command.status.ok()) {
+    context.state.volume_names.erase(record->info.name);
+    context.RecordOutcome(record->creation.request_id, {command.status});
+  }
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request) {
+  CatalogState& state = context.state;
+  const Result<VolumeInfo> volume = FindActiveVolume(state, request.name);
+  if (!volume.ok()) {
+    const Result<std::vector<VolumeRecord*>> deleted = FindDeletedVolumes(state, request.name);
+    if (!request.is_permanent || !deleted.ok()) return volume.status();
+    for (VolumeRecord* record : *deleted) record->phase = VolumePhase::kPurging;
+    return {};
+  }
+  ROWAN_RETURN_IF_ERROR(CheckNotReleased(state, *volume));
+  VolumeRecord& record = state.volumes.at(volume->id);
+  record.phase = request.is_permanent ? VolumePhase::kPurging : VolumePhase::kDeleted;
+  record.deletion_time = context.entry.time;
+  record.deletion_index = context.index;
+  state.volume_names.erase(request.name);
+  context.topology_change = {.added_deleted_volumes = {volume->id}};
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const RestoreVolumeRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeRecord*> deleted, FindDeletedVolumes(context.state, request.name));
+  const std::string& name = request.new_name.empty() ? request.name : request.new_name;
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(context.state, name));
+  VolumeRecord& record = *deleted.back();
+  record.info.name = name;
+  record.phase = VolumePhase::kActive;
+  record.deletion_time = {};
+  context.state.volume_names[name] = record.info.id;
+  context.outcome.volume = record.info.id;
+  context.topology_change = {.removed_deleted_volumes = {record.info.id}};
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const BeginVolumePurgeCommand& command) {
+  VolumeRecord* record = FindVolumeInPhase(context.state, command.volume, VolumePhase::kDeleted);
+  if (record == nullptr || record->deletion_index != command.deletion_index) return MakeError(ErrorCode::kConflict);
+  record->phase = VolumePhase::kPurging;
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishVolumePurgeCommand& command) {
+  if (FindVolumeInPhase(context.state, command.volume, VolumePhase::kPurging) == nullptr) {
+    return MakeError(ErrorCode::kConflict);
+  }
+  context.state.volumes.erase(command.volume);
+  context.topology_change = {.removed_deleted_volumes = {command.volume}};
+  return {};
+}
+
+}  // namespace rowan
