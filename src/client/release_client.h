@@ -1,6 +1,7 @@
 // A host's view of one channel, through a ServerPool of sites. Read a release's volumes with ViewReader.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,6 +17,8 @@ struct ReleaseClientOptions {
   // A file on Runtime::disk() for the floor.
   std::string state_path;
   Duration report_interval = 5s;
+  // With `channel`, the key of the floor, so that one state file can serve several clusters and channels in turn.
+  ClusterId cluster_id;
 };
 
 class ReleaseClient {

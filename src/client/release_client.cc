@@ -1,0 +1,216 @@
+#include "client/release_client.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/log.h"
+#include "rpc/schema/site.h"
+#include "runtime/batcher.h"
+#include "runtime/record_file.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kOpenTimeout = 10s;
+constexpr Duration kCloseTimeout = 2s;
+constexpr Duration kUnboundedTimeout = std::chrono::hours(24 * 365);
+
+struct FloorKey {
+  ClusterId cluster_id;
+  std::string channel;
+
+  auto operator<=>(const FloorKey&) const = default;
+};
+
+struct FloorRecord {
+  std::map<FloorKey, ReleaseNumber> floors;
+};
+
+bool ContainsRelease(const std::vector<ReleaseNumber>& releases, ReleaseNumber number) {
+  return std::ranges::find(releases, number) != releases.end();
+}
+
+BatcherOptions MakeResolutionOptions(const ServerPoolOptions& pool_options) {
+  return {.timeout = pool_options.io_timeout == Duration::zero() ? kUnboundedTimeout : pool_options.io_timeout};
+}
+
+class SiteReleaseClient final : public ReleaseClient {
+ public:
+  SiteReleaseClient(ServerPool& pool, ReleaseClientOptions options)
+      : pool_(pool),
+        options_(std::move(options)),
+        floor_key_{options_.cluster_id, options_.channel},
+        session_(pool.runtime().GetRandom() | 1),
+        resolutions_(pool.runtime(), MakeResolutionOptions(pool.options()),
+                     [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {}
+
+  Task<Status> Start() {
+    ROWAN_CO_RETURN_IF_ERROR(co_await LoadFloor());
+    const Status status = co_await RunWithTimeout(pool_.runtime(), kOpenTimeout, SendReport(/*is_closing=*/false));
+    if (!status.ok()) co_return MakeError(status.code, "cannot read channel {:?}: {}", options_.channel, status);
+    if (!state_.current) co_return MakeNoReleaseError();
+    tasks_.Spawn(RunReports());
+    co_return {};
+  }
+
+  Task<Result<ReleaseNumber>> ResolveCurrent() override { return resolutions_.Submit({}); }
+
+  Task<Result<Release>> GetRelease(ReleaseNumber number) override {
+    ROWAN_CO_ASSIGN_OR_RETURN(GetReleaseResponse response,
+                              co_await pool_.Call(GetReleaseRequest{{options_.channel, number}}));
+    ObserveState(std::move(response.state));
+    if (!IsUsable(number)) {
+      co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is retired", number, options_.channel);
+    }
+    co_return std::move(response.release);
+  }
+
+  Task<Result<std::vector<ReleaseNumber>>> ListReleases() override {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReadChannel(/*requires_staged_release=*/false));
+    std::vector<ReleaseNumber> releases = state_.active_releases;
+    std::erase_if(releases, [&](ReleaseNumber number) { return !IsUsable(number); });
+    co_return releases;
+  }
+
+  void SetUsedReleaseLister(
+      std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister) override {
+    lister_ = std::move(lister);
+  }
+
+  Task<Status> Close() override {
+    tasks_.Cancel();
+    co_return co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, SendReport(/*is_closing=*/true));
+  }
+
+ private:
+  Status MakeNoReleaseError() const {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no release", options_.channel);
+  }
+
+  bool IsUsable(ReleaseNumber number) const {
+    return ContainsRelease(state_.active_releases, number) && !abandoned_releases_.contains(number);
+  }
+
+  Task<Status> LoadFloor() {
+    Result<FloorRecord> record = co_await LoadRecord<FloorRecord>(pool_.runtime().disk(), options_.state_path);
+    if (record.ok()) {
+      record_ = *std::move(record);
+      floor_ = record_.floors[floor_key_];
+    } else if (record.code() == ErrorCode::kCorrupt) {
+      // Every resolution is a fresh read, so the first one restores the floor.
+      LogWarning("discarding the release floor: {}", record.status());
+    } else if (record.code() != ErrorCode::kNotFound) {
+      co_return record.status();
+    }
+    co_return {};
+  }
+
+  Task<Status> RaiseFloor(ReleaseNumber number) {
+    if (number <= floor_) co_return {};
+    const Semaphore::Permit lock = co_await floor_mutex_.Acquire();
+    if (number <= floor_) co_return {};
+    record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
+    ROWAN_CO_RETURN_IF_ERROR(co_await SaveRecord(pool_.runtime().disk(), options_.state_path, record_));
+    floor_ = number;
+    co_return {};
+  }
+
+  // Returns the current release, or ReleaseNumber() if the channel has none.
+  Task<Result<ReleaseNumber>> ReadChannel(bool requires_staged_release) {
+    for (ServerPool::Attempts attempts(pool_);;) {
+      const ReadChannelRequest request{options_.channel, floor_, requires_staged_release};
+      Result<ChannelState> state = co_await attempts.Call(request);
+      Status error = state.status();
+      if (state.ok()) {
+        const ReleaseNumber current = state->current;
+        if (!current || current >= request.floor) {
+          ObserveState(*std::move(state));
+          co_return current;
+        }
+        ++pool_.runtime().metrics().GetValue("client_replies_below_floor_total");
+        error = MakeError(ErrorCode::kUnavailable, "site answered with release {}, below the floor {}", current,
+                          request.floor);
+      }
+      if (!co_await attempts.PrepareRetry(error)) co_return error;
+    }
+  }
+
+  // Runs in the batcher's task, so a cancelled caller does not interrupt the write of the floor.
+  Task<Result<std::vector<Result<ReleaseNumber>>>> RunResolution(size_t caller_count) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber current, co_await ReadChannel(/*requires_staged_release=*/true));
+    if (!current) co_return MakeNoReleaseError();
+    ROWAN_CO_RETURN_IF_ERROR(co_await RaiseFloor(current));
+    // An overlapping round may have raised the floor further.
+    co_return std::vector<Result<ReleaseNumber>>(caller_count, floor_);
+  }
+
+  void ObserveState(ChannelState state) {
+    if (state.version <= state_.version) return;
+    const bool has_new_retirement = !std::ranges::all_of(state.retiring_releases, [&](ReleaseNumber number) {
+      return ContainsRelease(state_.retiring_releases, number);
+    });
+    state_ = std::move(state);
+    std::erase_if(abandoned_releases_,
+                  [&](ReleaseNumber number) { return !ContainsRelease(state_.retiring_releases, number); });
+    if (has_new_retirement) {
+      is_report_due_ = true;
+      report_due_.NotifyAll();
+    }
+  }
+
+  Task<Status> SendReport(bool is_closing) {
+    is_report_due_ = false;
+    HostReport report{.session = session_,
+                      .channel = options_.channel,
+                      .host_name = options_.host_name,
+                      .known_version = state_.version,
+                      .is_closing = is_closing};
+    if (lister_ && !is_closing) report.used_releases = lister_(state_.retiring_releases);
+    for (const ReleaseNumber number : state_.retiring_releases) {
+      if (!ContainsRelease(report.used_releases, number)) abandoned_releases_.insert(number);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await pool_.Call(ReportHostRequest{std::move(report)}));
+    ObserveState(std::move(state));
+    co_return {};
+  }
+
+  Task<> RunReports() {
+    Runtime& runtime = pool_.runtime();
+    while (true) {
+      if (!is_report_due_) co_await WaitUntil(runtime, report_due_, runtime.GetDeadline(options_.report_interval));
+      if (const Status status = co_await SendReport(/*is_closing=*/false); !status.ok()) {
+        LogWarning("cannot report the used releases of channel {:?}: {}", options_.channel, status);
+      }
+    }
+  }
+
+  ServerPool& pool_;
+  const ReleaseClientOptions options_;
+  const FloorKey floor_key_;
+  const SessionId session_;
+
+  FloorRecord record_;
+  ReleaseNumber floor_;  // Durable.
+  Semaphore floor_mutex_{1};
+
+  ChannelState state_;  // The newest seen.
+  // Retiring releases that a report has omitted. The catalog may retire them at any time, so no new use starts (I14).
+  std::set<ReleaseNumber> abandoned_releases_;
+  std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister_;
+  bool is_report_due_ = false;
+  WaitQueue report_due_;
+
+  Batcher<Empty, Result<ReleaseNumber>> resolutions_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ReleaseClient>>> ReleaseClient::Open(ServerPool& pool, ReleaseClientOptions options) {
+  auto client = std::make_unique<SiteReleaseClient>(pool, std::move(options));
+  ROWAN_CO_RETURN_IF_ERROR(co_await client->Start());
+  co_return std::unique_ptr<ReleaseClient>(std::move(client));
+}
+
+}  // namespace rowan

@@ -1,0 +1,75 @@
+// What hosts and peer sites ask of a site, besides QueryRequest, ReadRequest and ReadDifferenceRequest. All of it is
+// safe to retry. kUnavailable means that another site may be able to answer.
+#pragma once
+
+#include <string>
+
+#include "rpc/schema/release_site.h"
+
+namespace rowan {
+
+// A read of the catalog that begins after the request arrives (I11).
+struct ReadChannelRequest {
+  static constexpr Method kMethod{600, "ReadChannel", Role::kClient};
+  using Response = ChannelState;
+
+  std::string channel;
+  ReleaseNumber floor;  // kUnavailable if the current release is below it.
+  // Set by a resolution of `current`: kUnavailable unless this site has staged the current release.
+  bool requires_staged_release = false;
+};
+
+struct GetReleaseResponse {
+  ChannelState state;
+  Release release;
+};
+
+// kNotFound if a fresh read shows the release as not active, and kUnavailable if this site has not staged it.
+struct GetReleaseRequest {
+  static constexpr Method kMethod{601, "GetRelease", Role::kClient};
+  using Response = GetReleaseResponse;
+
+  ReleaseKey release;
+};
+
+// Passes `report` to the catalog (I14).
+struct ReportHostRequest {
+  static constexpr Method kMethod{602, "ReportHost", Role::kClient};
+  using Response = ChannelState;
+
+  HostReport report;
+};
+
+enum class MapState : uint8_t {
+  kMissing,
+  kStaging,  // The site is pulling the map, or waiting for a source that is, and its last attempt has not failed.
+  kComplete,
+};
+
+struct WaitForMapResponse {
+  MapState state = MapState::kMissing;
+  // Changes when the site discards its maps, which invalidates its difference cursors.
+  uint64_t replica_id = 0;
+};
+
+// Returns as soon as the site has the complete map of `view`, and otherwise after `max_wait` (at most 10 s).
+struct WaitForMapRequest {
+  static constexpr Method kMethod{610, "WaitForMap", Role::kServer};
+  using Response = WaitForMapResponse;
+
+  View view;
+  Duration max_wait{};
+};
+
+// Returns encoded blocks that cover at least the first `length` bytes of `object`, or kNotFound. If the site has yet to
+// stage the object, it waits for up to `max_wait` (at most 10 s), and then returns kUnavailable.
+struct FetchObjectRequest {
+  static constexpr Method kMethod{611, "FetchObject", Role::kServer};
+  using Response = Buffer;
+
+  ObjectId object;
+  uint32_t length = 0;
+  Duration max_wait{};
+};
+
+}  // namespace rowan
