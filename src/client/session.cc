@@ -3,15 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 namespace rowan {
-namespace {
-
-// True for final errors that were not read from the deduplication table, and so say nothing of earlier attempts.
-bool BypassesDeduplication(ErrorCode code) {
-  return code == ErrorCode::kSessionExpired || code == ErrorCode::kNoSpace || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kIoError || code == ErrorCode::kCorrupt;
-}
-
-}  // namespace
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
   if (const auto found = generations_.find(attempts.address()); found != generations_.end()) co_return found->second;
@@ -65,7 +56,7 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
       co_return error;
     if (co_await attempts.PrepareRetry(error)) continue;
 
-    if (is_outcome_unknown && (IsRetryable(error.code) || BypassesDeduplication(error.code))) {
+    if (is_outcome_unknown && BypassesDeduplication(error.code)) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }
     co_return IsRetryable(error.code) ? Status{ErrorCode::kUnavailable, error.ToString()} : error;

@@ -35,7 +35,7 @@ class Shard {
 
   // kUnavailable if anything read from state() may be wrong.
   Status CheckStorage() const;
-  CommitPoint GetCommitPoint() const { return group_.GetStatus().commit_point; }
+  CommitPoint GetCommitPoint() const { return group_.GetCommitPoint(); }
   // Notified after each of this node's proposals has an outcome.
   WaitQueue& proposal_completed() { return proposal_completed_; }
 

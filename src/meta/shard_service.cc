@@ -21,6 +21,29 @@ bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) 
   });
 }
 
+bool NeedsSpace(const Mutation& mutation) {
+  const Operation& operation = mutation.operation;
+  return std::holds_alternative<WriteData>(operation) || std::holds_alternative<CreateInode>(operation) ||
+         std::holds_alternative<CreateLink>(operation) || std::holds_alternative<CopyRange>(operation) ||
+         std::holds_alternative<SetXattr>(operation);
+}
+
+// While the disk is nearly full, only the mutations that do not grow the map are proposed, so that deletion still
+// works.
+Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, CommitRequest request) {
+  const std::vector<Mutation> mutations = request.mutations;
+  std::erase_if(request.mutations, NeedsSpace);
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.Propose(std::move(request)));
+  std::vector<Result<MutationResult>> results = std::exchange(response.mutation_results, {});
+  auto next_result = results.begin();
+  for (const Mutation& mutation : mutations) {
+    response.mutation_results.push_back(NeedsSpace(mutation)
+                                            ? MakeError(ErrorCode::kNoSpace, "a meta server's disk is full")
+                                            : std::move(*next_result++));
+  }
+  co_return response;
+}
+
 Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact());
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
@@ -100,7 +123,9 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
          co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
     ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.Propose(std::move(request)));
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
+                            co_await (shard.group().IsSpaceLow() ? ProposeWithoutGrowth(shard, std::move(request))
+                                                                 : shard.Propose(std::move(request))));
   response.commit_point = shard.GetCommitPoint();
   co_return response;
 }

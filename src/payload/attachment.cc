@@ -103,8 +103,15 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Durat
   request.group = group_;
   request.node = context_.cluster.self().id;
   if (generation_ && request.generation == generation_) request.object_watermark = GetWatermark();
+  bool has_lost_attempt = false;
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
-                            co_await context_.cluster.GetGroupClient(group_).Call(request, timeout));
+                            co_await context_.cluster.GetGroupClient(group_).Call(request, timeout, &has_lost_attempt));
+  for (Result<MutationResult>& result : response.mutation_results) {
+    // A fence is final for the lost attempt too, which had the same generation.
+    if (has_lost_attempt && BypassesDeduplication(result.code()) && result.code() != ErrorCode::kFenced) {
+      result = Status{ErrorCode::kOutcomeUnknown, result.status().ToString()};
+    }
+  }
   if (response.mutation_results.size() != request.mutations.size() ||
       response.relocation_results.size() != request.relocations.size()) {
     co_return MakeError(ErrorCode::kOutcomeUnknown, "shard {} returned the wrong number of results", group_);

@@ -26,7 +26,8 @@ void GroupClient::SetMembers(std::vector<Address> members) {
   if (std::ranges::find(members_, leader_) == members_.end()) leader_ = members_.empty() ? Address() : members_.front();
 }
 
-Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, Duration timeout) {
+Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, Duration timeout,
+                                             bool* has_lost_attempt) {
   Runtime& runtime = rpc_client_.runtime();
   const TimePoint deadline = runtime.Now() + timeout;
   Backoff backoff(runtime, 4ms, 50ms);
@@ -39,6 +40,7 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
       error = response.status();
       is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
+      if (has_lost_attempt != nullptr) *has_lost_attempt = is_outcome_unknown;
       HandleFailure(address, error);
     }
     // The first retry usually follows a redirect, and needs no delay.

@@ -16,14 +16,16 @@ class GroupClient {
 
   // Follows redirects and retries, also after an unknown outcome, so the request must be safe to repeat. When `timeout`
   // passes it returns kOutcomeUnknown if any attempt may have had an effect, and otherwise kUnavailable.
+  // `has_lost_attempt`, if not null, is set when the outcome of any attempt was unknown.
   template <typename Request>
-  Task<Result<typename Request::Response>> Call(const Request& request, Duration timeout) {
+  Task<Result<typename Request::Response>> Call(const Request& request, Duration timeout,
+                                                bool* has_lost_attempt = nullptr) {
     return RpcClient::DecodeResponse<typename Request::Response>(
-        CallLeader(Request::kMethod, EncodeToBuffers(request), timeout));
+        CallLeader(Request::kMethod, EncodeToBuffers(request), timeout, has_lost_attempt));
   }
 
  private:
-  Task<Result<Buffer>> CallLeader(Method method, BufferList request, Duration timeout);
+  Task<Result<Buffer>> CallLeader(Method method, BufferList request, Duration timeout, bool* has_lost_attempt);
   // Chooses the next member to try after `failed_address` answered `error`.
   void HandleFailure(const Address& failed_address, const Status& error);
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/status.h"
 #include "rpc/schema/file_types.h"
 
 namespace rowan {
@@ -156,6 +157,13 @@ struct MutationResult {
   ByteRange range;
   SessionId session;  // Of OpenSession.
 };
+
+// True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other
+// attempts.
+inline bool BypassesDeduplication(ErrorCode code) {
+  return IsRetryable(code) || code == ErrorCode::kSessionExpired || code == ErrorCode::kNoSpace ||
+         code == ErrorCode::kPermissionDenied || code == ErrorCode::kIoError || code == ErrorCode::kCorrupt;
+}
 
 // Keeps a session alive, and tells the leader which unlinked inodes it still needs (I14).
 struct SessionReport {
