@@ -11,10 +11,19 @@ namespace {
 
 constexpr int kFailureExitStatus = 1;
 constexpr int kUsageExitStatus = 2;
+// Prepended to the arguments after "--", which CLI11 would otherwise still interpret: it splits "[a,b]", for example.
+constexpr char kLiteralPrefix[] = "\x1f";
+
+void MarkLiteralArguments(std::vector<std::string>& arguments) {
+  auto argument = std::ranges::find(arguments, "--");
+  if (argument == arguments.end()) return;
+  for (argument = arguments.erase(argument); argument != arguments.end(); ++argument)
+    argument->insert(0, kLiteralPrefix);
+}
 
 int ReportError(const std::string& message, int exit_status) {
   std::fflush(stdout);
-  fmt::print(stderr, "rowan: {}\n", absl::StrReplaceAll(message, {{"\n", "\\n"}, {"\r", "\\r"}}));
+  fmt::print(stderr, "rowan: {}\n", absl::StrReplaceAll(message, {{"\n", "\\n"}, {"\r", "\\r"}, {kLiteralPrefix, ""}}));
   return exit_status;
 }
 
@@ -29,7 +38,8 @@ void DeclareParameter(CLI::App& application, const Parameter& parameter) {
   const bool is_bracketed = syntax.starts_with('[');
   const std::string name = is_bracketed ? syntax.substr(1, syntax.size() - 2) : syntax.substr(0, space_index);
   const auto parse_values = [&parameter, name](const CLI::results_t& values) {
-    for (const std::string& value : values) {
+    for (std::string_view value : values) {
+      if (value.starts_with(kLiteralPrefix)) value.remove_prefix(1);
       if (const Status status = parameter.parse(value); !status.ok()) {
         throw CLI::ValidationError(name, status.ToString());
       }
@@ -85,6 +95,7 @@ int RunCommandLine(const Command& root, std::vector<std::string> arguments) {
   CLI::App application(root.description(), root.name());
   application.set_version_flag("--version", root.name() + " " ROWAN_VERSION);
   DeclareCommand(application, root, options);
+  MarkLiteralArguments(arguments);
   try {
     std::reverse(arguments.begin(), arguments.end());  // CLI11 consumes a vector from its end.
     application.parse(arguments);

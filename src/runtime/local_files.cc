@@ -39,7 +39,7 @@ Status WriteLocalFile(const std::string& path, std::string_view content, mode_t 
     if (length < 0) return fail();
     content.remove_prefix(length);
   }
-  return rename(temporary_path.c_str(), path.c_str()) == 0 ? Status() : fail();
+  return fdatasync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0 ? Status() : fail();
 }
 
 Status CreateLocalDirectory(const std::string& path, mode_t mode) {

@@ -1,0 +1,185 @@
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_session.h"
+#include "cli/authority.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "node/config_fields.h"
+#include "rpc/schema/catalog_admin.h"
+#include "runtime/local_files.h"
+
+namespace rowan {
+namespace {
+
+struct IssueArguments {
+  std::string name;
+  std::string output_directory;
+  std::string role = "client";
+  Duration validity = kDefaultCertificateValidity;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The name in the certificate, which grants refer to");
+    command.AddParameter("OUTPUT_DIRECTORY", output_directory, "Receives ROLE.toml and tls/; issue again to renew");
+    command.AddParameter("--role ROLE", role, "client (default), admin, or server to renew a node's certificate");
+    command.AddParameter("--validity DURATION", validity, "Such as 90d (default: 5 years)");
+  }
+};
+
+// Renewal replaces a certificate, but never another identity's.
+Status CheckReplaceable(const std::string& certificate_path, const std::string& name, Role role) {
+  if (access(certificate_path.c_str(), F_OK) != 0) return {};
+  ROWAN_ASSIGN_OR_RETURN(const CertificateInfo existing, LoadCertificateInfo(certificate_path));
+  if (existing.identity.name == name && existing.identity.role == role) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "{:?} is the certificate of {} {:?}; choose another directory",
+                   certificate_path, GetRoleName(existing.identity.role), existing.identity.name);
+}
+
+Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
+  ROWAN_RETURN_IF_ERROR(ValidateName(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const Role role, ParseRole(arguments.role));
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
+  ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));
+  const std::string directory = MakeAbsolutePath(arguments.output_directory);
+  config.tls = GetRelativeTlsFiles();
+  config.ca_private_key.clear();
+  if (role == Role::kClient) config.catalog.clear();
+  ROWAN_RETURN_IF_ERROR(CheckReplaceable(directory + "/" + config.tls.certificate, arguments.name, role));
+  ROWAN_ASSIGN_OR_RETURN(const std::string serial,
+                         WriteTlsFiles(authority, directory, arguments.name, role, arguments.validity));
+  const std::string config_path = fmt::format("{}/{}.toml", directory, role == Role::kServer ? "node" : arguments.role);
+  if (role != Role::kServer && access(config_path.c_str(), F_OK) != 0) {
+    ROWAN_RETURN_IF_ERROR(WriteLocalFile(config_path, FormatClientConfig(config), 0644));
+  }
+  PrintResult(options,
+              {{"name", arguments.name}, {"role", arguments.role}, {"serial", serial}, {"config", config_path}},
+              fmt::format("Issued certificate {} to {} {}, for use with {}.", serial, arguments.role, arguments.name,
+                          config_path));
+  return {};
+}
+
+struct TargetArguments {
+  std::string volume_name;
+  std::string channel;
+
+  void Declare(Command& command) {
+    command.AddParameter("--volume NAME", volume_name, "A volume, or * for all");
+    command.AddParameter("--channel NAME", channel, "A channel, or * for all");
+  }
+
+  // The grant's target is empty if neither option is set.
+  Result<Grant> CreateGrant(const std::string& client_name) const {
+    if (channel.empty()) return Grant{client_name, GrantScope::kVolume, volume_name};
+    if (volume_name.empty()) return Grant{client_name, GrantScope::kChannel, channel};
+    return MakeError(ErrorCode::kInvalidArgument, "pass only one of --volume and --channel");
+  }
+};
+
+std::string GetScopeName(const Grant& grant) { return grant.scope == GrantScope::kVolume ? "volume" : "channel"; }
+std::string GetAccessName(const Grant& grant) { return grant.is_writable ? "write" : "read"; }
+
+Json ConvertToJson(const Grant& grant) {
+  return {{"client", grant.client_name},
+          {GetScopeName(grant), grant.target_name},
+          {"access", GetAccessName(grant)},
+          {"root_squash", grant.squashes_root}};
+}
+
+struct GrantArguments {
+  std::string client_name;
+  TargetArguments target;
+  bool is_writable = false;
+  bool squashes_root = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", client_name, "The name in the client's certificate");
+    target.Declare(command);
+    command.AddFlag("--write", is_writable, "Allow changes to the volume (default: read only)");
+    command.AddFlag("--root-squash", squashes_root, "Treat the client's root user as nobody");
+  }
+};
+
+Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(Grant grant, arguments.target.CreateGrant(arguments.client_name));
+  if (grant.target_name.empty()) return MakeError(ErrorCode::kInvalidArgument, "pass --volume or --channel");
+  grant.is_writable = arguments.is_writable;
+  grant.squashes_root = arguments.squashes_root;
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
+  PrintResult(options, ConvertToJson(grant),
+              fmt::format("Granted {} {} access to {} {}.", grant.client_name, GetAccessName(grant),
+                          GetScopeName(grant), grant.target_name));
+  return {};
+}
+
+struct RevokeArguments {
+  std::string client_name;
+  TargetArguments target;
+  std::string certificate_path;
+  std::string serial;
+
+  void Declare(Command& command) {
+    command.AddParameter("[NAME]", client_name, "Remove this client's grant on the target, or all its grants");
+    target.Declare(command);
+    command.AddParameter("--certificate FILE", certificate_path, "Revoke this certificate and close its connections");
+    command.AddParameter("--serial SERIAL", serial, "The same, by the serial that `access issue` printed");
+  }
+};
+
+Status RevokeCertificate(const GlobalOptions& options, const RevokeArguments& arguments) {
+  std::string serial = arguments.serial;
+  if (serial.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(arguments.certificate_path));
+    serial = certificate.identity.certificate_serial;
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(RevokeCertificateRequest{session->CreateRequestId(), serial}));
+  PrintResult(options, {{"serial", serial}}, fmt::format("Revoked certificate {}.", serial));
+  return {};
+}
+
+Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments) {
+  const std::array alternatives{arguments.client_name, arguments.certificate_path, arguments.serial};
+  if (std::ranges::count(alternatives, "") != 2) {
+    return MakeError(ErrorCode::kInvalidArgument, "pass exactly one of NAME, --certificate and --serial");
+  }
+  if (arguments.client_name.empty()) return RevokeCertificate(options, arguments);
+  ROWAN_ASSIGN_OR_RETURN(const Grant grant, arguments.target.CreateGrant(arguments.client_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(
+      RemoveGrantRequest{session->CreateRequestId(), grant.client_name, grant.scope, grant.target_name}));
+  PrintResult(options, {{"client", grant.client_name}},
+              grant.target_name.empty() ? fmt::format("Revoked all grants of {}.", grant.client_name)
+                                        : fmt::format("Revoked the grant of {} on {} {}.", grant.client_name,
+                                                      GetScopeName(grant), grant.target_name));
+  return {};
+}
+
+Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const Topology& topology = session->topology();
+  Json grants = Json::array();
+  Table table{{"CLIENT", "TARGET", "ACCESS"}};
+  for (const Grant& grant : topology.grants) {
+    grants.push_back(ConvertToJson(grant));
+    table.push_back({grant.client_name, GetScopeName(grant) + " " + grant.target_name,
+                     GetAccessName(grant) + (grant.squashes_root ? ", root squashed" : "")});
+  }
+  std::string text = FormatTable(table);
+  for (const std::string& serial : topology.revoked_certificate_serials) text += "\nRevoked certificate: " + serial;
+  PrintResult(options, {{"grants", grants}, {"revoked_serials", topology.revoked_certificate_serials}}, text);
+  return {};
+}
+
+}  // namespace
+
+void AddAccessCommands(Command& root) {
+  Command& group = root.AddGroup("access", "Manage certificates and grants");
+  group.AddCommand("issue", "Issue or renew a certificate, with a configuration file", RunIssue);
+  group.AddCommand("grant", "Give a client access to a volume or channel", RunGrant);
+  group.AddCommand("revoke", "Remove grants, or revoke a certificate", RunRevoke);
+  group.AddCommand("list", "List the grants and revoked certificates", RunList);
+}
+
+}  // namespace rowan

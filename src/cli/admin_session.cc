@@ -1,0 +1,100 @@
+#include "cli/admin_session.h"
+
+#include "rpc/schema/catalog.h"
+
+namespace rowan {
+namespace {
+
+// Covers an election after the loss of the catalog's leader.
+constexpr Duration kOpenTimeout = 4s;
+
+}  // namespace
+
+Result<std::unique_ptr<AdminSession>> AdminSession::Open(const GlobalOptions& options) {
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
+  if (config.catalog.empty()) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "this command needs an administrator's configuration, but {} has no key \"catalog\"",
+                     options.config_path);
+  }
+  ROWAN_ASSIGN_OR_RETURN(auto session, Create(std::move(config)));
+  ROWAN_RETURN_IF_ERROR(session->RefreshTopology());
+  return session;
+}
+
+Result<std::unique_ptr<AdminSession>> AdminSession::Create(ClientConfig config) {
+  ROWAN_ASSIGN_OR_RETURN(auto connection, ClusterConnection::Create(std::move(config)));
+  return std::make_unique<AdminSession>(std::move(connection));
+}
+
+AdminSession::AdminSession(std::unique_ptr<ClusterConnection> connection) : connection_(std::move(connection)) {
+  std::vector<Address> addresses;
+  for (const Endpoint& endpoint : connection_->config.catalog) addresses.push_back(endpoint.address);
+  GetGroupClient(kCatalogGroup).SetMembers(std::move(addresses));
+}
+
+Status AdminSession::RefreshTopology() {
+  Result<Topology> topology = runtime().Run(GetGroupClient(kCatalogGroup).Call(GetTopologyRequest{}, kOpenTimeout));
+  if (!topology.ok()) return DescribeCatalogOutage(topology.status());
+  topology_ = *std::move(topology);
+  for (const auto& [id, group] : topology_.groups) {
+    std::vector<Address> addresses;
+    for (const GroupMember& member : group.members) addresses.push_back(member.address);
+    GetGroupClient(id).SetMembers(std::move(addresses));
+  }
+  return {};
+}
+
+Status AdminSession::DescribeCatalogOutage(const Status& error) const {
+  if (!IsRetryable(error.code)) return error;
+  std::vector<std::string> silent_servers;
+  for (const Endpoint& endpoint : connection_->config.catalog) {
+    if (connection_->rpc_client->GetLastReceiveTime(endpoint.address) != TimePoint()) continue;
+    silent_servers.push_back(fmt::format("{} ({})", endpoint.name, endpoint.address));
+  }
+  if (silent_servers.empty()) return MakeError(ErrorCode::kUnavailable, "the catalog is unavailable: {}", error);
+  const bool is_down = silent_servers.size() == connection_->config.catalog.size();
+  return MakeError(ErrorCode::kUnavailable, "{}: no answer from {}; start or reconnect them (last error: {})",
+                   is_down ? "the cluster is down or unreachable" : "the catalog has no quorum",
+                   fmt::join(silent_servers, ", "), error);
+}
+
+Status AdminSession::DescribeFailure(GroupId group, const Status& error) {
+  if (!IsRetryable(error.code)) return error;
+  return MakeError(error.code, "{} is unavailable{}: {}", GetGroupName(group),
+                   error.code == ErrorCode::kOutcomeUnknown ? ", and the request may still take effect" : "", error);
+}
+
+GroupClient& AdminSession::GetGroupClient(GroupId group) {
+  return group_clients_.try_emplace(group, *connection_->rpc_client, std::vector<Address>()).first->second;
+}
+
+std::vector<GroupId> AdminSession::ListShards() const {
+  std::vector<GroupId> shards;
+  for (const auto& [id, group] : topology_.groups) {
+    if (id != kCatalogGroup) shards.push_back(id);
+  }
+  return shards;
+}
+
+Result<NodeInfo> AdminSession::FindNode(const std::string& name) const {
+  for (const auto& [id, node] : topology_.nodes) {
+    if (node.name == name && node.state != NodeState::kRemoved) return node;
+  }
+  return MakeError(ErrorCode::kNotFound, "node {:?} does not exist; `rowan status` lists the nodes", name);
+}
+
+Result<VolumeInfo> AdminSession::FindVolume(const std::string& name) {
+  return CallCatalog(LookUpVolumeRequest{.name = name});
+}
+
+Result<ServerPool*> AdminSession::GetGatewayPool() {
+  if (!gateway_pool_) {
+    ROWAN_ASSIGN_OR_RETURN(gateway_pool_, connection_->ConnectPool({.io_timeout = kCallTimeout}));
+  }
+  return gateway_pool_.get();
+}
+
+std::string GetGroupName(GroupId group) { return group == kCatalogGroup ? "catalog" : fmt::format("shard-{}", group); }
+
+}  // namespace rowan

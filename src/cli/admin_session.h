@@ -1,0 +1,73 @@
+// An administrator's blocking calls to the catalog and the shards.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/connection.h"
+#include "client/view_reader.h"
+#include "rpc/group_client.h"
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+class AdminSession {
+ public:
+  // Long enough for several elections.
+  static constexpr Duration kCallTimeout = 15s;
+
+  // Fetches the topology, so it fails within a few seconds if the cluster is down.
+  static Result<std::unique_ptr<AdminSession>> Open(const GlobalOptions& options);
+  // Sends nothing yet; topology() is empty until RefreshTopology.
+  static Result<std::unique_ptr<AdminSession>> Create(ClientConfig config);
+  explicit AdminSession(std::unique_ptr<ClusterConnection> connection);
+
+  Status RefreshTopology();
+  const Topology& topology() const { return topology_; }
+  ClusterConnection& connection() { return *connection_; }
+  PosixRuntime& runtime() { return *connection_->runtime; }
+  RequestId CreateRequestId() { return RequestId(runtime().GetRandom() | 1); }
+
+  template <typename Request>
+  Result<typename Request::Response> CallCatalog(const Request& request, Duration timeout = kCallTimeout) {
+    return runtime().Run(CallGroup(kCatalogGroup, request, timeout));
+  }
+  template <typename Request>
+  Result<typename Request::Response> CallShard(const Request& request, Duration timeout = kCallTimeout) {
+    return runtime().Run(CallGroup(request.group, request, timeout));
+  }
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallGroup(GroupId group, Request request, Duration timeout = kCallTimeout) {
+    auto result = co_await GetGroupClient(group).Call(request, timeout);
+    if (!result.ok()) co_return DescribeFailure(group, result.status());
+    co_return result;
+  }
+
+  std::vector<GroupId> ListShards() const;
+  Result<NodeInfo> FindNode(const std::string& name) const;
+  Result<VolumeInfo> FindVolume(const std::string& name);
+
+  // Asks a gateway about the live volume.
+  template <typename TypedQuery>
+  Result<typename TypedQuery::Answer> AskVolume(const VolumeInfo& volume, TypedQuery query) {
+    ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, GetGatewayPool());
+    ViewReader reader(*pool, {.volume = volume.id});
+    return runtime().Run(reader.Ask(std::move(query)));
+  }
+  Result<ServerPool*> GetGatewayPool();
+
+ private:
+  GroupClient& GetGroupClient(GroupId group);
+  static Status DescribeFailure(GroupId group, const Status& error);
+  Status DescribeCatalogOutage(const Status& error) const;
+
+  std::unique_ptr<ClusterConnection> connection_;
+  Topology topology_;
+  std::map<GroupId, GroupClient> group_clients_;
+  std::unique_ptr<ServerPool> gateway_pool_;
+};
+
+// "catalog" or "shard-N".
+std::string GetGroupName(GroupId group);
+
+}  // namespace rowan

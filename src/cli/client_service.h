@@ -1,0 +1,37 @@
+// What `mount`, `nbd` and `release mount` share: their options, state directory, connection and background process.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli/connection.h"
+
+namespace rowan {
+
+struct ClientServiceArguments {
+  std::string preferred_server;
+  bool refuses_failover = false;
+  Duration io_timeout = ServerPoolOptions().io_timeout;
+  bool is_foreground = false;
+  std::string pid_file;
+  std::string state_directory;
+
+  // `server_kind` is kGateway or kSite.
+  void Declare(Command& command, NodeKind server_kind);
+};
+
+struct ClientService {
+  NodeKind server_kind = NodeKind::kGateway;
+  // What is served, for messages.
+  std::string source_name;
+  // The absolute path of the mount point or socket.
+  std::string target_path;
+  // Calls `on_ready` once it serves.
+  std::function<Task<Status>(PosixRuntime& runtime, ServerPool& pool, std::function<void()> on_ready)> serve;
+};
+
+// Returns once the service is ready, or with --foreground once it has stopped.
+Status RunClientService(const GlobalOptions& options, const ClientServiceArguments& arguments,
+                        const ClientService& service);
+
+}  // namespace rowan

@@ -1,0 +1,21 @@
+#include "cli/commands.h"
+
+namespace rowan {
+
+Command CreateRootCommand() {
+  Command root("rowan", "Replicated block and file volumes, and read-only releases of them");
+  // In the order of --help.
+  AddClusterCommands(root);
+  AddServeCommand(root);
+  AddStatusCommand(root);
+  AddVolumeCommands(root);
+  AddSnapshotCommands(root);
+  AddReleaseCommands(root);
+  AddMountCommands(root);
+  AddNodeCommands(root);
+  AddGatewayCommands(root);
+  AddAccessCommands(root);
+  return root;
+}
+
+}  // namespace rowan

@@ -1,0 +1,21 @@
+// Every command of the rowan program. Each function is defined in the file of its name.
+#pragma once
+
+#include "cli/command.h"
+
+namespace rowan {
+
+Command CreateRootCommand();
+
+void AddAccessCommands(Command& root);
+void AddClusterCommands(Command& root);
+void AddGatewayCommands(Command& root);
+void AddMountCommands(Command& root);
+void AddNodeCommands(Command& root);
+void AddReleaseCommands(Command& root);
+void AddServeCommand(Command& root);
+void AddSnapshotCommands(Command& root);
+void AddStatusCommand(Command& root);
+void AddVolumeCommands(Command& root);
+
+}  // namespace rowan

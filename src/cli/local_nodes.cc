@@ -1,0 +1,190 @@
+#include "cli/local_nodes.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "cli/admin_session.h"
+#include "cli/output.h"
+#include "cli/pid_file.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+// Linux's default ephemeral range starts at 32768.
+constexpr uint16_t kFirstPort = 10000;
+constexpr uint16_t kLastPort = 32767;
+constexpr int kMaxPortAttempts = 1000;
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kStopGracePeriod = 10s;
+
+Result<pid_t> SpawnNode(const ClusterDirectory& directory, const std::string& name) {
+  std::error_code error;
+  std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
+  std::string command = "serve";
+  std::string config_path = directory.GetNodeConfigPath(name);
+  const std::array<char*, 4> arguments{program.data(), command.data(), config_path.data(), nullptr};
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, directory.GetLogPath(name).c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0640);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  pid_t child = 0;
+  const int error_number = posix_spawn(&child, program.c_str(), &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) return MakeSystemError(error_number, fmt::format("cannot start {}", name));
+  return child;
+}
+
+Status DescribeExit(const std::string& name, int wait_status, const std::string& log_path) {
+  if (WIFSIGNALED(wait_status)) {
+    return MakeError(ErrorCode::kIoError, "{} ended at startup with signal {} ({}); see {}", name,
+                     WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)), log_path);
+  }
+  std::ifstream log(log_path);
+  std::string last_line;
+  for (std::string line; std::getline(log, line);) last_line = line;
+  return MakeError(ErrorCode::kIoError, "{} exited at startup; {} ends with: {}", name, log_path, last_line);
+}
+
+struct StartedNode {
+  pid_t process_id = 0;
+  TimePoint start_time;
+};
+using StartedNodes = std::map<std::string, StartedNode>;
+
+// Called repeatedly, because a node that was killed a moment ago may still have looked alive.
+Status StartMissingNodes(const ClusterDirectory& directory, const std::vector<std::string>& names, Runtime& runtime,
+                         StartedNodes& started) {
+  for (const std::string& name : names) {
+    if (const auto node = started.find(name); node != started.end()) {
+      int wait_status = 0;
+      if (waitpid(node->second.process_id, &wait_status, WNOHANG) <= 0) continue;
+      return DescribeExit(name, wait_status, directory.GetLogPath(name));
+    }
+    if (PidFile::FindOwner(directory.GetPidPath(name))) continue;
+    ROWAN_ASSIGN_OR_RETURN(const pid_t process_id, SpawnNode(directory, name));
+    started[name] = {process_id, runtime.Now()};
+  }
+  return {};
+}
+
+// What is still missing; empty if nothing is. A heartbeat counts only if the new process has sent it.
+std::string FindStartProblem(AdminSession& session, const StartedNodes& started, StartCondition condition) {
+  const TimePoint request_time = session.runtime().Now();
+  const Result<ClusterStatus> status = session.CallCatalog(GetClusterStatusRequest{}, 500ms);
+  if (!status.ok()) return status.status().ToString();
+  for (const NodeStatus& node : status->nodes) {
+    const auto found = started.find(node.info.name);
+    if (found == started.end()) continue;
+    if (!node.has_reported || request_time - node.report_age < found->second.start_time) {
+      return fmt::format("{} has not sent a heartbeat", node.info.name);
+    }
+  }
+  return condition == StartCondition::kClusterIsHealthy && !status->problems.empty() ? status->problems.front() : "";
+}
+
+// A process descriptor, unlike a process id, cannot come to name another process.
+FileDescriptor OpenOwnerProcess(const std::string& pid_path) {
+  const std::optional<pid_t> owner = PidFile::FindOwner(pid_path);
+  return FileDescriptor(owner ? static_cast<int>(syscall(SYS_pidfd_open, *owner, 0)) : -1);
+}
+
+void SendSignal(const FileDescriptor& process, int signal_number) {
+  syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0);
+}
+
+bool WaitForExit(const FileDescriptor& process, std::chrono::steady_clock::time_point deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+  pollfd request{.fd = process.get(), .events = POLLIN};
+  return poll(&request, 1, std::max(static_cast<int>(timeout.count()), 0)) == 1;
+}
+
+}  // namespace
+
+Result<Address> PortReservation::ReserveAddress() {
+  std::random_device random;
+  FileDescriptor reservation(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  for (int attempt = 0; attempt < kMaxPortAttempts && reservation.is_valid(); ++attempt) {
+    const uint16_t port = std::uniform_int_distribution<uint16_t>(kFirstPort, kLastPort)(random);
+    const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    if (bind(reservation.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) continue;
+    // Set after the bind: a node's bind, which has the option, now succeeds, and another reservation's still fails.
+    const int is_enabled = 1;
+    setsockopt(reservation.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+    sockets_.push_back(std::move(reservation));
+    return fmt::format("127.0.0.1:{}", port);
+  }
+  return MakeSystemError(errno, fmt::format("cannot reserve a loopback port from {} to {}", kFirstPort, kLastPort));
+}
+
+Result<PlannedNode> PlanLocalNode(NodeKind kind, const std::string& name, uint32_t cell, PortReservation& ports) {
+  ROWAN_ASSIGN_OR_RETURN(const Address address, ports.ReserveAddress());
+  return PlannedNode{.info = {.name = name, .kind = kind, .address = address, .failure_domain = name, .cell = cell}};
+}
+
+Result<size_t> StartLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names,
+                               StartCondition condition, Duration timeout) {
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(directory.GetAdminConfigPath()));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Create(std::move(config)));
+  PosixRuntime& runtime = session->runtime();
+  const TimePoint deadline = runtime.Now() + timeout;
+  StartedNodes started;
+  ProgressLine progress;
+  for (bool was_ready = false;;) {
+    const size_t previous_count = started.size();
+    ROWAN_RETURN_IF_ERROR(StartMissingNodes(directory, names, runtime, started));
+    if (was_ready && started.size() == previous_count) return started.size();
+    const std::string problem = FindStartProblem(*session, started, condition);
+    was_ready = problem.empty();
+    if (!was_ready && runtime.Now() >= deadline) {
+      return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy after {:g} s: {}",
+                       ConvertToSeconds(timeout), problem);
+    }
+    progress.Update(was_ready ? "" : "Waiting: " + problem);
+    runtime.Run(runtime.Sleep(kPollInterval));
+  }
+}
+
+Result<size_t> StopLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names) {
+  std::map<std::string, FileDescriptor> processes;
+  for (const std::string& name : names) {
+    FileDescriptor process = OpenOwnerProcess(directory.GetPidPath(name));
+    if (!process.is_valid()) continue;
+    SendSignal(process, SIGTERM);
+    SendSignal(process, SIGCONT);
+    processes.emplace(name, std::move(process));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kStopGracePeriod;
+  for (const auto& [name, process] : processes) {
+    if (!WaitForExit(process, deadline)) SendSignal(process, SIGKILL);
+  }
+  for (const auto& [name, process] : processes) {
+    if (!WaitForExit(process, deadline + kStopGracePeriod)) {
+      return MakeError(ErrorCode::kBusy, "{} is still running after SIGKILL", name);
+    }
+  }
+  return processes.size();
+}
+
+}  // namespace rowan

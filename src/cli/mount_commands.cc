@@ -1,0 +1,152 @@
+#include "base/log.h"
+#include "cli/client_service.h"
+#include "cli/commands.h"
+#include "cli/volume_reference.h"
+#include "fuse/live_mount.h"
+#include "fuse/release_exec.h"
+#include "fuse/release_mount.h"
+#include "nbd/nbd_server.h"
+#include "node/config_fields.h"
+#include "runtime/local_files.h"
+
+namespace rowan {
+namespace {
+
+// Opens a Client, serves it and closes it. A session that cannot be closed expires by itself.
+template <typename Client, typename ClientOptions>
+Task<Status> ServeClient(ServerPool& pool, ClientOptions options, std::function<Task<Status>(Client&)> serve) {
+  options.host_name = GetHostName();
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, co_await Client::Open(pool, std::move(options)));
+  Status status = co_await serve(*client);
+  const Status close_status = co_await client->Close();
+  if (status.ok() && !close_status.ok()) LogWarning("cannot close the session: {}", close_status);
+  co_return status;
+}
+
+VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, bool is_read_only) {
+  return {.volume_name = reference.volume_name,
+          .snapshot_name = reference.snapshot_name,
+          .is_writer = !is_read_only && reference.snapshot_name.empty(),
+          .state_path = "volume-" + reference.ToString()};
+}
+
+struct MountArguments {
+  VolumeReference volume;
+  LiveMountOptions mount;
+  ClientServiceArguments service;
+
+  void Declare(Command& command) {
+    command.AddParameter("VOLUME", volume, "A file volume, or VOLUME@SNAPSHOT");
+    command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
+    service.Declare(command, NodeKind::kGateway);
+    command.AddFlag("--write-back", mount.uses_write_back, "Acknowledge writes at fsync and close, not at write");
+    command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
+    command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
+    command.AddFlag("--allow-split-io", mount.allows_split_io,
+                    "Mount even if the kernel splits unaligned 1 MiB calls, which are then not atomic");
+  }
+};
+
+Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
+  LiveMountOptions mount = arguments.mount;
+  mount.mount_point = MakeAbsolutePath(mount.mount_point);
+  mount.source_name = arguments.volume.ToString();
+  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+    return ServeClient<VolumeClient>(
+        pool, GetVolumeClientOptions(arguments.volume, mount.is_read_only),
+        [&, on_ready](VolumeClient& client) { return ServeLiveMount(runtime, client, mount, on_ready); });
+  };
+  return RunClientService(options, arguments.service,
+                          {NodeKind::kGateway, mount.source_name, mount.mount_point, serve});
+}
+
+struct NbdArguments {
+  VolumeReference volume;
+  NbdServerOptions server;
+  bool is_exclusive = false;
+  ClientServiceArguments service;
+
+  void Declare(Command& command) {
+    command.AddParameter("VOLUME", volume, "A block volume, or VOLUME@SNAPSHOT");
+    command.AddParameter("--socket PATH", server.socket_path, "The Unix socket to create (required)");
+    service.Declare(command, NodeKind::kGateway);
+    command.AddFlag("--exclusive", is_exclusive, "Fence every other writer of the volume");
+    command.AddFlag("--read-only", server.is_read_only, "Refuse changes");
+  }
+};
+
+Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
+  NbdServerOptions server = arguments.server;
+  if (server.socket_path.empty()) return MakeError(ErrorCode::kInvalidArgument, "--socket PATH is required");
+  server.socket_path = MakeAbsolutePath(server.socket_path);
+  server.export_name = arguments.volume.ToString();
+  VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, server.is_read_only);
+  client_options.is_exclusive = arguments.is_exclusive;
+  if (client_options.is_exclusive && !client_options.is_writer) {
+    return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
+  }
+  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+    return ServeClient<VolumeClient>(pool, client_options, [&, on_ready](VolumeClient& client) {
+      return ServeNbd(runtime, client, server, on_ready);
+    });
+  };
+  return RunClientService(options, arguments.service,
+                          {NodeKind::kGateway, server.export_name, server.socket_path, serve});
+}
+
+struct ReleaseMountArguments {
+  ReleaseMountOptions mount;
+  ClientServiceArguments service;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", mount.source_name, "The channel");
+    command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
+    service.Declare(command, NodeKind::kSite);
+    command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
+  }
+};
+
+Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
+  ReleaseMountOptions mount = arguments.mount;
+  ROWAN_RETURN_IF_ERROR(ValidateName(mount.source_name));
+  mount.mount_point = MakeAbsolutePath(mount.mount_point);
+  const ReleaseClientOptions client_options{.channel = mount.source_name, .state_path = "channel-" + mount.source_name};
+  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+    return ServeClient<ReleaseClient>(pool, client_options, [&, on_ready](ReleaseClient& client) {
+      return ServeReleaseMount(runtime, client, pool, mount, on_ready);
+    });
+  };
+  return RunClientService(options, arguments.service, {NodeKind::kSite, mount.source_name, mount.mount_point, serve});
+}
+
+struct ExecArguments {
+  std::string mount_point;
+  std::optional<uint64_t> release_number;
+  std::vector<std::string> command_words;
+
+  void Declare(Command& command) {
+    command.AddParameter("MOUNT_POINT", mount_point, "A release mount");
+    command.AddParameter("COMMAND", command_words, "After --: the program and its arguments");
+    command.AddParameter("--release NUMBER", release_number, "The release to pin (default: the current one)");
+  }
+};
+
+Status RunExec(const GlobalOptions& /*options*/, const ExecArguments& arguments) {
+  std::optional<ReleaseNumber> release;
+  if (arguments.release_number) release = ReleaseNumber(*arguments.release_number);
+  ROWAN_ASSIGN_OR_RETURN(const int exit_status,
+                         RunPinnedCommand(MakeAbsolutePath(arguments.mount_point), release, arguments.command_words));
+  std::exit(exit_status);
+}
+
+}  // namespace
+
+void AddMountCommands(Command& root) {
+  root.AddCommand("mount", "Mount a file volume or a snapshot; `umount` ends it", RunMount);
+  root.AddCommand("nbd", "Serve a block volume or a snapshot on an NBD socket; SIGTERM ends it", RunNbd);
+  Command& releases = root.AddGroup("release", "");
+  releases.AddCommand("mount", "Mount a channel, as releases/N/VOLUME and the symlink `current`", RunReleaseMount);
+  releases.AddCommand("exec", "Run a command for which `current` stays on one release", RunExec);
+}
+
+}  // namespace rowan

@@ -1,0 +1,197 @@
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_session.h"
+#include "cli/authority.h"
+#include "cli/commands.h"
+#include "cli/local_nodes.h"
+#include "cli/output.h"
+#include "node/config_fields.h"
+#include "node/settings.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+struct AddArguments {
+  std::string role;
+  std::vector<std::string> names;
+  Address address;
+  std::string failure_domain;
+  uint32_t cell = 0;
+  std::vector<std::string> settings;
+  std::string topology_path;
+
+  void Declare(Command& command) {
+    command.AddParameter("[ROLE]", role, "meta, store, gateway or site");
+    command.AddParameter("[NAME]", names, "One node per name (default: one node, with the next unused ROLE-N)");
+    command.AddParameter("--address HOST:PORT", address, "For another machine (default: start it on this one)");
+    command.AddParameter("--failure-domain NAME", failure_domain, "Default: the host, or NAME on this machine");
+    command.AddParameter("--cell NUMBER", cell, "A meta server's cell (default 0); a new cell needs 3 or 5 names");
+    command.AddParameter("--set KEY=VALUE", settings, "A setting, such as store.capacity=1G; repeatable");
+    command.AddParameter("--topology FILE", topology_path, "Add the nodes of a topology file instead");
+  }
+
+  bool IsLocal() const { return address.empty() && topology_path.empty(); }
+};
+
+// Also skips the names of removed nodes, so that logs stay unambiguous.
+std::string ChooseNodeName(const Topology& topology, NodeKind kind) {
+  std::set<std::string> used_names;
+  for (const auto& [id, node] : topology.nodes) used_names.insert(node.name);
+  for (size_t index = 0;; ++index) {
+    std::string name = fmt::format("{}-{}", GetNodeKindName(kind), index);
+    if (!used_names.contains(name)) return name;
+  }
+}
+
+Result<std::vector<PlannedNode>> PlanNodes(const AddArguments& arguments, const Topology& topology,
+                                           PortReservation& ports) {
+  if (arguments.role.empty() == arguments.topology_path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "pass either ROLE (meta, store, gateway or site) or --topology FILE");
+  }
+  if (arguments.role.empty()) return LoadTopologyFile(arguments.topology_path);
+  ROWAN_ASSIGN_OR_RETURN(const NodeKind kind, ParseNodeKind(arguments.role));
+  ROWAN_ASSIGN_OR_RETURN(Settings settings, ParseSettings(arguments.settings));
+  const std::vector names = arguments.names.empty() ? std::vector{ChooseNodeName(topology, kind)} : arguments.names;
+  if (arguments.IsLocal()) settings.emplace(kMachineNodeCountKey, std::to_string(topology.nodes.size() + names.size()));
+  std::vector<PlannedNode> nodes;
+  for (const std::string& name : names) {
+    ROWAN_ASSIGN_OR_RETURN(PlannedNode node, PlanLocalNode(kind, name, arguments.cell, ports));
+    if (!arguments.IsLocal()) {
+      ROWAN_RETURN_IF_ERROR(ValidateAddress(arguments.address));
+      node.info.address = arguments.address;
+      node.info.failure_domain = GetAddressHost(arguments.address);
+    }
+    if (!arguments.failure_domain.empty()) node.info.failure_domain = arguments.failure_domain;
+    node.settings = settings;
+    nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
+Status CheckLocalCluster(const ClusterDirectory& directory, const Topology& topology) {
+  const Address& catalog_address = topology.groups.at(kCatalogGroup).members.front().address;
+  if (directory.IsInitialized() && catalog_address.starts_with("127.")) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "--address is required, because the configuration is not the admin.toml of a `cluster up` directory");
+}
+
+// Registers the nodes with the catalog, which assigns their ids, and writes their directories.
+Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, std::vector<PlannedNode>& nodes) {
+  const ClientConfig& config = session.connection().config;
+  ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));
+  AddNodesRequest request{session.CreateRequestId()};
+  for (const PlannedNode& node : nodes) {
+    ROWAN_RETURN_IF_ERROR(ValidateName(node.info.name));
+    if (const std::string path = directory.GetNodePath(node.info.name); access(path.c_str(), F_OK) == 0) {
+      return MakeError(ErrorCode::kAlreadyExists, "cannot add node {:?}: {:?} exists", node.info.name, path);
+    }
+    request.nodes.push_back(node.info);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<NodeInfo> added_nodes, session.CallCatalog(request));
+  ROWAN_RETURN_IF_ERROR(session.RefreshTopology());
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].info = added_nodes.at(index);
+    ROWAN_RETURN_IF_ERROR(directory.AddNode(nodes[index], config.cluster_id, session.topology(), authority));
+  }
+  return directory.UpdateAdminConfig(session.topology());
+}
+
+Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const auto directory = ClusterDirectory::FromConfigPath(options.config_path);
+  PortReservation ports;
+  ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, session->topology(), ports));
+  if (arguments.IsLocal()) ROWAN_RETURN_IF_ERROR(CheckLocalCluster(directory, session->topology()));
+  ROWAN_RETURN_IF_ERROR(RegisterNodes(*session, directory, nodes));
+
+  std::vector<std::string> names;
+  Json json = Json::array();
+  for (const PlannedNode& node : nodes) {
+    names.push_back(node.info.name);
+    json.push_back({{"name", node.info.name},
+                    {"address", node.info.address},
+                    {"directory", directory.GetNodePath(node.info.name)}});
+  }
+  if (arguments.IsLocal()) {
+    ROWAN_RETURN_IF_ERROR(StartLocalNodes(directory, names, StartCondition::kNodesReport, kDefaultStartTimeout));
+  }
+  PrintResult(options, json,
+              arguments.IsLocal()
+                  ? fmt::format("Added and started {}.", fmt::join(names, ", "))
+                  : fmt::format("Added {}. Move each {} to its machine and run `rowan serve NAME/node.toml` there.",
+                                fmt::join(names, ", "), directory.GetNodePath("NAME")));
+  return {};
+}
+
+struct DrainArguments {
+  std::string name;
+  bool skips_wait = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The node");
+    command.AddFlag("--no-wait", skips_wait, "Return once the drain has begun");
+  }
+};
+
+// How many placement groups and Raft groups still depend on the node.
+size_t CountDependentGroups(const ClusterStatus& status, NodeId id) {
+  size_t count = 0;
+  for (const NodeStatus& node : status.nodes) count += node.info.id == id ? node.placement_group_count : 0;
+  for (const GroupOverview& group : status.groups) count += std::ranges::count(group.status.voters, id);
+  return count;
+}
+
+Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(DrainNodeRequest{session->CreateRequestId(), node.name}));
+  for (ProgressLine progress; !arguments.skips_wait; session->runtime().Run(session->runtime().Sleep(200ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
+    const size_t group_count = CountDependentGroups(status, node.id);
+    if (group_count == 0) break;
+    progress.Update(fmt::format("Draining {}: {} groups remain", node.name, group_count));
+  }
+  PrintResult(options, {{"name", node.name}, {"drained", !arguments.skips_wait}},
+              arguments.skips_wait ? fmt::format("Draining {}.", node.name)
+                                   : fmt::format("Drained {0}. `rowan node remove {0}` removes it.", node.name));
+  return {};
+}
+
+struct RemoveArguments {
+  std::string name;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The node; a running store must be drained first");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(RemoveNodeRequest{session->CreateRequestId(), node.name}));
+  const auto directory = ClusterDirectory::FromConfigPath(options.config_path);
+  ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
+  ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));
+  ROWAN_RETURN_IF_ERROR(session->RefreshTopology());
+  ROWAN_RETURN_IF_ERROR(directory.UpdateAdminConfig(session->topology()));
+  PrintResult(options, {{"name", node.name}}, fmt::format("Removed {}.", node.name));
+  return {};
+}
+
+}  // namespace
+
+void AddNodeCommands(Command& root) {
+  Command& group = root.AddGroup("node", "Add, drain and remove nodes");
+  group.AddCommand("add", "Add nodes, and write their directories beside the configuration file", RunAdd);
+  group.AddCommand("drain", "Move all work and data off a node", RunDrain);
+  group.AddCommand("remove", "Remove a node from the cluster", RunRemove);
+}
+
+}  // namespace rowan

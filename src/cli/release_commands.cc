@@ -1,0 +1,249 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/volume_reference.h"
+#include "rpc/schema/release_admin.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kProgressInterval = 200ms;
+
+std::string DescribeSite(const SiteReleaseStatus& site) {
+  const StagingProgress& progress = site.progress;
+  if (!site.is_live) return "down";
+  if (site.is_staged) return "staged";
+  if (!progress.problem.empty()) return progress.problem;
+  if (progress.total_bytes == 0) return "waiting";
+  return fmt::format("{} of {}", FormatSize(progress.staged_bytes), FormatSize(progress.total_bytes));
+}
+
+// "2 of 3 sites (site-1: 4 MiB of 9 MiB)".
+std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
+  std::vector<std::string> late_sites;
+  for (const SiteReleaseStatus& site : sites) {
+    if (!site.is_staged) late_sites.push_back(site.site_name + ": " + DescribeSite(site));
+  }
+  const std::string count = fmt::format("{} of {} sites", sites.size() - late_sites.size(), sites.size());
+  return late_sites.empty() ? count : fmt::format("{} ({})", count, fmt::join(late_sites, ", "));
+}
+
+Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
+  Json json = Json::array();
+  for (const SiteReleaseStatus& site : sites) {
+    json.push_back({{"name", site.site_name},
+                    {"live", site.is_live},
+                    {"staged", site.is_staged},
+                    {"staged_bytes", site.progress.staged_bytes},
+                    {"total_bytes", site.progress.total_bytes},
+                    {"problem", site.progress.problem}});
+  }
+  return json;
+}
+
+Status FollowPublish(const GlobalOptions& options, AdminSession& session, RequestId request_id,
+                     const std::string& channel) {
+  ProgressLine progress;
+  for (;;) {
+    const Result<PublishStatus> status = session.CallCatalog(GetPublishStatusRequest{request_id, kProgressInterval});
+    if (!status.ok()) {
+      return MakeError(status.code(), "{}; the publish continues: see `rowan release status {}`", status.status(),
+                       channel);
+    }
+    if (status->phase == PublishPhase::kFailed) return status->error;
+    if (status->phase == PublishPhase::kActivated) {
+      progress.Update("");
+      PrintResult(options,
+                  {{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}},
+                  fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
+                              DescribeStaging(status->sites)));
+      return {};
+    }
+    progress.Update(status->phase == PublishPhase::kStaging
+                        ? fmt::format("Release {} is staged on {}", status->number, DescribeStaging(status->sites))
+                        : "Taking snapshots. " + status->waiting_reason);
+  }
+}
+
+struct PublishArguments {
+  std::string channel;
+  std::vector<VolumeReference> volumes;
+  Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
+    command.AddParameter("[VOLUME]", volumes,
+                         "VOLUME or VOLUME@SNAPSHOT (default: the channel's volumes, or the volume named CHANNEL)");
+    command.AddParameter("--file-timeout SECONDS", unfinished_file_timeout,
+                         "How long to wait for files that are still being written (default 30)");
+  }
+};
+
+Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  PublishReleaseRequest request{.request_id = session->CreateRequestId(),
+                                .channel = arguments.channel,
+                                .unfinished_file_timeout = arguments.unfinished_file_timeout};
+  for (const VolumeReference& volume : arguments.volumes) {
+    request.sources.push_back({volume.volume_name, volume.snapshot_name});
+  }
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(request));
+  return FollowPublish(options, *session, request.request_id, arguments.channel);
+}
+
+struct RollbackArguments {
+  std::string channel;
+  std::optional<uint64_t> number;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("[NUMBER]", number, "The release to repeat (default: the one before the current one)");
+  }
+};
+
+Status RunRollback(const GlobalOptions& options, const RollbackArguments& arguments) {
+  if (arguments.number == 0) return MakeError(ErrorCode::kNotFound, "release 0 does not exist: numbers start at 1");
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const RollBackReleaseRequest request{session->CreateRequestId(), arguments.channel,
+                                       ReleaseNumber(arguments.number.value_or(0))};
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(request));
+  return FollowPublish(options, *session, request.request_id, arguments.channel);
+}
+
+std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview) {
+  if (overview.release.number == channel.current) return "current";
+  if (overview.state == ReleaseState::kStaging) return "staging";
+  return overview.state == ReleaseState::kRetiring ? "retiring" : "active";
+}
+
+struct ListArguments {
+  std::string channel;
+
+  void Declare(Command& command) { command.AddParameter("[CHANNEL]", channel, "The channel (default: all)"); }
+};
+
+Status PrintReleases(const GlobalOptions& options, const ListChannelsRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, session->CallCatalog(request));
+  Json json = Json::array();
+  Table table{{"CHANNEL", "RELEASE", "STATE", "CREATED", "VOLUMES", "HOLDS", "HOSTS"}};
+  if (request.includes_sites) table.back().emplace_back("STAGED ON");
+  for (const ChannelOverview& channel : channels) {
+    for (const ReleaseOverview& overview : channel.releases) {
+      const Release& release = overview.release;
+      std::vector<std::string> volume_names;
+      for (const ReleasedVolume& volume : release.volumes) volume_names.push_back(volume.name);
+      json.push_back({{"channel", channel.name},
+                      {"release", release.number.value()},
+                      {"state", GetStateName(channel, overview)},
+                      {"creation_time", FormatTime(release.creation_time)},
+                      {"publisher", overview.publisher},
+                      {"volumes", volume_names},
+                      {"holds", overview.holds},
+                      {"host_count", overview.host_count},
+                      {"hosts", overview.host_names}});
+      if (overview.rollback_source) json.back()["rollback_of"] = overview.rollback_source.value();
+      table.push_back({channel.name, std::to_string(release.number.value()), GetStateName(channel, overview),
+                       FormatTime(release.creation_time), fmt::to_string(fmt::join(volume_names, ",")),
+                       fmt::to_string(fmt::join(overview.holds, ",")), std::to_string(overview.host_count)});
+      if (!request.includes_sites) continue;
+      json.back()["sites"] = ConvertToJson(overview.sites);
+      table.back().push_back(DescribeStaging(overview.sites));
+    }
+  }
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
+  return PrintReleases(options, {.channel = arguments.channel});
+}
+
+Status RunStatus(const GlobalOptions& options, const ListArguments& arguments) {
+  return PrintReleases(options, {.channel = arguments.channel, .includes_sites = true});
+}
+
+struct HoldArguments {
+  std::string channel;
+  uint64_t number = 0;
+  std::string hold_name = "default";
+  bool is_removal = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("NUMBER", number, "The release");
+    command.AddParameter("[NAME]", hold_name, "Distinguishes several holds on one release");
+    command.AddFlag("--remove", is_removal, "Remove the hold");
+  }
+};
+
+Status RunHold(const GlobalOptions& options, const HoldArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetReleaseHoldRequest{session->CreateRequestId(), arguments.channel,
+                                                                   ReleaseNumber(arguments.number), arguments.hold_name,
+                                                                   !arguments.is_removal}));
+  PrintResult(options,
+              {{"channel", arguments.channel},
+               {"release", arguments.number},
+               {"hold", arguments.hold_name},
+               {"held", !arguments.is_removal}},
+              fmt::format("{} hold {} on release {} of {}.", arguments.is_removal ? "Removed" : "Added",
+                          arguments.hold_name, arguments.number, arguments.channel));
+  return {};
+}
+
+struct RetainArguments {
+  std::string channel;
+  uint32_t retention_count = 0;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddParameter("COUNT", retention_count, "From 1 to 256; a new channel keeps 5");
+  }
+};
+
+Status RunRetain(const GlobalOptions& options, const RetainArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(
+      SetRetentionRequest{session->CreateRequestId(), arguments.channel, arguments.retention_count}));
+  PrintResult(options, {{"channel", arguments.channel}, {"retention_count", arguments.retention_count}},
+              fmt::format("Channel {} keeps its newest {} releases.", arguments.channel, arguments.retention_count));
+  return {};
+}
+
+struct DeleteArguments {
+  std::string channel;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("CHANNEL", channel, "The channel");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(
+      ConfirmAction(fmt::format("Delete channel {} and all its releases?", arguments.channel), arguments.is_confirmed));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(DeleteChannelRequest{session->CreateRequestId(), arguments.channel}));
+  PrintResult(options, {{"channel", arguments.channel}},
+              fmt::format("Deleted channel {}. Its releases retire as hosts stop using them.", arguments.channel));
+  return {};
+}
+
+}  // namespace
+
+void AddReleaseCommands(Command& root) {
+  Command& group = root.AddGroup("release", "Publish, inspect and mount read-only releases");
+  group.AddCommand("publish", "Snapshot volumes, stage them on the sites and make them current", RunPublish);
+  group.AddCommand("list", "List the releases", RunList);
+  group.AddCommand("status", "List the releases with each site's progress", RunStatus);
+  group.AddCommand("hold", "Keep a release beyond the retention count", RunHold);
+  group.AddCommand("rollback", "Publish an earlier release's content under a new number", RunRollback);
+  group.AddCommand("retain", "Set how many releases a channel keeps", RunRetain);
+  group.AddCommand("delete", "Delete a channel", RunDelete);
+}
+
+}  // namespace rowan

@@ -1,0 +1,46 @@
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/pid_file.h"
+#include "cli/service.h"
+#include "node/config_fields.h"
+#include "node/server_config.h"
+
+namespace rowan {
+namespace {
+
+struct ServeArguments {
+  std::string config_path;
+
+  void Declare(Command& command) {
+    command.AddParameter("NODE_CONFIG", config_path, "A node.toml from `cluster up`, `cluster init` or `node add`");
+  }
+};
+
+Task<Status> ServeNode(PosixRuntime& runtime, NodeConfig config) {
+  const NodeInfo self = config.self;
+  Node node(runtime, std::move(config));
+  if (const Status status = co_await node.Start(); !status.ok()) {
+    co_return MakeError(status.code, "cannot start {}: {}", self.name, status);
+  }
+  LogInfo("{} {} serves on {} (version " ROWAN_VERSION ")", GetNodeKindName(self.kind), self.name, self.address);
+  const int signal_number = co_await runtime.WaitForTerminationSignal();
+  LogInfo("stopping on signal {}", signal_number);
+  co_return {};
+}
+
+Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const ServerConfig config, LoadServerConfig(arguments.config_path));
+  SetLogLevel(config.log_level);
+  std::signal(SIGPIPE, SIG_IGN);
+  ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
+  const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};
+  ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
+  return runtime->Run(ServeNode(*runtime, config.node));
+}
+
+}  // namespace
+
+void AddServeCommand(Command& root) { root.AddCommand("serve", "Run one node in the foreground", RunServe); }
+
+}  // namespace rowan

@@ -1,0 +1,71 @@
+#include "cli/service.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "runtime/file_descriptor.h"
+
+namespace rowan {
+namespace {
+
+constexpr int kReportDescriptor = STDERR_FILENO + 1;
+
+[[noreturn]] void RunChild(const Service& service, int null_device, int log_file, int report_pipe) {
+  setsid();
+  std::signal(SIGPIPE, SIG_IGN);
+  dup2(null_device, STDIN_FILENO);
+  dup2(log_file, STDOUT_FILENO);
+  dup2(log_file, STDERR_FILENO);
+  dup2(report_pipe, kReportDescriptor);
+  fcntl(kReportDescriptor, F_SETFD, FD_CLOEXEC);
+  closefrom(kReportDescriptor + 1);
+  std::ignore = chdir("/");
+
+  FileDescriptor report_descriptor(kReportDescriptor);
+  const auto report = [&](const Result<pid_t>& result) {
+    if (!report_descriptor.is_valid()) return;
+    const std::string encoded = EncodeToString(result);
+    std::ignore = write(report_descriptor.get(), encoded.data(), encoded.size());
+    report_descriptor = FileDescriptor();
+  };
+  const Status status = service([&] { report(getpid()); });
+  if (!status.ok()) {
+    LogError("{}", status);
+    report(status);
+  }
+  std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+}  // namespace
+
+Result<pid_t> StartDetachedService(const Service& service, const std::string& log_path) {
+  const FileDescriptor null_device(open("/dev/null", O_RDONLY));
+  const FileDescriptor log_file(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+  if (!log_file.is_valid()) return MakeSystemError(errno, fmt::format("cannot open log file {:?}", log_path));
+  std::array<int, 2> pipe_ends{};
+  if (pipe(pipe_ends.data()) != 0) return MakeSystemError(errno, "cannot create a pipe");
+  const FileDescriptor read_end(pipe_ends[0]);
+  FileDescriptor write_end(pipe_ends[1]);
+
+  const pid_t child = fork();
+  if (child < 0) return MakeSystemError(errno, "cannot start a background process");
+  if (child == 0) RunChild(service, null_device.get(), log_file.get(), write_end.get());
+  write_end = FileDescriptor();
+
+  std::string encoded;
+  for (char byte = 0; read(read_end.get(), &byte, 1) == 1;) encoded.push_back(byte);
+  Result<pid_t> report;
+  Decoder decoder(encoded);
+  DecodeValue(decoder, report);
+  if (decoder.failed() || !report.ok()) waitpid(child, nullptr, 0);
+  if (!decoder.failed()) return report;
+  return MakeError(ErrorCode::kIoError, "the background process ended before it was ready; see {}", log_path);
+}
+
+}  // namespace rowan

@@ -1,0 +1,215 @@
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_session.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+namespace {
+
+std::string GetTypeName(const VolumeInfo& volume) { return volume.is_block ? "block" : "file"; }
+
+Json ConvertToJson(const VolumeInfo& volume) {
+  return {{"name", volume.name},
+          {"id", fmt::format("{:016x}", volume.id)},
+          {"type", GetTypeName(volume)},
+          {"shard", GetGroupName(volume.group)}};
+}
+
+std::optional<uint64_t> GetBytes(const std::optional<ByteSize>& size) {
+  return size ? std::optional(size->bytes) : std::nullopt;
+}
+
+struct CreateArguments {
+  std::string name;
+  std::optional<ByteSize> block_size;
+  ByteSize quota;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The new volume");
+    command.AddParameter("--block SIZE", block_size, "Create a block volume of this size instead of a file volume");
+    command.AddParameter("--quota SIZE", quota, "The most data that the volume may hold (default: unlimited)");
+  }
+};
+
+Status RunCreate(const GlobalOptions& options, const CreateArguments& arguments) {
+  if (GetBytes(arguments.block_size) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "--block: size 0 is invalid for a block volume");
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const CreateVolumeRequest request{.request_id = session->CreateRequestId(),
+                                    .name = arguments.name,
+                                    .block_size_bytes = GetBytes(arguments.block_size).value_or(0),
+                                    .quota_bytes = arguments.quota.bytes,
+                                    .root_user_id = geteuid(),
+                                    .root_group_id = getegid()};
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  PrintResult(options, ConvertToJson(volume), fmt::format("Created {} volume {}.", GetTypeName(volume), volume.name));
+  return {};
+}
+
+struct ListArguments {
+  bool includes_deleted = false;
+
+  void Declare(Command& command) {
+    command.AddFlag("--deleted", includes_deleted, "Include deleted volumes that can still be restored");
+  }
+};
+
+Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, session->CallCatalog(ListVolumesRequest{arguments.includes_deleted}));
+  Json json = Json::array();
+  Table table{{"NAME", "TYPE", "SHARD", "CREATED", arguments.includes_deleted ? "DELETED" : ""}};
+  for (const VolumeOverview& volume : volumes) {
+    const std::string deletion_time = volume.deletion_time != WallTime() ? FormatTime(volume.deletion_time) : "";
+    Json& entry = json.emplace_back(ConvertToJson(volume.info));
+    entry["creation_time"] = FormatTime(volume.creation_time);
+    if (!deletion_time.empty()) entry["deletion_time"] = deletion_time;
+    table.push_back({volume.info.name, GetTypeName(volume.info), GetGroupName(volume.info.group),
+                     FormatTime(volume.creation_time), deletion_time});
+  }
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+struct ShowArguments {
+  std::string name;
+
+  void Declare(Command& command) { command.AddParameter("NAME", name, "The volume"); }
+};
+
+Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session->AskVolume(volume, GetUsageQuery{}));
+  Json json = ConvertToJson(volume);
+  Table table{{"Name", volume.name}, {"Type", GetTypeName(volume)}, {"Shard", GetGroupName(volume.group)}};
+  if (volume.is_block) {
+    ROWAN_ASSIGN_OR_RETURN(const Attributes device, session->AskVolume(volume, GetAttributesQuery{kRootInode}));
+    json["size_bytes"] = device.size;
+    table.push_back({"Size", FormatSize(device.size)});
+  }
+  json.update({{"used_bytes", usage.used_bytes},
+               {"quota_bytes", usage.quota_bytes},
+               {"inode_count", usage.inode_count},
+               {"snapshot_count", usage.snapshot_count},
+               {"session_count", usage.session_count}});
+  table.insert(table.end(), {{"Used", FormatSize(usage.used_bytes)},
+                             {"Quota", usage.quota_bytes > 0 ? FormatSize(usage.quota_bytes) : "unlimited"},
+                             {"Inodes", std::to_string(usage.inode_count)},
+                             {"Snapshots", std::to_string(usage.snapshot_count)},
+                             {"Sessions", std::to_string(usage.session_count)}});
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+struct ResizeArguments {
+  std::string name;
+  std::optional<ByteSize> size;
+  std::optional<ByteSize> block_size;
+  std::optional<ByteSize> quota;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The volume");
+    command.AddParameter("[SIZE]", size, "Short for --block on a block volume, and for --quota on a file volume");
+    command.AddParameter("--block SIZE", block_size, "The new size of a block volume; it can only grow");
+    command.AddParameter("--quota SIZE", quota, "The new quota; 0 is unlimited");
+  }
+};
+
+Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments) {
+  if (arguments.size.has_value() == (arguments.block_size || arguments.quota)) {
+    return MakeError(ErrorCode::kInvalidArgument, "pass either SIZE, or one or both of --block and --quota");
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  ResizeShardVolumeRequest request{volume.group, volume.id, GetBytes(arguments.block_size), GetBytes(arguments.quota)};
+  if (arguments.size) (volume.is_block ? request.block_size_bytes : request.quota_bytes) = arguments.size->bytes;
+  ROWAN_RETURN_IF_ERROR(session->CallShard(request));
+  PrintResult(options, ConvertToJson(volume), fmt::format("Resized volume {}.", volume.name));
+  return {};
+}
+
+struct DeleteArguments {
+  std::string name;
+  bool is_confirmed = false;
+  bool is_forced = false;
+  bool is_permanent = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The volume");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+    command.AddFlag("--force", is_forced, "Delete it even if it is mounted");
+    command.AddFlag("--purge", is_permanent, "Free its space now instead of after a day; it cannot be restored");
+  }
+};
+
+Status CheckUnmounted(AdminSession& session, const VolumeInfo& volume) {
+  // A client closes its session just after umount has returned.
+  const TimePoint deadline = session.runtime().Now() + 1s;
+  for (;;) {
+    ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session.AskVolume(volume, GetUsageQuery{}));
+    if (usage.session_count == 0) return {};
+    if (session.runtime().Now() >= deadline) {
+      return MakeError(ErrorCode::kBusy, "volume {:?} is mounted (session count {}); unmount it first, or pass --force",
+                       volume.name, usage.session_count);
+    }
+    session.runtime().Run(session.runtime().Sleep(50ms));
+  }
+}
+
+Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const Result<VolumeInfo> volume = session->FindVolume(arguments.name);
+  // --purge also applies to a volume that is already deleted.
+  if (!volume.ok() && !(arguments.is_permanent && volume.code() == ErrorCode::kNotFound)) return volume.status();
+  ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Delete volume {} and its snapshots{}?", arguments.name,
+                                                  arguments.is_permanent ? " permanently" : ""),
+                                      arguments.is_confirmed));
+  if (volume.ok() && !arguments.is_forced) ROWAN_RETURN_IF_ERROR(CheckUnmounted(*session, *volume));
+  ROWAN_RETURN_IF_ERROR(
+      session->CallCatalog(DeleteVolumeRequest{session->CreateRequestId(), arguments.name, arguments.is_permanent}));
+  PrintResult(
+      options, {{"name", arguments.name}, {"restorable", !arguments.is_permanent}},
+      arguments.is_permanent
+          ? fmt::format("Deleted volume {} permanently.", arguments.name)
+          : fmt::format("Deleted volume {0}. For one day, `rowan volume restore {0}` undoes this.", arguments.name));
+  return {};
+}
+
+struct RestoreArguments {
+  std::string name;
+  std::string new_name;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The deleted volume");
+    command.AddParameter("[NEW_NAME]", new_name, "Its name from now on, if NAME has been reused");
+  }
+};
+
+Status RunRestore(const GlobalOptions& options, const RestoreArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const RestoreVolumeRequest request{session->CreateRequestId(), arguments.name, arguments.new_name};
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  PrintResult(options, ConvertToJson(volume), fmt::format("Restored volume {}.", volume.name));
+  return {};
+}
+
+}  // namespace
+
+void AddVolumeCommands(Command& root) {
+  Command& group = root.AddGroup("volume", "Manage volumes");
+  group.AddCommand("create", "Create a file or block volume", RunCreate);
+  group.AddCommand("list", "List the volumes", RunList);
+  group.AddCommand("show", "Show a volume's size and usage", RunShow);
+  group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
+  group.AddCommand("delete", "Delete a volume that is neither mounted nor released", RunDelete);
+  group.AddCommand("restore", "Restore a volume that was deleted within the last day", RunRestore);
+}
+
+}  // namespace rowan

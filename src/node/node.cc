@@ -1,0 +1,59 @@
+#include "node/node.h"
+
+#include "node/directory_identity.h"
+#include "runtime/record_file.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kBootstrapMarkerPath[] = "bootstrap";
+
+ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
+  ClusterViewOptions options = config.cluster_view;
+  options.catalog_addresses.clear();
+  for (const GroupMember& member : config.catalog_members) options.catalog_addresses.push_back(member.address);
+  return options;
+}
+
+}  // namespace
+
+Task<Status> MarkForBootstrap(Disk& disk) { return SaveRecord(disk, kBootstrapMarkerPath, Empty{}); }
+
+Node::Node(Runtime& runtime, NodeConfig config)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      rpc_client_(runtime, config_.rpc_client),
+      rpc_server_(runtime, config_.rpc_server),
+      cluster_view_(runtime, rpc_client_, rpc_server_, config_.self, GetClusterViewOptions(config_)) {}
+
+Node::~Node() { rpc_server_.Stop(); }
+
+Task<Status> Node::Start() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await ClaimDataDirectory(runtime_.disk(), config_.cluster_id, config_.self.id));
+  ROWAN_CO_RETURN_IF_ERROR(
+      rpc_server_.Listen(config_.listen_address.empty() ? config_.self.address : config_.listen_address));
+  ROWAN_CO_RETURN_IF_ERROR(co_await cluster_view_.Start());
+  switch (config_.self.kind) {
+    case NodeKind::kMeta:
+      co_return co_await StartMetaServer();
+    case NodeKind::kStore:
+      co_return co_await server_.emplace<StoreServer>(context(), config_.store).Start();
+    case NodeKind::kGateway:
+      co_return co_await server_.emplace<GatewayServer>(context(), config_.gateway).Start();
+    case NodeKind::kSite:
+      co_return co_await server_.emplace<SiteServer>(context(), config_.site).Start();
+  }
+  co_return MakeError(ErrorCode::kInvalidArgument, "unknown node kind {}", static_cast<int>(config_.self.kind));
+}
+
+Task<Status> Node::StartMetaServer() {
+  MetaOptions options = config_.meta;
+  options.catalog_members = config_.catalog_members;
+  const Result<Empty> marker = co_await LoadRecord<Empty>(runtime_.disk(), kBootstrapMarkerPath);
+  if (!marker.ok() && marker.code() != ErrorCode::kNotFound) co_return marker.status();
+  options.is_bootstrap = marker.ok();
+  ROWAN_CO_RETURN_IF_ERROR(co_await server_.emplace<MetaServer>(context(), std::move(options)).Start());
+  co_return marker.ok() ? co_await runtime_.disk().Remove(kBootstrapMarkerPath) : Status();
+}
+
+}  // namespace rowan

@@ -1,0 +1,107 @@
+#include "node/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "runtime/local_files.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kMinCacheBytes = 16 * kMiB;
+// The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
+constexpr uint64_t kMemoryToCacheRatio = 3;
+
+uint64_t GetMachineMemoryBytes() {
+  const uint64_t physical_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const Result<std::string> container_limit = ReadLocalFile("/sys/fs/cgroup/memory.max", kKiB);
+  uint64_t limit_bytes = 0;
+  if (!container_limit.ok() || !absl::SimpleAtoi(*container_limit, &limit_bytes)) return physical_bytes;
+  return std::min(physical_bytes, limit_bytes);
+}
+
+void DivideCache(uint64_t cache_bytes, NodeConfig& node) {
+  node.gateway.map_cache_bytes = cache_bytes / 4;
+  node.gateway.payload.cache_bytes = cache_bytes - node.gateway.map_cache_bytes;
+  node.site.payload.cache_bytes = cache_bytes / 2;
+  // The meta options apply per Raft group. A cell has one shard per member by default, and the first has the catalog.
+  const uint64_t shard_count = std::max<uint64_t>(node.meta.catalog.shards_per_cell, node.catalog_members.size());
+  const uint64_t group_bytes = cache_bytes / (shard_count + 1);
+  node.meta.shard_state.cache_bytes = group_bytes / 2;
+  node.meta.raft.store.cache_bytes = group_bytes / 4;
+}
+
+Status ParseLogLevel(const std::string& name, LogLevel& level) {
+  static const std::map<std::string, LogLevel> kLevels{{"debug", LogLevel::kDebug},
+                                                       {"info", LogLevel::kInfo},
+                                                       {"warning", LogLevel::kWarning},
+                                                       {"error", LogLevel::kError}};
+  const auto found = kLevels.find(name);
+  if (found == kLevels.end()) {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown level {:?}: expected debug, info, warning or error", name);
+  }
+  level = found->second;
+  return {};
+}
+
+// A shell has already removed the quotes of a string.
+std::string ConvertToTomlValue(const std::string& text) {
+  const bool is_integer = !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
+  return is_integer || text == "true" || text == "false" ? text : QuoteTomlString(text);
+}
+
+}  // namespace
+
+void ReadSettings(const ConfigTable& table, ServerConfig& config) {
+  NodeConfig& node = config.node;
+  table.ReadWith("log_level", [&](const std::string& name) { return ParseLogLevel(name, config.log_level); });
+  table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
+  table.Read("meta.election_timeout", node.meta.raft.election_timeout);
+  if (node.meta.raft.election_timeout < 2 * node.meta.raft.heartbeat_interval) {
+    table.Fail(fmt::format("meta.election_timeout must be at least {:g} s",
+                           ConvertToSeconds(2 * node.meta.raft.heartbeat_interval)));
+  }
+  table.ReadSize("store.capacity", node.store.capacity_bytes);
+  table.ReadSize("site.capacity", node.site.capacity_bytes);
+
+  uint32_t machine_node_count = 1;
+  table.Read(kMachineNodeCountKey, machine_node_count);
+  uint64_t cache_bytes =
+      std::max(GetMachineMemoryBytes() / kMemoryToCacheRatio / std::max(machine_node_count, 1U), kMinCacheBytes);
+  table.ReadSize("cache_size", cache_bytes);
+  DivideCache(cache_bytes, node);
+}
+
+Settings ReadRawSettings(const ConfigTable& table) {
+  ServerConfig discarded;
+  ReadSettings(table, discarded);
+  return table.GetSettings();
+}
+
+Result<Settings> ParseSettings(const std::vector<std::string>& assignments) {
+  Settings settings;
+  for (const std::string& assignment : assignments) {
+    const size_t equals_index = assignment.find('=');
+    if (equals_index == std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "invalid setting {:?}: expected KEY=VALUE", assignment);
+    }
+    const Settings single{
+        {assignment.substr(0, equals_index), ConvertToTomlValue(assignment.substr(equals_index + 1))}};
+    ROWAN_ASSIGN_OR_RETURN(const ConfigTable table,
+                           ConfigTable::Parse(FormatSettings(single), fmt::format("setting {:?}", assignment)));
+    for (const auto& [key, value] : ReadRawSettings(table)) settings[key] = value;
+    ROWAN_RETURN_IF_ERROR(table.Finish());
+  }
+  return settings;
+}
+
+std::string FormatSettings(const Settings& settings) {
+  std::string text;
+  for (const auto& [key, value] : settings) text += fmt::format("{} = {}\n", key, value);
+  return text;
+}
+
+}  // namespace rowan

@@ -1,0 +1,24 @@
+// The topology file, which lists the nodes for `rowan cluster init` and `rowan node add`.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/config_file.h"
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+struct PlannedNode {
+  NodeInfo info;  // Without an id.
+  Address listen_address;
+  Settings settings;
+};
+
+// A node's failure domain defaults to its host. Its settings are its own, then the file's, then the number of nodes on
+// its host.
+Result<std::vector<PlannedNode>> LoadTopologyFile(const std::string& path);
+
+std::string GetAddressHost(const Address& address);
+
+}  // namespace rowan
