@@ -2,11 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/names.h"
 #include "cli/admin_session.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "node/config_fields.h"
 #include "rpc/schema/catalog_admin.h"
 #include "runtime/local_files.h"
 
@@ -37,7 +37,7 @@ Status CheckReplaceable(const std::string& certificate_path, const std::string& 
 }
 
 Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
-  ROWAN_RETURN_IF_ERROR(ValidateName(arguments.name));
+  ROWAN_RETURN_IF_ERROR(ValidateName("certificate name", arguments.name));
   ROWAN_ASSIGN_OR_RETURN(const Role role, ParseRole(arguments.role));
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));

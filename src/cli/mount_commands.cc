@@ -1,4 +1,5 @@
 #include "base/log.h"
+#include "catalog/names.h"
 #include "cli/client_service.h"
 #include "cli/commands.h"
 #include "cli/volume_reference.h"
@@ -6,7 +7,6 @@
 #include "fuse/release_exec.h"
 #include "fuse/release_mount.h"
 #include "nbd/nbd_server.h"
-#include "node/config_fields.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -108,7 +108,7 @@ struct ReleaseMountArguments {
 
 Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
   ReleaseMountOptions mount = arguments.mount;
-  ROWAN_RETURN_IF_ERROR(ValidateName(mount.source_name));
+  ROWAN_RETURN_IF_ERROR(ValidateName("channel name", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   const ReleaseClientOptions client_options{.channel = mount.source_name, .state_path = "channel-" + mount.source_name};
   const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {

@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
+#include "catalog/names.h"
 #include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
-#include "node/config_fields.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -33,7 +33,7 @@ struct SnapshotArguments {
     if (!reference.snapshot_name.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "two snapshot names: {:?} and {:?}", reference.snapshot_name, name);
     }
-    ROWAN_RETURN_IF_ERROR(ValidateName(name));
+    ROWAN_RETURN_IF_ERROR(ValidateName("snapshot name", name));
     return name;
   }
 };

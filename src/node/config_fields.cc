@@ -1,19 +1,17 @@
 #include "node/config_fields.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <array>
 #include <charconv>
 
 #include "base/quantities.h"
+#include "catalog/names.h"
 
 namespace rowan {
 namespace {
 
 // Indexed by NodeKind.
 constexpr std::array<std::string_view, 4> kNodeKindNames{"meta", "store", "gateway", "site"};
-constexpr size_t kMaxNameLength = 64;
 
 }  // namespace
 
@@ -26,19 +24,6 @@ Result<NodeKind> ParseNodeKind(std::string_view name) {
   const auto* found = std::ranges::find(kNodeKindNames, name);
   if (found != kNodeKindNames.end()) return static_cast<NodeKind>(found - kNodeKindNames.begin());
   return MakeError(ErrorCode::kInvalidArgument, "unknown role {:?}: expected meta, store, gateway or site", name);
-}
-
-Status ValidateName(std::string_view name) {
-  const auto is_allowed = [](char byte) {
-    return absl::ascii_isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
-  };
-  if (!name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "invalid name {:?}: expected 1 to {} letters, digits, '-', '_' or '.', the first a letter or digit",
-                   name, kMaxNameLength);
 }
 
 Status ValidateAddress(std::string_view address) {
@@ -68,7 +53,7 @@ void ReadAddress(const ConfigTable& table, std::string_view key, Address& addres
 NodeInfo ReadNodeInfo(const ConfigTable& table) {
   NodeInfo node;
   table.Require({"name", "role", "address"});
-  table.ReadWith("name", [&](const std::string& text) { return ValidateName(node.name = text); });
+  table.ReadWith("name", [&](const std::string& text) { return ValidateName("node name", node.name = text); });
   table.ReadWith("role", [&](const std::string& text) {
     ROWAN_ASSIGN_OR_RETURN(node.kind, ParseNodeKind(text));
     return Status();

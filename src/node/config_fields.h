@@ -13,8 +13,6 @@ namespace rowan {
 // "meta", "store", "gateway" or "site".
 std::string_view GetNodeKindName(NodeKind kind);
 Result<NodeKind> ParseNodeKind(std::string_view name);
-// Names of nodes, clients, volumes, snapshots and channels are also file names and certificate subjects.
-Status ValidateName(std::string_view name);
 // HOST:PORT.
 Status ValidateAddress(std::string_view address);
 
