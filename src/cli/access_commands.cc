@@ -37,7 +37,7 @@ Status CheckReplaceable(const std::string& certificate_path, const std::string& 
 }
 
 Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
-  ROWAN_RETURN_IF_ERROR(ValidateName("certificate name", arguments.name));
+  ROWAN_RETURN_IF_ERROR(ValidateName("certificate", arguments.name));
   ROWAN_ASSIGN_OR_RETURN(const Role role, ParseRole(arguments.role));
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));

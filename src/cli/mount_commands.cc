@@ -108,7 +108,7 @@ struct ReleaseMountArguments {
 
 Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
   ReleaseMountOptions mount = arguments.mount;
-  ROWAN_RETURN_IF_ERROR(ValidateName("channel name", mount.source_name));
+  ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   const ReleaseClientOptions client_options{.channel = mount.source_name, .state_path = "channel-" + mount.source_name};
   const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {

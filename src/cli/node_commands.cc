@@ -86,7 +86,7 @@ Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, s
   ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));
   AddNodesRequest request{session.CreateRequestId()};
   for (const PlannedNode& node : nodes) {
-    ROWAN_RETURN_IF_ERROR(ValidateName("node name", node.info.name));
+    ROWAN_RETURN_IF_ERROR(ValidateName("node", node.info.name));
     if (const std::string path = directory.GetNodePath(node.info.name); access(path.c_str(), F_OK) == 0) {
       return MakeError(ErrorCode::kAlreadyExists, "cannot add node {:?}: {:?} exists", node.info.name, path);
     }

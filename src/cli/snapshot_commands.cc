@@ -33,7 +33,7 @@ struct SnapshotArguments {
     if (!reference.snapshot_name.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "two snapshot names: {:?} and {:?}", reference.snapshot_name, name);
     }
-    ROWAN_RETURN_IF_ERROR(ValidateName("snapshot name", name));
+    ROWAN_RETURN_IF_ERROR(ValidateName("snapshot", name));
     return name;
   }
 };

@@ -7,10 +7,10 @@ namespace rowan {
 Status ParseValue(std::string_view text, VolumeReference& reference) {
   const size_t at_index = text.find('@');
   reference = {.volume_name = std::string(text.substr(0, at_index))};
-  ROWAN_RETURN_IF_ERROR(ValidateName("volume name", reference.volume_name));
+  ROWAN_RETURN_IF_ERROR(ValidateName("volume", reference.volume_name));
   if (at_index == std::string_view::npos) return {};
   reference.snapshot_name = text.substr(at_index + 1);
-  return ValidateName("snapshot name", reference.snapshot_name);
+  return ValidateName("snapshot", reference.snapshot_name);
 }
 
 }  // namespace rowan

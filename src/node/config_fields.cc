@@ -53,7 +53,7 @@ void ReadAddress(const ConfigTable& table, std::string_view key, Address& addres
 NodeInfo ReadNodeInfo(const ConfigTable& table) {
   NodeInfo node;
   table.Require({"name", "role", "address"});
-  table.ReadWith("name", [&](const std::string& text) { return ValidateName("node name", node.name = text); });
+  table.ReadWith("name", [&](const std::string& text) { return ValidateName("node", node.name = text); });
   table.ReadWith("role", [&](const std::string& text) {
     ROWAN_ASSIGN_OR_RETURN(node.kind, ParseNodeKind(text));
     return Status();
