@@ -19,13 +19,18 @@ GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConf
 GroupRunner::GroupRunner(HostContext& host, GroupConfig config)
     : host_(host),
       config_(std::move(config)),
-      store_directory_(host.runtime.disk(), fmt::format("raft/{}", config_.id), host.options.store),
+      store_directory_(host.runtime.disk(), GetDirectory(), host.options.store),
       snapshot_receiver_(store_directory_),
       applied_entry_count_(host.runtime.metrics().GetValue("raft_applied_entries_total")),
       log_write_count_(host.runtime.metrics().GetValue("raft_log_writes_total")) {}
 
 Task<Status> GroupRunner::Start() {
-  ROWAN_CO_RETURN_IF_ERROR(co_await OpenStorage());
+  Status status = co_await OpenStorage();
+  if (status.code == ErrorCode::kNoSpace) {
+    co_await host_.reserve.Release();
+    status = co_await OpenStorage();
+  }
+  ROWAN_CO_RETURN_IF_ERROR(status);
   tasks_.Spawn(RunSteps());
   tasks_.Spawn(ReopenAfterFailures());
   co_return Status();
@@ -94,9 +99,7 @@ void GroupRunner::ApplyCommitted() {
       proposals_.pop_front();
     }
   }
-  if (applied.index < core_->commit_index()) {
-    ScheduleStep();
-  }
+  if (applied.index < core_->commit_index()) ScheduleStep();
   read_progressed_.NotifyAll();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
 }

@@ -69,6 +69,7 @@ class GroupRunner : public RaftGroup {
     Future<Result<std::any>> result;
   };
 
+  std::string GetDirectory() const { return fmt::format("raft/{}", config_.id); }
   bool is_running() const { return failure_.ok(); }
   bool has_store() const { return state_->store.generation != 0; }
   void CountEvent(const char* metric_name) { ++host_.runtime.metrics().GetValue(metric_name); }

@@ -21,7 +21,7 @@ class RaftGroup {
   // Not ok after a failed read of the state machine's store. Check it after reading and before answering; the group
   // then rebuilds itself from its peers.
   virtual Status GetStorageStatus() const = 0;
-  // True while this node's disk is nearly full. Propose only commands that free space then: the rest is theirs.
+  // True while this node's disk is nearly full. The caller then proposes only commands that free space.
   virtual bool IsSpaceLow() const = 0;
 
   // The current term if this member leads and has applied an entry of that term; otherwise Term().

@@ -62,7 +62,6 @@ Task<Result<RaftGroup*>> RaftHost::OpenGroup(GroupConfig config) {
   auto group = std::make_unique<GroupRunner>(state_->context, std::move(config));
   if (const Status status = co_await group->Start(); !status.ok()) {
     state_->groups.erase(id);
-    if (status.code == ErrorCode::kNoSpace) co_await state_->context.reserve.Release();
     co_return MakeError(status.code, "cannot open group {}: {}", id, status);
   }
   co_return (state_->groups[id] = std::move(group)).get();

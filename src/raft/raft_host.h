@@ -28,6 +28,7 @@ class RaftHost {
   // The addresses of the gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
   using WitnessLister = std::function<std::vector<Address>()>;
 
+  // Call rpc_server.Stop() before destroying the host.
   RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self, RaftOptions options,
            WitnessLister list_witnesses);
   ~RaftHost();

@@ -15,8 +15,7 @@ constexpr Duration kFullDiskRetryDelay = 100ms;
 
 Task<Status> GroupRunner::OpenStorage() {
   Runtime& runtime = host_.runtime;
-  log_ =
-      std::make_unique<SegmentedLog>(runtime.disk(), fmt::format("raft/{}", config_.id), host_.options.segment_bytes);
+  log_ = std::make_unique<SegmentedLog>(runtime.disk(), GetDirectory(), host_.options.segment_bytes);
   ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<LogBatch> batches, co_await log_->Recover());
   ROWAN_CO_ASSIGN_OR_RETURN(StateStore store, co_await store_directory_.OpenNewest());
   LogBatch recovered = MergeBatches(batches, store.checkpoint);
