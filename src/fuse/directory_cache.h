@@ -1,0 +1,48 @@
+// Listings of immutable directories. The first access fetches a directory's first page, which for most is all of it,
+// so that absent names and siblings cost no further round trip. Beyond that page, requests go to the server.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/lru_cache.h"
+#include "client/view_reader.h"
+
+namespace rowan {
+
+class DirectoryCache {
+ public:
+  struct Entries {
+    std::span<const DirectoryEntry> entries;
+    std::shared_ptr<const void> storage;
+  };
+
+  DirectoryCache();
+
+  void Prefetch(std::shared_ptr<ViewReader> reader, InodeId directory);
+  Task<Result<Attributes>> Lookup(std::shared_ptr<ViewReader> reader, InodeId directory, std::string name);
+  // Some of the entries that follow `after_cookie`; none only at the end of the directory.
+  Task<Result<Entries>> List(std::shared_ptr<ViewReader> reader, InodeId directory, uint64_t after_cookie,
+                             uint32_t max_entry_count);
+
+ private:
+  struct Listing {
+    DirectoryPage page;
+    absl::flat_hash_map<std::string_view, const Attributes*> attributes_by_name;
+  };
+  using Key = std::pair<View, InodeId>;
+  using SharedListing = Result<std::shared_ptr<const Listing>>;
+
+  Task<SharedListing> GetListing(std::shared_ptr<ViewReader> reader, InodeId directory);
+  Task<> Fetch(std::shared_ptr<ViewReader> reader, InodeId directory);
+
+  LruCache<Key, std::shared_ptr<const Listing>> listings_;
+  // A fetch is shared by all that wait for it, and continues if they are cancelled.
+  absl::flat_hash_map<Key, Future<SharedListing>> pending_listings_;
+  TaskGroup fetches_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,81 @@
+// The base of every Rowan file system: the handlers that only read one inode of a View, and the binding of coroutine
+// handlers to libfuse's callbacks. The kernel checks permissions (default_permissions); see journal/fuse.md.
+#pragma once
+
+#include <fcntl.h>
+
+#include <memory>
+#include <string>
+
+#include "client/view_reader.h"
+#include "fuse/fuse_session.h"
+
+namespace rowan {
+
+class FileSystem {
+ public:
+  explicit FileSystem(FuseSession& session) : session_(session) {}
+  virtual ~FileSystem() = default;
+
+  virtual fuse_lowlevel_ops GetOperations() const;
+
+ protected:
+  struct InodeLocation {
+    std::shared_ptr<ViewReader> reader;
+    InodeId inode;
+  };
+
+  // Where to read `node` from, once it is safe to read.
+  virtual Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) = 0;
+  // False only if that is known without asking a server.
+  virtual bool MayHaveXattrs(fuse_ino_t /*node*/) const { return true; }
+
+  virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
+  virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
+
+  template <typename Query>
+  Task<Result<typename Query::Answer>> AskAboutInode(fuse_ino_t node, Query query) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+    query.inode = location.inode;
+    co_return co_await location.reader->Ask(std::move(query));
+  }
+
+  // Converts to the libfuse callback that starts the member function `kHandler`, with copies of its arguments.
+  template <auto kHandler, RequestKind kKind = RequestKind::kQuery>
+  static constexpr auto kCallback = [](fuse_req_t request, auto... arguments) {
+    StartHandler(kHandler, kKind, request, CopyArgument(arguments)...);
+  };
+
+  template <typename Derived, typename... Parameters, typename... Arguments>
+  static void StartHandler(Task<Status> (Derived::*handler)(fuse_req_t, Parameters...), RequestKind kind,
+                           fuse_req_t request, Arguments&&... arguments) {
+    FuseSession& session = FuseSession::FromRequest(request);
+    auto& self = static_cast<Derived&>(session.file_system());
+    session.StartHandler(request, kind, (self.*handler)(request, std::forward<Arguments>(arguments)...));
+  }
+
+  FuseSession& session() const { return session_; }
+  Runtime& runtime() const { return session_.runtime(); }
+
+ private:
+  // libfuse's pointers are valid only during the callback.
+  template <typename T>
+  static auto CopyArgument(T argument) {
+    if constexpr (std::is_same_v<T, const char*>) {
+      return std::string(argument);
+    } else if constexpr (std::is_pointer_v<T>) {
+      return argument != nullptr ? *argument : std::remove_pointer_t<T>{};
+    } else {
+      return argument;
+    }
+  }
+
+  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
+  Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
+  Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file);
+
+  FuseSession& session_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,243 @@
+#include "fuse/fuse_session.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/mount.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <cerrno>
+#include <fstream>
+
+#include "base/log.h"
+#include "fuse/file_system.h"
+#include "fuse/process_status.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. It is newer than Debian 12's <linux/fuse.h>.
+constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+constexpr unsigned kCommonCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
+                                         FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
+constexpr unsigned kMaxBackgroundRequestCount = 1024;
+constexpr size_t kReadAheadBytes = kMiB;
+// The event loop gets a turn after this much input, so that replies are not starved.
+constexpr size_t kMaxBatchBytes = 4 * kMiB;
+constexpr size_t kMinRequestCostBytes = 16 * kKiB;
+constexpr Duration kSignalPollInterval = 100ms;
+constexpr Duration kShutdownTimeout = 3s;
+
+void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arguments) {
+  std::array<char, 512> message{};
+  vsnprintf(message.data(), message.size(), format, arguments);
+  LogWarning("{}", std::string(absl::StripSuffix(message.data(), "\n")));
+}
+
+Status CheckMountPoint(const std::string& path) {
+  struct statx status {};
+  const auto read_status = [&] { return statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status) == 0; };
+  // ENOTCONN is the mount of a process that was killed.
+  if (!read_status() && (errno != ENOTCONN || umount2(path.c_str(), MNT_DETACH) != 0 || !read_status())) {
+    return MakeSystemError(errno, fmt::format("cannot use mount point {:?}", path));
+  }
+  if (!S_ISDIR(status.stx_mode)) return MakeError(ErrorCode::kNotDirectory, "mount point {:?} is not a directory", path);
+  if (access("/dev/fuse", R_OK | W_OK) != 0) return MakeSystemError(errno, "cannot open /dev/fuse");
+  return {};
+}
+
+std::string FormatMountOptions(const FuseOptions& options) {
+  return fmt::format("-osubtype=rowan,default_permissions,noatime,fsname={}{}{}",
+                     absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}),
+                     options.is_read_only ? ",ro" : "",
+                     options.allows_other_users || geteuid() == 0 ? ",allow_other" : "");
+}
+
+// INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
+void RaiseReadAhead(const std::string& mount_point) {
+  struct statx status {};
+  if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", status.stx_dev_major, status.stx_dev_minor))
+      << kReadAheadBytes / kKiB;
+}
+
+template <typename T>
+T& GetTrailingStruct(const iovec& part) {
+  return *reinterpret_cast<T*>(static_cast<char*>(part.iov_base) + part.iov_len - sizeof(T));
+}
+
+Task<> WaitForTermination(PosixRuntime& runtime, Future<Result<FuseSession::EndCause>> ended) {
+  co_await runtime.WaitForTerminationSignal();
+  ended.Set(FuseSession::EndCause::kDisconnected);
+}
+
+template <typename T>
+Task<> SetFuture(Task<T> task, Future<T> future) {
+  future.Set(co_await task);
+}
+
+}  // namespace
+
+FuseSession::FuseSession(PosixRuntime& runtime, FuseOptions options)
+    : runtime_(runtime), options_(std::move(options)) {}
+
+FuseSession::~FuseSession() { Unmount(); }
+
+Task<Result<FuseSession::EndCause>> FuseSession::Serve(FileSystem& file_system, std::function<void()> on_ready) {
+  file_system_ = &file_system;
+  const Future<Result<EndCause>> ended;
+  TaskGroup tasks;
+  tasks.Spawn(WaitForTermination(runtime_, ended));
+  co_await runtime_.Yield();  // From here on, a signal cannot leave a dead mount behind.
+  ROWAN_CO_RETURN_IF_ERROR(Mount());
+  tasks.Spawn(SetFuture(ReceiveRequests(std::move(on_ready)), ended));
+  Result<EndCause> cause = co_await ended.Take();
+  co_await runtime_.Yield();  // Receives the RELEASE of a file that was closed just before the signal.
+  tasks.Cancel();
+  co_await JoinWithTimeout(runtime_, handlers_, kShutdownTimeout);
+  Unmount();
+  co_return cause;
+}
+
+Status FuseSession::Mount() {
+  ROWAN_RETURN_IF_ERROR(CheckMountPoint(options_.mount_point));
+  fuse_set_log_func(LogLibraryMessage);
+  fuse_lowlevel_ops operations = file_system_->GetOperations();
+  operations.init = [](void* self, fuse_conn_info* connection) {
+    static_cast<FuseSession*>(self)->Negotiate(*connection);
+  };
+  fuse_args arguments{};
+  fuse_opt_add_arg(&arguments, "rowan");
+  fuse_opt_add_arg(&arguments, FormatMountOptions(options_).c_str());
+  fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session != nullptr) session_.reset(session, fuse_session_destroy);
+  if (session == nullptr || fuse_session_mount(session, options_.mount_point.c_str()) != 0) {
+    return MakeError(ErrorCode::kIoError, "cannot mount on {:?}", options_.mount_point);
+  }
+  const int descriptor = fuse_session_fd(session);
+  const fuse_custom_io io{.writev = WriteReply,
+                          .read = [](int source, void* buffer, size_t size, void*) { return read(source, buffer, size); }};
+  if (fuse_session_custom_io(session, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+    return MakeSystemError(errno, "cannot configure /dev/fuse");
+  }
+  return {};
+}
+
+void FuseSession::Unmount() {
+  handlers_.Cancel();
+  if (session_) fuse_session_unmount(session_.get());
+}
+
+void FuseSession::Negotiate(fuse_conn_info& connection) {
+  connection.want = connection.capable & (kCommonCapabilities | options_.capabilities);
+  connection.max_background = kMaxBackgroundRequestCount;
+  connection.congestion_threshold = kMaxBackgroundRequestCount;
+  connection.time_gran = 1;
+  patch_next_reply_ = [](const iovec& payload) {
+    if (payload.iov_len != sizeof(fuse_init_out)) return;
+    auto& reply = GetTrailingStruct<fuse_init_out>(payload);
+    reply.max_write = kMaxIoBytes;
+    reply.max_pages = kMaxRequestPages;
+    reply.flags |= FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT;
+    reply.flags2 |= kDirectIoAllowMmapFlag;
+  };
+}
+
+void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, const fuse_entry_param* entry) {
+  patch_next_reply_ = [](const iovec& payload) {
+    GetTrailingStruct<fuse_open_out>(payload).open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  };
+  const fuse_file_info file{.direct_io = 1, .fh = handle};
+  if (entry != nullptr) {
+    fuse_reply_create(request, entry, &file);
+  } else {
+    fuse_reply_open(request, &file);
+  }
+}
+
+ssize_t FuseSession::WriteReply(int descriptor, iovec* parts, int part_count, void* session) {
+  // A notification has no request id. It comes from a worker thread, which must not touch the session.
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
+    const auto patch = std::exchange(static_cast<FuseSession*>(session)->patch_next_reply_, nullptr);
+    if (patch) patch(parts[part_count - 1]);
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+Task<Result<FuseSession::EndCause>> FuseSession::ReceiveRequests(std::function<void()> on_ready) {
+  const int descriptor = fuse_session_fd(session_.get());
+  const auto watcher = runtime_.Watch(descriptor);
+  Buffer buffer = Buffer::Allocate(kMaxIoBytes + FUSE_MIN_READ_BUFFER);
+  uint64_t& request_count = runtime_.metrics().GetValue("fuse_requests_total");
+  // Handlers start when this task suspends, so the requests that are ready together share their messages.
+  for (size_t batch_bytes = 0;;) {
+    const ssize_t size = read(descriptor, buffer.mutable_span().data(), buffer.size());
+    if (size >= 0) {
+      const fuse_buf message{.size = static_cast<size_t>(size), .mem = buffer.mutable_span().data()};
+      fuse_session_process_buf(session_.get(), &message);
+      ++request_count;
+      if (on_ready) {  // The first request is INIT.
+        RaiseReadAhead(options_.mount_point);
+        std::exchange(on_ready, nullptr)();
+      }
+      batch_bytes += std::max(message.size, kMinRequestCostBytes);
+      if (batch_bytes < kMaxBatchBytes) continue;
+      co_await runtime_.Yield();
+    } else if (errno == EAGAIN) {
+      co_await watcher->WaitUntilReadable();
+    } else if (errno == ENODEV || errno == ECONNABORTED) {
+      co_return errno == ENODEV ? EndCause::kUnmounted : EndCause::kDisconnected;
+    } else if (errno != EINTR && errno != ENOENT) {
+      co_return MakeSystemError(errno, "cannot read /dev/fuse");
+    }
+    batch_bytes = 0;
+  }
+}
+
+void FuseSession::StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+  handlers_.Spawn(RunHandler(request, kind, std::move(handler)));
+}
+
+Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+  const TimePoint start_time = runtime_.Now();
+  std::optional<Status> status;
+  WaitQueue changed;
+  TaskGroup group;
+  group.Spawn(internal::StoreResultAndNotify(std::move(handler), status, changed));
+  fuse_req_interrupt_func(
+      request, [](fuse_req_t, void* queue) { static_cast<WaitQueue*>(queue)->NotifyAll(); }, &changed);
+  if (fuse_req_interrupted(request) == 0) co_await changed.Wait();
+  // The kernel reports only the first signal, so a later and fatal one is found by polling.
+  while (!status) {
+    if (co_await WaitUntil(runtime_, changed, runtime_.Now() + kSignalPollInterval) || status) continue;
+    const auto caller = ReadProcessStatus(fuse_req_ctx(request)->pid);
+    const int error = SelectInterruptError(kind, caller ? caller->deliverable_signals : 0, runtime_.Now() - start_time);
+    if (error == 0) continue;
+    fuse_reply_err(request, error);
+    co_return;
+  }
+  if (status->ok()) co_return;
+  const int error = ConvertToErrno(status->code);
+  if (error == EIO) LogWarning("a request on {:?} failed with EIO: {}", options_.mount_point, *status);
+  fuse_reply_err(request, error);
+}
+
+Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {
+  return SendNotification([directory, name = std::move(name)](fuse_session* session) {
+    fuse_lowlevel_notify_inval_entry(session, directory, name.data(), name.size());
+  });
+}
+
+Task<> FuseSession::InvalidateContent(fuse_ino_t node) {
+  return SendNotification([node](fuse_session* session) { fuse_lowlevel_notify_inval_inode(session, node, 0, 0); });
+}
+
+Task<> FuseSession::SendNotification(std::function<void(fuse_session*)> notify) {
+  return runtime_.RunBlocking([session = session_, notify = std::move(notify)] { notify(session.get()); });
+}
+
+}  // namespace rowan

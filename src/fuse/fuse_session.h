@@ -1,0 +1,77 @@
+// One kernel connection, served on the event loop: /dev/fuse is non-blocking, and each request is a coroutine.
+//
+// A handler either replies and returns success without suspending in between, or returns an error, which the session
+// sends. A handler may be cancelled at any suspension, by a signal to its caller or by the end of the session.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <functional>
+#include <string>
+
+#include "fuse/interrupt_policy.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+class FileSystem;
+
+struct FuseOptions {
+  std::string mount_point;
+  std::string source_name;
+  bool allows_other_users = false;
+  bool is_read_only = false;
+  // FUSE_CAP_* flags, in addition to those of every mount.
+  unsigned capabilities = 0;
+};
+
+// Enough for kMaxIoBytes in one unaligned buffer, and for 1 MiB in IOV_MAX segments.
+inline constexpr uint16_t kMaxRequestPages = 2304;
+
+class FuseSession {
+ public:
+  enum class EndCause : uint8_t {
+    kUnmounted,     // Every file has been closed, though the kernel may not have said so.
+    kDisconnected,  // By a termination signal or a forced unmount: files may still be open.
+  };
+
+  FuseSession(PosixRuntime& runtime, FuseOptions options);
+  ~FuseSession();
+
+  // Mounts, serves and unmounts. No handler is running afterwards.
+  Task<Result<EndCause>> Serve(FileSystem& file_system, std::function<void()> on_ready);
+
+  static FuseSession& FromRequest(fuse_req_t request) { return *static_cast<FuseSession*>(fuse_req_userdata(request)); }
+  void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
+
+  // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
+  void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, const fuse_entry_param* entry = nullptr);
+
+  // These wait for kernel locks that a request may hold, so they run on a worker thread.
+  Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
+  Task<> InvalidateContent(fuse_ino_t node);
+
+  PosixRuntime& runtime() const { return runtime_; }
+  FileSystem& file_system() const { return *file_system_; }
+  const FuseOptions& options() const { return options_; }
+
+ private:
+  Status Mount();
+  void Unmount();
+  void Negotiate(fuse_conn_info& connection);
+  static ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* session);
+  Task<Result<EndCause>> ReceiveRequests(std::function<void()> on_ready);
+  Task<> RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
+  Task<> SendNotification(std::function<void(fuse_session*)> notify);
+
+  PosixRuntime& runtime_;
+  FuseOptions options_;
+  FileSystem* file_system_ = nullptr;
+  // Shared with the worker threads that send notifications.
+  std::shared_ptr<fuse_session> session_;
+  // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
+  std::function<void(const iovec&)> patch_next_reply_;
+  TaskGroup handlers_;
+};
+
+}  // namespace rowan

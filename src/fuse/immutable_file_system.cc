@@ -1,0 +1,153 @@
+#include "fuse/immutable_file_system.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace rowan {
+
+// For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
+fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
+  using Self = ImmutableFileSystem;
+  fuse_lowlevel_ops operations = FileSystem::GetOperations();
+  operations.lookup = kCallback<&Self::Lookup>;
+  operations.getattr = kCallback<&Self::GetAttributes>;
+  operations.readdir = kCallback<&Self::ReadDirectory<false>>;
+  operations.readdirplus = kCallback<&Self::ReadDirectory<true>>;
+  operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
+  operations.opendir = operations.open;
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+    static_cast<Self&>(FuseSession::FromRequest(request).file_system()).Forget(node, lookup_count);
+    fuse_reply_none(request);
+  };
+  return operations;
+}
+
+Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
+  SetRoot(attributes, MakeDirectoryKey(reader->view().volume, kRootInode, ReleaseNumber()), reader);
+  co_return Status{};
+}
+
+void ImmutableFileSystem::SetRoot(const Attributes& attributes, const NodeKey& key,
+                                  std::shared_ptr<ViewReader> reader) {
+  nodes_[FUSE_ROOT_ID] = {.key = key, .attributes = attributes, .lookup_count = 1, .reader = reader, .readers = {reader}};
+}
+
+// A lookup in the root is about to follow, so its listing is fetched in the same round trip.
+Task<Result<Attributes>> ImmutableFileSystem::GetRootAttributes(std::shared_ptr<ViewReader> reader) {
+  directories_.Prefetch(reader, kRootInode);
+  co_return co_await reader->Ask(GetAttributesQuery{kRootInode});
+}
+
+ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& directory_key,
+                                                               const Attributes& attributes) {
+  const auto [volume, directory, release] = directory_key;
+  return {volume, attributes.inode.value(), S_ISDIR(attributes.mode) ? release : attributes.content_version.value()};
+}
+
+fuse_ino_t ImmutableFileSystem::GetNodeId(const NodeKey& key) const {
+  // Probing resolves collisions. The top bit is clear for programs that treat inode numbers as signed.
+  for (fuse_ino_t id = XXH3_64bits(key.data(), sizeof(key)) >> 1;; ++id) {
+    const Node* node = FindNode(id);
+    if (id > FUSE_ROOT_ID && (node == nullptr || node->key == key)) return id;
+  }
+}
+
+const ImmutableFileSystem::Node* ImmutableFileSystem::FindNode(fuse_ino_t node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() ? &found->second : nullptr;
+}
+
+fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
+                                                const std::shared_ptr<ViewReader>& reader) {
+  const fuse_ino_t id = GetNodeId(key);
+  Node& node = nodes_[id];
+  if (node.lookup_count++ == 0) {
+    node.key = key;
+    node.attributes = attributes;
+    node.parent = parent;
+    if (S_ISDIR(attributes.mode)) node.reader = reader;
+  }
+  const std::shared_ptr<ViewReader>& tree = node.reader ? node.reader : reader;
+  const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
+  node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
+  node.readers.push_back(tree);
+  return MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
+}
+
+void ImmutableFileSystem::Forget(fuse_ino_t node, uint64_t lookup_count) {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end() || node == FUSE_ROOT_ID) return;
+  if (found->second.lookup_count > lookup_count) {
+    found->second.lookup_count -= lookup_count;
+  } else {
+    nodes_.erase(found);
+  }
+}
+
+Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
+  return ReplyEntry(request, {.entry_timeout = kUnlimitedCacheTimeout});
+}
+
+// Any of the node's trees has the same bytes. The newest is the last to be retired, and the likeliest to be cached.
+Task<Result<FileSystem::InodeLocation>> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  std::shared_ptr<ViewReader> newest;
+  for (const auto& known : node->readers) {
+    const auto reader = known.lock();
+    if (reader && (!newest || reader->view() > newest->view())) newest = reader;
+  }
+  if (!newest) co_return MakeError(ErrorCode::kStale);
+  co_return InodeLocation{std::move(newest), node->attributes.inode};
+}
+
+bool ImmutableFileSystem::MayHaveXattrs(fuse_ino_t id) const {
+  const Node* node = FindNode(id);
+  return node == nullptr || node->attributes.has_xattrs;
+}
+
+Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  const NodeKey key = FindNode(directory)->key;
+  const Result<Attributes> attributes = co_await directories_.Lookup(location.reader, location.inode, std::move(name));
+  if (attributes.code() == ErrorCode::kNotFound) co_return ReplyAbsent(request);
+  ROWAN_CO_RETURN_IF_ERROR(attributes);
+  co_return ReplyEntry(request, AddLookup(directory, MakeChildKey(key, *attributes), *attributes, location.reader));
+}
+
+Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  co_return ReplyAttributes(request, node->attributes, id, kUnlimitedCacheTimeout);
+}
+
+template <bool kHasAttributes>
+Task<Status> ImmutableFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
+                                                fuse_file_info) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  DirectoryReply reply(request, size, offset, kHasAttributes);
+  reply.AddDotEntries(id, node->parent);
+  co_return co_await ListDirectory(id, std::move(reply));
+}
+
+Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  const NodeKey directory_key = FindNode(directory)->key;
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const DirectoryCache::Entries listed,
+      co_await directories_.List(location.reader, location.inode, reply.GetStartCookie(), reply.GetMaxEntryCount()));
+  for (const auto& [name, cookie, attributes] : listed.entries) {
+    const NodeKey key = MakeChildKey(directory_key, attributes);
+    fuse_entry_param entry = MakeEntry(attributes, GetNodeId(key), kUnlimitedCacheTimeout);
+    if (!reply.Add(name, entry, cookie)) break;
+    if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader);
+  }
+  co_return reply.Send();
+}
+
+}  // namespace rowan

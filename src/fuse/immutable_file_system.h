@@ -1,0 +1,77 @@
+// Trees of snapshots, which the kernel caches without limit: names, absent names, attributes, listings, symlinks and
+// pages. Opening and closing send no request, so a warm access never reaches this process.
+//
+// A node id, which is also st_ino, is a hash of what the node shows. A file that is unchanged between two trees is one
+// node, with one page cache; a directory belongs to one tree. A node lives until the kernel forgets it. An open file,
+// mapping or working directory keeps the directories above it in the kernel, and so keeps its tree's reader alive.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+
+#include "fuse/directory_cache.h"
+#include "fuse/file_system.h"
+#include "fuse/replies.h"
+
+namespace rowan {
+
+class ImmutableFileSystem : public FileSystem {
+ public:
+  static constexpr unsigned kCapabilities =
+      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
+
+  explicit ImmutableFileSystem(FuseSession& session) : FileSystem(session) {}
+
+  // Shows `reader`'s tree at the mount point.
+  Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader);
+  fuse_lowlevel_ops GetOperations() const override;
+
+ protected:
+  // The volume, the inode, and the content version of a file or the release of a directory. A subclass's own nodes have
+  // volume 0.
+  using NodeKey = std::array<uint64_t, 3>;
+
+  struct Node {
+    NodeKey key{};
+    Attributes attributes;
+    uint64_t lookup_count = 0;
+    // Of a directory.
+    fuse_ino_t parent = FUSE_ROOT_ID;
+    std::shared_ptr<ViewReader> reader;
+    // The trees in which the kernel has looked the node up.
+    absl::InlinedVector<std::weak_ptr<ViewReader>, 2> readers;
+  };
+
+  static NodeKey MakeDirectoryKey(VolumeId volume, InodeId inode, ReleaseNumber release) {
+    return {volume.value(), inode.value(), release.value()};
+  }
+  fuse_ino_t GetNodeId(const NodeKey& key) const;
+  const Node* FindNode(fuse_ino_t node) const;
+  void SetRoot(const Attributes& attributes, const NodeKey& key, std::shared_ptr<ViewReader> reader);
+  // Counts one lookup, which the caller must then send to the kernel.
+  fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
+                             const std::shared_ptr<ViewReader>& reader);
+  static Status ReplyAbsent(fuse_req_t request);
+  Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader);
+
+  virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
+
+ private:
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  bool MayHaveXattrs(fuse_ino_t node) const override;
+  static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
+  void Forget(fuse_ino_t node, uint64_t lookup_count);
+
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  template <bool kHasAttributes>
+  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+
+  absl::node_hash_map<fuse_ino_t, Node> nodes_;
+  DirectoryCache directories_;
+};
+
+}  // namespace rowan

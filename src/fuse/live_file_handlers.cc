@@ -1,0 +1,239 @@
+// The handlers of LiveFileSystem that open files or act on open ones. The kernel sends RELEASE only after all other
+// requests on a handle have ended, so FindOpenFile finds the file of any request that names a handle.
+#include <linux/falloc.h>
+#include <sys/file.h>
+
+#include "fuse/caller.h"
+#include "fuse/live_file_system.h"
+#include "fuse/replies.h"
+
+namespace rowan {
+namespace {
+
+// Each further attempt needs another host to have created and removed the name in between.
+constexpr int kMaxCreateAttemptCount = 64;
+// The reply to COPY_FILE_RANGE has a 32-bit size.
+constexpr uint64_t kMaxCopyBytes = kGiB;
+constexpr Duration kShutdownTimeout = 5s;
+
+bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+FileLock ConvertToFileLock(const struct flock& range, uint64_t owner) {
+  const auto offset = static_cast<uint64_t>(range.l_start);
+  return {.type = range.l_type == F_RDLCK   ? LockType::kShared
+                  : range.l_type == F_WRLCK ? LockType::kExclusive
+                                            : LockType::kUnlocked,
+          .owner = owner,
+          .first_offset = offset,
+          .last_offset = range.l_len == 0 ? kMaxFileBytes : offset + range.l_len - 1,
+          .process_id = static_cast<uint32_t>(range.l_pid)};
+}
+
+struct flock ConvertToFlock(const FileLock& lock) {
+  if (lock.type == LockType::kUnlocked) return {.l_type = F_UNLCK};
+  return {.l_type = static_cast<short>(lock.type == LockType::kShared ? F_RDLCK : F_WRLCK),
+          .l_start = static_cast<off_t>(lock.first_offset),
+          .l_len = static_cast<off_t>(lock.last_offset == kMaxFileBytes ? 0 : lock.last_offset - lock.first_offset + 1),
+          .l_pid = static_cast<pid_t>(lock.process_id)};
+}
+
+}  // namespace
+
+class LiveFileSystem::PendingHandle {
+ public:
+  PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
+      : owner_(owner), inode_(inode), is_writable_(IsWritable(flags)), handle_(++owner.last_handle_) {
+    std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
+    if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode, owner.write_back_memory_);
+    file->AddHandle(is_writable_);
+    file_ = file.get();
+  }
+  PendingHandle(const PendingHandle&) = delete;
+  PendingHandle& operator=(const PendingHandle&) = delete;
+  ~PendingHandle() {
+    if (handle_ != 0) owner_.handle_removals_.Spawn(owner_.RemoveHandle(inode_, handle_, is_writable_));
+  }
+
+  OpenFile& file() const { return *file_; }
+
+  // The reply to CREATE has `entry_attributes`, and the reply to OPEN does not.
+  Status Reply(fuse_req_t request, const std::optional<Attributes>& entry_attributes) {
+    const fuse_entry_param entry = MakeEntry(entry_attributes.value_or(Attributes{}), inode_.value(), 0);
+    owner_.session().ReplyWithDirectHandle(request, std::exchange(handle_, 0), entry_attributes ? &entry : nullptr);
+    return {};
+  }
+
+ private:
+  LiveFileSystem& owner_;
+  InodeId inode_;
+  bool is_writable_;
+  uint64_t handle_;
+  OpenFile* file_ = nullptr;
+};
+
+std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
+  const auto found = open_files_.find(InodeId(node));
+  return found != open_files_.end() ? found->second : nullptr;
+}
+
+Task<> LiveFileSystem::DrainWrites(fuse_ino_t node) {
+  if (const auto file = FindOpenFile(node)) co_await file->DrainWrites();
+}
+
+Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
+                                    fuse_file_info file) {
+  CreateInode creation = MakeCreation(request, directory, name, mode);
+  creation.is_open_for_writing = IsWritable(file.flags);
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    const Result<Attributes> created = co_await MutateInode(creation);
+    if (created.ok()) {
+      PendingHandle handle(*this, created->inode, file.flags);
+      if (creation.is_open_for_writing) handle.file().MarkUnfinished();
+      co_return handle.Reply(request, *created);
+    }
+    if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
+
+    // Another host has created the name since the kernel's lookup.
+    const auto existing = co_await client_.reader().Ask(LookupQuery{InodeId(directory), name});
+    if (existing.code() == ErrorCode::kNotFound) continue;
+    ROWAN_CO_RETURN_IF_ERROR(existing);
+    // The kernel checks no permissions after CREATE. After ESTALE it repeats the path walk, with all its checks.
+    if (!S_ISREG(existing->mode) || !IsOpenAllowedByMode(request, *existing, file.flags)) break;
+    co_return co_await OpenExisting(request, existing->inode, file.flags, *existing);
+  }
+  co_return MakeError(ErrorCode::kStale);
+}
+
+// The kernel has just fetched the attributes for its permission check, so a plain open needs no round trip.
+Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  return OpenExisting(request, InodeId(node), file.flags, std::nullopt);
+}
+
+Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int flags,
+                                          std::optional<Attributes> entry_attributes) {
+  PendingHandle handle(*this, inode, flags);
+  if ((flags & O_TRUNC) != 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await handle.file().Truncate(IsWritable(flags), IsCallerPrivileged(request)));
+    if (entry_attributes) entry_attributes->size = 0;
+  }
+  co_return handle.Reply(request, entry_attributes);
+}
+
+Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
+                                   fuse_file_info file) {
+  const size_t size = data.size();
+  // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
+  const WriteData write{InodeId(node), static_cast<uint64_t>(offset), !file.writepage && (file.flags & O_APPEND) != 0};
+  const bool is_deferred = uses_write_back_ && !file.writepage && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
+  const auto open_file = FindOpenFile(node);
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), IsCallerPrivileged(request), is_deferred));
+  fuse_reply_write(request, size);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                                      fuse_file_info) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(ErrorCode::kNotSupported);
+  const auto open_file = FindOpenFile(node);
+  co_await open_file->DrainWrites();
+  co_await open_file->BeginChange();
+  co_return co_await MutateAndReply(
+      request, AllocateRange{.inode = InodeId(node),
+                             .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
+                             .punches_hole = (mode & kZeroingModes) != 0,
+                             .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0});
+}
+
+Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info,
+                                           fuse_ino_t target, off_t target_offset, fuse_file_info, size_t length,
+                                           int /*flags*/) {
+  const auto target_file = FindOpenFile(target);
+  co_await DrainWrites(source);
+  co_await target_file->DrainWrites();
+  co_await target_file->BeginChange();
+  const CopyRange copy{.source_inode = InodeId(source),
+                       .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
+                       .target_inode = InodeId(target),
+                       .target_offset = static_cast<uint64_t>(target_offset)};
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
+  fuse_reply_write(request, result.range.length);
+  co_return Status{};
+}
+
+// FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
+Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  const auto open_file = FindOpenFile(node);
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->ReleaseProcessLocks(file.lock_owner));
+  co_return co_await Sync(request, node, 0, file);
+}
+
+Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info) {
+  const auto open_file = FindOpenFile(node);
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Flush());
+  co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  co_await RemoveHandle(InodeId(node), file.fh, IsWritable(file.flags));
+  co_return ReplySuccess(request);
+}
+
+Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle, bool is_writable) {
+  const auto file = FindOpenFile(inode.value());
+  co_await file->RemoveHandle(handle, is_writable);
+  if (!file->has_handles()) open_files_.erase(inode);
+}
+
+Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file,
+                                           struct flock range) {
+  const auto open_file = FindOpenFile(node);
+  ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict,
+                            co_await open_file->TestLock(ConvertToFileLock(range, file.lock_owner)));
+  range = ConvertToFlock(conflict);
+  fuse_reply_lock(request, &range);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
+                                          int waits) {
+  return AcquireLock(request, node, file.fh, ConvertToFileLock(range, file.lock_owner), waits != 0);
+}
+
+Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) {
+  const FileLock lock{.type = (operation & LOCK_SH) != 0   ? LockType::kShared
+                              : (operation & LOCK_EX) != 0 ? LockType::kExclusive
+                                                           : LockType::kUnlocked,
+                      .is_flock = true,
+                      .owner = file.lock_owner,
+                      .process_id = static_cast<uint32_t>(fuse_req_ctx(request)->pid)};
+  return AcquireLock(request, node, file.fh, lock, (operation & LOCK_NB) == 0);
+}
+
+Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
+                                         bool waits) {
+  const auto open_file = FindOpenFile(node);
+  while (true) {
+    const Status status = co_await open_file->SetLock(lock, handle);
+    if (status.ok()) co_return ReplySuccess(request);
+    if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; }));
+  }
+}
+
+Task<Status> LiveFileSystem::Shutdown(FuseSession::EndCause cause) {
+  co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
+  handle_removals_.Cancel();
+  std::vector<Task<Status>> flushes;
+  for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
+  for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
+  if (cause == FuseSession::EndCause::kUnmounted) {
+    TaskGroup closes;
+    for (const auto& [inode, file] : open_files_) closes.Spawn(file->Finish());
+    co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
+  }
+  co_return Status{};
+}
+
+}  // namespace rowan

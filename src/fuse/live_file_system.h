@@ -1,0 +1,83 @@
+// A live volume. A FUSE node id is the inode id. Neither the kernel nor this class caches names, attributes or data, so
+// every answer is a fresh read (I5); only mmap and splice go through the page cache, which each open empties.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "fuse/file_system.h"
+#include "fuse/open_file.h"
+
+namespace rowan {
+
+class LiveFileSystem final : public FileSystem {
+ public:
+  static constexpr unsigned kCapabilities = FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
+                                            FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
+
+  LiveFileSystem(FuseSession& session, VolumeClient& client, bool uses_write_back);
+  ~LiveFileSystem() override;
+
+  fuse_lowlevel_ops GetOperations() const override;
+  // Commits the queued writes after the session has ended. Files that were still open stay unfinished.
+  Task<Status> Shutdown(FuseSession::EndCause cause);
+
+ private:
+  // Removes its handle unless the kernel has received it.
+  class PendingHandle;
+
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  std::vector<InodeId> ListHeldInodes();
+  void HoldBriefly(InodeId inode);
+  std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
+  Task<> DrainWrites(fuse_ino_t node);
+  Task<Result<Attributes>> MutateInode(Operation operation);
+  Task<Status> MutateAndReply(fuse_req_t request, Operation operation);
+  Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
+
+  // Names and attributes: live_file_system.cc.
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask, fuse_file_info file);
+  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> MakeNode(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, dev_t device);
+  Task<Status> MakeDirectory(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode);
+  Task<Status> MakeSymlink(fuse_req_t request, std::string target, fuse_ino_t directory, std::string name);
+  Task<Status> MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name);
+  template <bool kIsDirectory>
+  Task<Status> Remove(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
+                      fuse_ino_t target_directory, std::string target_name, unsigned flags);
+  Task<Status> WriteXattr(fuse_req_t request, fuse_ino_t node, std::string name, std::string value, int flags);
+  Task<Status> RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name);
+
+  // Open files: live_file_handlers.cc.
+  Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
+  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> OpenExisting(fuse_req_t request, InodeId inode, int flags, std::optional<Attributes> entry_attributes);
+  Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
+  Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
+  Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
+                             fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
+                             int flags);
+  Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
+  Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<> RemoveHandle(InodeId inode, uint64_t handle, bool is_writable);
+  Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range);
+  Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range, int waits);
+  Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation);
+  Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
+
+  VolumeClient& client_;
+  bool uses_write_back_;
+  Semaphore write_back_memory_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
+  uint64_t last_handle_ = 0;
+  // Files that a path walk has reached, and that an open may follow. Oldest first.
+  std::deque<std::pair<TimePoint, InodeId>> recent_inodes_;
+  TaskGroup handle_removals_;
+};
+
+}  // namespace rowan
