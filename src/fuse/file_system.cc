@@ -3,13 +3,6 @@
 #include "fuse/replies.h"
 
 namespace rowan {
-namespace {
-
-constexpr uint64_t kUsageBlockBytes = 4 * kKiB;
-// Inodes have no limit, but programs read 0 as a full file system.
-constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
-
-}  // namespace
 
 fuse_lowlevel_ops FileSystem::GetOperations() const {
   return {.readlink = kCallback<&FileSystem::ReadSymlink>,
@@ -81,20 +74,7 @@ Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset,
 Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->Ask(GetUsageQuery{}));
-  uint64_t free_bytes = usage.cluster_available_bytes;
-  if (usage.quota_bytes != 0) {
-    free_bytes = std::min(free_bytes, usage.quota_bytes - std::min(usage.quota_bytes, usage.used_bytes));
-  }
-  const struct statvfs reply{.f_bsize = kUsageBlockBytes,
-                             .f_frsize = kUsageBlockBytes,
-                             .f_blocks = (usage.used_bytes + free_bytes) / kUsageBlockBytes,
-                             .f_bfree = free_bytes / kUsageBlockBytes,
-                             .f_bavail = free_bytes / kUsageBlockBytes,
-                             .f_files = usage.inode_count + kReportedFreeInodeCount,
-                             .f_ffree = kReportedFreeInodeCount,
-                             .f_namemax = kMaxNameBytes};
-  fuse_reply_statfs(request, &reply);
-  co_return Status{};
+  co_return ReplyUsage(request, usage);
 }
 
 }  // namespace rowan

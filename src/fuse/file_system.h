@@ -40,12 +40,6 @@ class FileSystem {
     co_return co_await location.reader->Ask(std::move(query));
   }
 
-  // Converts to the libfuse callback that starts the member function `kHandler`, with copies of its arguments.
-  template <auto kHandler, RequestKind kKind = RequestKind::kQuery>
-  static constexpr auto kCallback = [](fuse_req_t request, auto... arguments) {
-    StartHandler(kHandler, kKind, request, CopyArgument(arguments)...);
-  };
-
   template <typename Derived, typename... Parameters, typename... Arguments>
   static void StartHandler(Task<Status> (Derived::*handler)(fuse_req_t, Parameters...), RequestKind kind,
                            fuse_req_t request, Arguments&&... arguments) {
@@ -54,10 +48,6 @@ class FileSystem {
     session.StartHandler(request, kind, (self.*handler)(request, std::forward<Arguments>(arguments)...));
   }
 
-  FuseSession& session() const { return session_; }
-  Runtime& runtime() const { return session_.runtime(); }
-
- private:
   // libfuse's pointers are valid only during the callback.
   template <typename T>
   static auto CopyArgument(T argument) {
@@ -70,6 +60,15 @@ class FileSystem {
     }
   }
 
+  // Converts to the libfuse callback that starts the member function `kHandler`, with copies of its arguments.
+  template <auto kHandler, RequestKind kKind = RequestKind::kQuery>
+  static constexpr auto kCallback =
+      [](fuse_req_t request, auto... arguments) { StartHandler(kHandler, kKind, request, CopyArgument(arguments)...); };
+
+  FuseSession& session() const { return session_; }
+  Runtime& runtime() const { return session_.runtime(); }
+
+ private:
   Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);

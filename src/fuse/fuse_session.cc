@@ -21,8 +21,8 @@ namespace {
 
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. It is newer than Debian 12's <linux/fuse.h>.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
-constexpr unsigned kCommonCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
-                                         FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
+constexpr unsigned kCommonCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr size_t kReadAheadBytes = kMiB;
 // The event loop gets a turn after this much input, so that replies are not starved.
@@ -38,13 +38,14 @@ void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arg
 }
 
 Status CheckMountPoint(const std::string& path) {
-  struct statx status {};
+  struct statx status{};
   const auto read_status = [&] { return statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status) == 0; };
   // ENOTCONN is the mount of a process that was killed.
   if (!read_status() && (errno != ENOTCONN || umount2(path.c_str(), MNT_DETACH) != 0 || !read_status())) {
     return MakeSystemError(errno, fmt::format("cannot use mount point {:?}", path));
   }
-  if (!S_ISDIR(status.stx_mode)) return MakeError(ErrorCode::kNotDirectory, "mount point {:?} is not a directory", path);
+  if (!S_ISDIR(status.stx_mode))
+    return MakeError(ErrorCode::kNotDirectory, "mount point {:?} is not a directory", path);
   if (access("/dev/fuse", R_OK | W_OK) != 0) return MakeSystemError(errno, "cannot open /dev/fuse");
   return {};
 }
@@ -58,7 +59,7 @@ std::string FormatMountOptions(const FuseOptions& options) {
 
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
 void RaiseReadAhead(const std::string& mount_point) {
-  struct statx status {};
+  struct statx status{};
   if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", status.stx_dev_major, status.stx_dev_minor))
       << kReadAheadBytes / kKiB;
@@ -119,8 +120,9 @@ Status FuseSession::Mount() {
     return MakeError(ErrorCode::kIoError, "cannot mount on {:?}", options_.mount_point);
   }
   const int descriptor = fuse_session_fd(session);
-  const fuse_custom_io io{.writev = WriteReply,
-                          .read = [](int source, void* buffer, size_t size, void*) { return read(source, buffer, size); }};
+  const fuse_custom_io io{.writev = WriteReply, .read = [](int source, void* buffer, size_t size, void*) {
+                            return read(source, buffer, size);
+                          }};
   if (fuse_session_custom_io(session, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
     return MakeSystemError(errno, "cannot configure /dev/fuse");
   }

@@ -1,9 +1,9 @@
 #include "fuse/immutable_file_system.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cerrno>
+
+#include "base/checksum.h"
 
 namespace rowan {
 
@@ -32,7 +32,8 @@ Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader
 
 void ImmutableFileSystem::SetRoot(const Attributes& attributes, const NodeKey& key,
                                   std::shared_ptr<ViewReader> reader) {
-  nodes_[FUSE_ROOT_ID] = {.key = key, .attributes = attributes, .lookup_count = 1, .reader = reader, .readers = {reader}};
+  nodes_[FUSE_ROOT_ID] = {
+      .key = key, .attributes = attributes, .lookup_count = 1, .reader = reader, .readers = {reader}};
 }
 
 // A lookup in the root is about to follow, so its listing is fetched in the same round trip.
@@ -49,7 +50,7 @@ ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& di
 
 fuse_ino_t ImmutableFileSystem::GetNodeId(const NodeKey& key) const {
   // Probing resolves collisions. The top bit is clear for programs that treat inode numbers as signed.
-  for (fuse_ino_t id = XXH3_64bits(key.data(), sizeof(key)) >> 1;; ++id) {
+  for (fuse_ino_t id = ComputeChecksum({reinterpret_cast<const char*>(key.data()), sizeof(key)}) >> 1;; ++id) {
     const Node* node = FindNode(id);
     if (id > FUSE_ROOT_ID && (node == nullptr || node->key == key)) return id;
   }

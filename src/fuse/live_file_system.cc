@@ -14,9 +14,6 @@ namespace {
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
 constexpr size_t kMaxWriteBackBytes = 64 * kMiB;
-// An open that comes later than this after its lookup may get ESTALE, upon which the kernel repeats the path walk.
-constexpr Duration kRecentInodeHoldTime = 5s;
-constexpr size_t kMaxRecentInodeCount = 8192;
 constexpr auto kMutation = RequestKind::kMutation;
 
 }  // namespace
@@ -74,25 +71,19 @@ Task<Result<FileSystem::InodeLocation>> LiveFileSystem::LocateInode(fuse_ino_t n
   co_return InodeLocation{{std::shared_ptr<void>(), &client_.reader()}, InodeId(node)};
 }
 
-std::vector<InodeId> LiveFileSystem::ListHeldInodes() {
-  const TimePoint oldest_time = runtime().Now() - kRecentInodeHoldTime;
-  while (!recent_inodes_.empty() && recent_inodes_.front().first < oldest_time) recent_inodes_.pop_front();
+// The client gives up an unlinked inode one renewal interval after it has learned of the unlink, which covers the time
+// from a lookup to its open. A slower open gets ESTALE, upon which the kernel repeats the path walk.
+std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
   std::vector<InodeId> inodes;
-  for (const auto& [time, inode] : recent_inodes_) inodes.push_back(inode);
   for (const auto& [inode, file] : open_files_) inodes.push_back(inode);
   std::ranges::sort(inodes);
-  inodes.erase(std::ranges::unique(inodes).begin(), inodes.end());
   return inodes;
-}
-
-void LiveFileSystem::HoldBriefly(InodeId inode) {
-  if (recent_inodes_.size() == kMaxRecentInodeCount) recent_inodes_.pop_front();
-  recent_inodes_.emplace_back(runtime().Now(), inode);
 }
 
 Task<Result<Attributes>> LiveFileSystem::MutateInode(Operation operation) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(std::move(operation)));
-  if (!result.attributes) co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
+  if (!result.attributes)
+    co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
   co_return *result.attributes;
 }
 
@@ -110,7 +101,6 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
                             co_await client_.reader().Ask(LookupQuery{InodeId(directory), std::move(name)}));
-  if (!S_ISDIR(attributes.mode)) HoldBriefly(attributes.inode);
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 

@@ -4,8 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-
 #include "fuse/file_system.h"
 #include "fuse/open_file.h"
 
@@ -28,8 +26,7 @@ class LiveFileSystem final : public FileSystem {
   class PendingHandle;
 
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
-  std::vector<InodeId> ListHeldInodes();
-  void HoldBriefly(InodeId inode);
+  std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Task<> DrainWrites(fuse_ino_t node);
   Task<Result<Attributes>> MutateInode(Operation operation);
@@ -75,8 +72,6 @@ class LiveFileSystem final : public FileSystem {
   Semaphore write_back_memory_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   uint64_t last_handle_ = 0;
-  // Files that a path walk has reached, and that an open may follow. Oldest first.
-  std::deque<std::pair<TimePoint, InodeId>> recent_inodes_;
   TaskGroup handle_removals_;
 };
 

@@ -32,8 +32,6 @@ Task<> OpenFile::RemoveHandle(uint64_t handle, bool is_writable) {
       }
     }
   }
-  // Earlier than the last handle is removed, so that reopening a file whose locks were lost makes it writable again.
-  if (handle_count_ == 1) client_.ForgetLocks(inode_);
   if (is_writable && --writable_handle_count_ == 0) co_await Finish();
   if (--handle_count_ == 0) client_.ForgetLocks(inode_);
 }

@@ -15,6 +15,9 @@ constexpr blksize_t kPreferredFileIoBytes = 256 * kKiB;
 constexpr blksize_t kPreferredDirectoryIoBytes = 32 * kKiB;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr size_t kMinDirectoryEntryBytes = 32;
+constexpr uint64_t kUsageBlockBytes = 4 * kKiB;
+// Inodes have no limit, but programs read 0 as a full file system.
+constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
 
 }  // namespace
 
@@ -29,7 +32,7 @@ WallTime ConvertToWallTime(const timespec& time) {
 }
 
 struct stat ConvertToStat(const Attributes& attributes, fuse_ino_t node) {
-  struct stat status {};
+  struct stat status{};
   status.st_ino = node;
   status.st_mode = attributes.mode;
   status.st_nlink = attributes.link_count;
@@ -84,6 +87,23 @@ Status ReplyXattr(fuse_req_t request, std::string_view value, size_t capacity) {
   } else {
     fuse_reply_buf(request, value.data(), value.size());
   }
+  return {};
+}
+
+Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage) {
+  uint64_t free_bytes = usage.cluster_available_bytes;
+  if (usage.quota_bytes != 0) {
+    free_bytes = std::min(free_bytes, usage.quota_bytes - std::min(usage.quota_bytes, usage.used_bytes));
+  }
+  const struct statvfs reply{.f_bsize = kUsageBlockBytes,
+                             .f_frsize = kUsageBlockBytes,
+                             .f_blocks = (usage.used_bytes + free_bytes) / kUsageBlockBytes,
+                             .f_bfree = free_bytes / kUsageBlockBytes,
+                             .f_bavail = free_bytes / kUsageBlockBytes,
+                             .f_files = usage.inode_count + kReportedFreeInodeCount,
+                             .f_ffree = kReportedFreeInodeCount,
+                             .f_namemax = kMaxNameBytes};
+  fuse_reply_statfs(request, &reply);
   return {};
 }
 

@@ -8,7 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/status.h"
-#include "rpc/schema/file_types.h"
+#include "rpc/schema/query.h"
 
 namespace rowan {
 
@@ -26,6 +26,7 @@ Status ReplySuccess(fuse_req_t request);
 Status ReplyEntry(fuse_req_t request, const fuse_entry_param& entry);
 Status ReplyAttributes(fuse_req_t request, const Attributes& attributes, fuse_ino_t node, double cache_timeout);
 Status ReplyData(fuse_req_t request, const BufferList& data);
+Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage);
 // A `capacity` of 0 asks for the size only.
 Status ReplyXattr(fuse_req_t request, std::string_view value, size_t capacity);
 

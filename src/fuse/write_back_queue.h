@@ -8,6 +8,7 @@
 #include <list>
 #include <vector>
 
+#include "base/buffer.h"
 #include "rpc/schema/mutation.h"
 #include "runtime/synchronization.h"
 

@@ -1,6 +1,7 @@
 #include "runtime/synchronization.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace rowan {
 
@@ -41,6 +42,14 @@ Task<bool> WaitUntil(Runtime& runtime, WaitQueue& queue, TimePoint deadline) {
   const Timer timer(runtime, deadline, [&awaiter] { awaiter.Schedule(); });
   co_await awaiter;
   co_return runtime.Now() < deadline;
+}
+
+Task<> JoinWithTimeout(Runtime& runtime, TaskGroup& group, Duration timeout) {
+  const auto join = [](TaskGroup& joined) -> Task<Status> {
+    co_await joined.Join();
+    co_return Status{};
+  };
+  std::ignore = co_await RunWithTimeout(runtime, timeout, join(group));
 }
 
 Task<> Backoff::Wait() {

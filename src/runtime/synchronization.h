@@ -119,6 +119,9 @@ Task<T> RunWithTimeout(Runtime& runtime, Duration timeout, Task<T> task) {
   co_return MakeError(ErrorCode::kOutcomeUnknown, "timeout after {:g} s", ConvertToSeconds(timeout));
 }
 
+// Waits until no task of `group` is left, or for `timeout`. It cancels nothing.
+Task<> JoinWithTimeout(Runtime& runtime, TaskGroup& group, Duration timeout);
+
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>
 Task<std::vector<T>> RunAll(std::vector<Task<T>> tasks) {

@@ -1,0 +1,45 @@
+// The process trees for which `current` is pinned. The root of each is a child subreaper, so every descendant keeps it
+// as an ancestor, also after setsid or a double fork. A pin ends when its root exits.
+#pragma once
+
+#include <sys/ioctl.h>
+#include <sys/types.h>
+
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/lru_cache.h"
+#include "base/status.h"
+#include "runtime/file_descriptor.h"
+
+namespace rowan {
+
+// On the directory releases/N: pins that release for the calling process and its descendants.
+inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
+
+class ProcessPins {
+ public:
+  ProcessPins();
+
+  Status AddPin(pid_t root_id, ReleaseNumber release);
+  // The release of the nearest pinned ancestor, or ReleaseNumber().
+  ReleaseNumber FindPinnedRelease(pid_t thread_id);
+  std::vector<ReleaseNumber> ListPinnedReleases();
+
+ private:
+  struct Binding {
+    // /proc/PID, which keeps naming the same thread when its id is reused.
+    FileDescriptor directory;
+    ReleaseNumber release;
+
+    bool IsAlive() const;
+  };
+
+  ReleaseNumber SearchAncestors(pid_t thread_id) const;
+
+  std::map<pid_t, Binding> pins_;
+  LruCache<pid_t, Binding> known_threads_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,207 @@
+#include "fuse/release_file_system.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace rowan {
+namespace {
+
+constexpr const char* kCurrentName = "current";
+constexpr const char* kReleaseListName = "releases";
+constexpr uint64_t kFirstCookie = DirectoryReply::kParentOffset + 1;
+// Covers the rest of a path walk that has just resolved `current`.
+constexpr Duration kLookupHoldTime = 2s;
+// An invalidation costs the users of a release their idle cached files, so it is repeated ever more rarely.
+constexpr Duration kMinInvalidationInterval = 1s;
+constexpr Duration kMaxInvalidationInterval = 30s;
+// Gives the kernel time to send its FORGET.
+constexpr Duration kForgetDelay = 100ms;
+
+std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}", kReleaseListName, number); }
+
+// A link count of 1 tells find(1) that the number of subdirectories is unknown.
+Attributes MakeAttributes(uint32_t mode, WallTime time, uint64_t size = 0) {
+  return {
+      .mode = mode, .link_count = 1, .size = size, .access_time = time, .modification_time = time, .change_time = time};
+}
+
+Attributes MakeDirectoryAttributes(WallTime time) { return MakeAttributes(S_IFDIR | 0555, time); }
+
+}  // namespace
+
+ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites)
+    : ImmutableFileSystem(session), client_(client), sites_(sites), mount_time_(runtime().GetWallTime()) {
+  SetRoot(MakeDirectoryAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
+  client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
+}
+
+ReleaseFileSystem::~ReleaseFileSystem() {
+  client_.SetUsedReleaseLister([](const auto&) { return std::vector<ReleaseNumber>(); });
+}
+
+fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
+  fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
+    StartHandler(&ReleaseFileSystem::PinRelease, RequestKind::kQuery, request, node, command);
+  };
+  return operations;
+}
+
+ReleaseFileSystem::NodeKey ReleaseFileSystem::MakeKey(NodeKind kind, ReleaseNumber release) {
+  return {0, static_cast<uint64_t>(kind), release.value()};
+}
+
+auto ReleaseFileSystem::DescribeNode(fuse_ino_t id) const -> std::optional<std::pair<NodeKind, ReleaseNumber>> {
+  const Node* node = FindNode(id);
+  if (node == nullptr || node->key[0] != 0) return std::nullopt;
+  return std::pair(static_cast<NodeKind>(node->key[1]), ReleaseNumber(node->key[2]));
+}
+
+Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  const auto description = DescribeNode(directory);
+  if (!description) co_return co_await ImmutableFileSystem::Lookup(request, directory, std::move(name));
+  const auto [kind, number] = *description;
+  if (kind == NodeKind::kReleaseList) co_return co_await LookUpRelease(request, directory, std::move(name));
+  if (kind == NodeKind::kRelease) co_return co_await LookUpVolume(request, directory, number, std::move(name));
+  if (name == kCurrentName) co_return co_await LookUpCurrent(request);
+  if (name != kReleaseListName) co_return ReplyAbsent(request);
+  co_return ReplyEntry(
+      request, AddLookup(directory, MakeKey(NodeKind::kReleaseList), MakeDirectoryAttributes(mount_time_), nullptr));
+}
+
+Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
+  ReleaseNumber number = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid);
+  if (!number) {
+    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
+  }
+  releases_[number].last_lookup_time = runtime().Now();
+  const Attributes attributes = MakeAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
+  fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
+  entry.entry_timeout = 0;
+  co_return ReplyEntry(request, entry);
+}
+
+// An absent release may appear later, so the kernel must not cache that answer.
+Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
+  const ReleaseNumber number(value);
+  if (!IsKnownToKernel(number)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Release release, co_await client_.GetRelease(number));
+    releases_[number].release = std::move(release);
+    releases_[number].last_lookup_time = runtime().Now();
+  }
+  const Attributes attributes = MakeDirectoryAttributes(releases_.at(number).release->creation_time);
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));
+}
+
+Task<Status> ReleaseFileSystem::LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number,
+                                             std::string name) {
+  const auto& volumes = releases_.at(number).release->volumes;
+  const auto volume = std::ranges::find(volumes, name, &ReleasedVolume::name);
+  if (volume == volumes.end()) co_return ReplyAbsent(request);
+  const auto reader = std::make_shared<ViewReader>(sites_, volume->view);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
+  const NodeKey key = MakeDirectoryKey(reader->view().volume, kRootInode, number);
+  co_return ReplyEntry(request, AddLookup(directory, key, attributes, reader));
+}
+
+Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
+  const auto description = DescribeNode(directory);
+  if (!description) co_return co_await ImmutableFileSystem::ListDirectory(directory, std::move(reply));
+  const auto [kind, number] = *description;
+  if (kind == NodeKind::kReleaseList) co_return co_await ListReleases(directory, std::move(reply));
+  std::vector<std::tuple<std::string, NodeKey, mode_t>> entries;
+  if (kind == NodeKind::kRoot) {
+    entries = {{kCurrentName, MakeKey(NodeKind::kCurrentLink), S_IFLNK},
+               {kReleaseListName, MakeKey(NodeKind::kReleaseList), S_IFDIR}};
+  } else {
+    for (const ReleasedVolume& volume : releases_.at(number).release->volumes) {
+      entries.emplace_back(volume.name, MakeDirectoryKey(volume.view.volume, kRootInode, number), S_IFDIR);
+    }
+  }
+  for (uint64_t cookie = std::max(kFirstCookie, reply.GetStartCookie() + 1); cookie - kFirstCookie < entries.size();
+       ++cookie) {
+    const auto& [name, key, mode] = entries[cookie - kFirstCookie];
+    if (!reply.AddWithoutLookup(name, GetNodeId(key), mode, cookie)) break;
+  }
+  co_return reply.Send();
+}
+
+Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryReply reply) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ReleaseNumber> numbers, co_await client_.ListReleases());
+  for (const ReleaseNumber number : numbers) {
+    const uint64_t cookie = kFirstCookie + number.value();
+    if (cookie <= reply.GetStartCookie()) continue;
+    const fuse_ino_t node = GetNodeId(MakeKey(NodeKind::kRelease, number));
+    if (!reply.AddWithoutLookup(std::to_string(number.value()), node, S_IFDIR, cookie)) break;
+  }
+  // The kernel caches every listing of this mount, and starts to use one at the empty reply that ends it. This is the
+  // one directory that changes, so its cached pages are dropped first.
+  if (reply.empty()) co_await session().InvalidateContent(directory);
+  co_return reply.Send();
+}
+
+Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
+  const auto description = DescribeNode(node);
+  if (!description) co_return co_await ImmutableFileSystem::ReadSymlink(request, node);
+  fuse_reply_readlink(request, FormatLinkTarget(description->second).c_str());
+  co_return Status{};
+}
+
+Task<Status> ReleaseFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  co_return DescribeNode(node) ? ReplyUsage(request, {}) : co_await ImmutableFileSystem::GetUsage(request, node);
+}
+
+Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command) {
+  const auto description = DescribeNode(node);
+  if (command != kPinReleaseIoctl || !description || description->first != NodeKind::kRelease) {
+    fuse_reply_err(request, ENOTTY);
+    co_return Status{};
+  }
+  ROWAN_CO_RETURN_IF_ERROR(pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
+  fuse_reply_ioctl(request, 0, nullptr, 0);
+  co_return Status{};
+}
+
+bool ReleaseFileSystem::IsKnownToKernel(ReleaseNumber number) const {
+  return FindNode(GetNodeId(MakeKey(NodeKind::kRelease, number))) != nullptr;
+}
+
+std::vector<ReleaseNumber> ReleaseFileSystem::ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases) {
+  const TimePoint now = runtime().Now();
+  const std::vector<ReleaseNumber> pinned_releases = pins_.ListPinnedReleases();
+  const auto contains = [](const auto& numbers, ReleaseNumber number) {
+    return std::ranges::count(numbers, number) > 0;
+  };
+  std::erase_if(releases_, [&](const auto& entry) {
+    const auto& [number, use] = entry;
+    return !IsKnownToKernel(number) && !contains(pinned_releases, number) &&
+           now > use.last_lookup_time + kLookupHoldTime;
+  });
+  std::vector<ReleaseNumber> used_releases;
+  for (auto& [number, use] : releases_) {
+    used_releases.push_back(number);
+    if (!contains(retiring_releases, number) || contains(pinned_releases, number) || now < use.next_invalidation_time) {
+      continue;
+    }
+    use.invalidation_interval =
+        std::clamp(2 * use.invalidation_interval, kMinInvalidationInterval, kMaxInvalidationInterval);
+    use.next_invalidation_time = now + use.invalidation_interval;
+    invalidations_.Spawn(DropIdleEntries(number));
+  }
+  return used_releases;
+}
+
+Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
+  co_await session().InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
+  co_await runtime().Sleep(kForgetDelay);
+  if (!IsKnownToKernel(number)) co_return;
+  // It is in use. Until it is looked up again, the kernel shows it as deleted to getcwd and in /proc.
+  const std::string path = fmt::format("{}/{}", session().options().mount_point, FormatLinkTarget(number));
+  co_await session().runtime().RunBlocking([path] { access(path.c_str(), F_OK); });
+}
+
+}  // namespace rowan

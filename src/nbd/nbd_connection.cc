@@ -1,0 +1,149 @@
+#include "nbd/nbd_connection.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/log.h"
+
+namespace rowan::nbd {
+namespace {
+
+constexpr size_t kMaxConnectionBytes = 2 * kMaxPayloadBytes;
+// Bounds the number of requests in flight, and covers a reply without data.
+constexpr size_t kMinRequestCostBytes = 64 * kKiB;
+constexpr Duration kNegotiationTimeout = 60s;
+
+// A request above kMaxIoBytes becomes several, each of which is atomic.
+std::vector<ByteRange> SplitRange(ByteRange range) {
+  std::vector<ByteRange> parts;
+  for (uint64_t done = 0; done < range.length; done += kMaxIoBytes) {
+    parts.push_back({range.offset + done, std::min<uint64_t>(range.length - done, kMaxIoBytes)});
+  }
+  return parts;
+}
+
+}  // namespace
+
+NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket)
+    : runtime_(runtime), client_(client), stream_(runtime, std::move(socket)), memory_(kMaxConnectionBytes) {}
+
+Task<Status> NbdConnection::Serve(Export served) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await client_.reader().Ask(GetAttributesQuery{kRootInode}));
+  served.size = file.size;
+  Negotiation negotiation(std::move(served));
+  ROWAN_CO_RETURN_IF_ERROR(co_await RunWithTimeout(runtime_, kNegotiationTimeout, Negotiate(negotiation)));
+  if (negotiation.state() == Negotiation::State::kAborted) co_return Status{};
+  agreement_ = negotiation.agreement();
+  ROWAN_CO_RETURN_IF_ERROR(co_await ReceiveRequests());
+  co_await tasks_.Join();
+  co_return Status{};
+}
+
+Task<Status> NbdConnection::Negotiate(Negotiation& negotiation) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Write(Buffer::Copy(Negotiation::EncodeGreeting())));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer flags, co_await stream_.ReadBuffer(sizeof(uint32_t)));
+  ROWAN_CO_RETURN_IF_ERROR(negotiation.AcceptClientFlags(Unpacker(flags.view()).Read<uint32_t>()));
+  while (negotiation.state() == Negotiation::State::kNegotiating) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer header_bytes, co_await stream_.ReadBuffer(kOptionHeaderBytes));
+    ROWAN_CO_ASSIGN_OR_RETURN(const OptionHeader header, ParseOptionHeader(header_bytes.view()));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer payload, co_await stream_.ReadBuffer(header.length));
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply, negotiation.HandleOption(header.option, payload.view()));
+    ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Write(Buffer::Copy(reply)));
+  }
+  co_return Status{};
+}
+
+// Succeeds at NBD_CMD_DISC.
+Task<Status> NbdConnection::ReceiveRequests() {
+  for (std::array<char, kRequestHeaderBytes> header{};;) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Read(header));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Request request, ParseRequest({header.data(), header.size()}));
+    if (request.command == Command::kDisconnect) co_return Status{};
+    const size_t payload_size = request.command == Command::kWrite ? request.length : 0;
+    if (const Status status = ValidateRequest(request, agreement_); !status.ok()) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Skip(payload_size));
+      QueueReply(EncodeFailure(request, agreement_, status), co_await memory_.Acquire(kMinRequestCostBytes));
+      continue;
+    }
+    const size_t data_size = request.command == Command::kRead ? request.length : payload_size;
+    Semaphore::Permit permit = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
+    ROWAN_CO_ASSIGN_OR_RETURN(Buffer payload, co_await stream_.ReadBuffer(payload_size));
+    tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(permit)));
+  }
+}
+
+Task<> NbdConnection::HandleRequest(Request request, Buffer payload, Semaphore::Permit permit) {
+  const Result<BufferList> reply = co_await Execute(request, std::move(payload));
+  if (!reply.ok()) {
+    LogWarning("NBD command {} of {} bytes at offset {} failed: {}", static_cast<uint16_t>(request.command),
+               request.length, request.offset, reply.status());
+  }
+  QueueReply(reply.ok() ? *reply : EncodeFailure(request, agreement_, reply.status()), std::move(permit));
+}
+
+Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer payload) {
+  const ByteRange range{request.offset, request.length};
+  // Every write that has been answered is durable, so a flush has nothing to wait for.
+  if (request.command == Command::kFlush || range.length == 0) co_return EncodeSuccess(request, agreement_);
+  if (request.command == Command::kRead) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await Read(range));
+    co_return EncodeSuccess(request, agreement_, data);
+  }
+  if (request.command == Command::kBlockStatus) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await client_.reader().Ask(FindDataQuery{kRootInode, range}));
+    co_return EncodeBlockStatus(request, data);
+  }
+  if (request.command == Command::kWrite) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await Write(range.offset, std::move(payload)));
+  } else {
+    // Also for NBD_CMD_FLAG_NO_HOLE: with redirect-on-write, stored zeros would reserve nothing for a later write.
+    ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(AllocateRange{kRootInode, range, /*punches_hole=*/true}));
+  }
+  co_return EncodeSuccess(request, agreement_);
+}
+
+Task<Result<BufferList>> NbdConnection::Read(ByteRange range) {
+  BufferList data;
+  if (range.length <= kMaxIoBytes) {
+    ROWAN_CO_ASSIGN_OR_RETURN(data, co_await client_.reader().Read(kRootInode, range));
+  } else {
+    std::vector<Task<Result<BufferList>>> reads;
+    for (const ByteRange part : SplitRange(range)) reads.push_back(client_.reader().Read(kRootInode, part));
+    for (const Result<BufferList>& part : co_await RunAll(std::move(reads))) {
+      ROWAN_CO_RETURN_IF_ERROR(part);
+      data.Append(*part);
+    }
+  }
+  if (data.size() != range.length) co_return MakeError(ErrorCode::kIoError, "the volume has become smaller");
+  co_return data;
+}
+
+Task<Status> NbdConnection::Write(uint64_t offset, Buffer payload) {
+  if (payload.size() <= kMaxIoBytes) {
+    co_return (co_await client_.Write({kRootInode, offset}, std::move(payload))).status();
+  }
+  std::vector<Task<Result<MutationResult>>> writes;
+  for (const ByteRange part : SplitRange({offset, payload.size()})) {
+    writes.push_back(client_.Write({kRootInode, part.offset}, payload.Slice(part.offset - offset, part.length)));
+  }
+  for (const auto& result : co_await RunAll(std::move(writes))) ROWAN_CO_RETURN_IF_ERROR(result);
+  co_return Status{};
+}
+
+// The sender starts after the tasks that are ready now, so the replies of one batch share a system call.
+void NbdConnection::QueueReply(const BufferList& reply, Semaphore::Permit permit) {
+  replies_.Append(reply);
+  reply_permits_.push_back(std::move(permit));
+  if (!std::exchange(is_sending_, true)) tasks_.Spawn(SendReplies());
+}
+
+// A failed write means that the client is gone, which ReceiveRequests notices.
+Task<> NbdConnection::SendReplies() {
+  while (!replies_.empty()) {
+    const auto permits = std::exchange(reply_permits_, {});
+    std::ignore = co_await stream_.Write(std::exchange(replies_, {}));
+  }
+  is_sending_ = false;
+}
+
+}  // namespace rowan::nbd

@@ -1,0 +1,99 @@
+#include "nbd/nbd_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <cerrno>
+
+#include "base/log.h"
+#include "nbd/nbd_connection.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxConnectionCount = 128;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+FileDescriptor CreateSocket() { return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+Status RemoveStaleSocket(const std::string& path, const sockaddr_un& address) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return {};
+  if (!S_ISSOCK(status.st_mode)) return MakeError(ErrorCode::kAlreadyExists, "{:?} exists and is not a socket", path);
+  if (connect(CreateSocket().get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 ||
+      errno != ECONNREFUSED) {
+    return MakeError(ErrorCode::kBusy, "socket {:?} is in use", path);
+  }
+  return unlink(path.c_str()) == 0 ? Status{} : MakeSystemError(errno, fmt::format("cannot replace {:?}", path));
+}
+
+Result<FileDescriptor> Listen(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() >= sizeof(address.sun_path)) {
+    return MakeError(ErrorCode::kInvalidArgument, "socket path {:?} must have from 1 to {} bytes", path,
+                     sizeof(address.sun_path) - 1);
+  }
+  path.copy(address.sun_path, path.size());
+  ROWAN_RETURN_IF_ERROR(RemoveStaleSocket(path, address));
+  FileDescriptor listener = CreateSocket();
+  // bind gives the file the socket's mode, so it is private from the start.
+  if (!listener.is_valid() || fchmod(listener.get(), S_IRUSR | S_IWUSR) != 0 ||
+      bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0) {
+    return MakeSystemError(errno, fmt::format("cannot listen on {:?}", path));
+  }
+  return listener;
+}
+
+Task<> ServeConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, nbd::Export served) {
+  nbd::NbdConnection connection(runtime, client, std::move(socket));
+  const Status status = co_await connection.Serve(std::move(served));
+  if (!status.ok()) LogInfo("closed an NBD connection: {}", status);
+}
+
+Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options, Future<Status> ended,
+                         std::function<void()> on_ready) {
+  const Result<FileDescriptor> listener = Listen(options.socket_path);
+  if (!listener.ok()) co_return ended.Set(listener.status());
+  const absl::Cleanup remove_socket = [&] { unlink(options.socket_path.c_str()); };
+  const nbd::Export served{.name = options.export_name,
+                           .is_read_only = options.is_read_only || client.reader().view().snapshot};
+  const auto watcher = runtime.Watch(listener->get());
+  TaskGroup connections;
+  on_ready();
+  while (true) {
+    co_await watcher->WaitUntilReadable();
+    FileDescriptor socket(accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.is_valid()) {
+      if (errno != EAGAIN) co_await runtime.Sleep(kAcceptRetryDelay);
+    } else if (connections.size() == kMaxConnectionCount) {
+      LogWarning("refused an NBD connection: the limit is {}", kMaxConnectionCount);
+    } else {
+      connections.Spawn(ServeConnection(runtime, client, std::move(socket), served));
+    }
+  }
+}
+
+Task<> WaitForTermination(PosixRuntime& runtime, Future<Status> ended) {
+  co_await runtime.WaitForTerminationSignal();
+  ended.Set({});
+}
+
+}  // namespace
+
+Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options,
+                      std::function<void()> on_ready) {
+  if (!client.volume().is_block) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a file volume: use `rowan mount`",
+                        client.volume().name);
+  }
+  const Future<Status> ended;
+  TaskGroup tasks;
+  tasks.Spawn(WaitForTermination(runtime, ended));
+  tasks.Spawn(AcceptConnections(runtime, client, std::move(options), ended, std::move(on_ready)));
+  co_return co_await ended.Take();
+}
+
+}  // namespace rowan

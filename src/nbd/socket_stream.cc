@@ -1,0 +1,98 @@
+#include "nbd/socket_stream.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+
+namespace rowan::nbd {
+namespace {
+
+constexpr size_t kInputBufferBytes = 128 * kKiB;
+// A client that never lets the socket run dry must not starve the event loop.
+constexpr size_t kMaxBytesPerTurn = kMiB;
+// The kernel caps it at net.core.wmem_max.
+constexpr int kSendBufferBytes = 4 * kMiB;
+
+Status MakeDisconnectError() { return MakeError(ErrorCode::kUnavailable, "the client has disconnected"); }
+
+}  // namespace
+
+SocketStream::SocketStream(PosixRuntime& runtime, FileDescriptor socket)
+    : runtime_(runtime),
+      socket_(std::move(socket)),
+      watcher_(runtime.Watch(socket_.get())),
+      input_storage_(Buffer::Allocate(kInputBufferBytes)) {
+  setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
+}
+
+Task<Status> SocketStream::Read(std::span<char> destination) {
+  while (!destination.empty()) {
+    if (!input_.empty()) {
+      const size_t size = input_.copy(destination.data(), destination.size());
+      input_.remove_prefix(size);
+      destination = destination.subspan(size);
+    } else if (destination.size() >= kInputBufferBytes / 4) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const size_t size, co_await Receive(destination));
+      destination = destination.subspan(size);
+    } else {
+      ROWAN_CO_ASSIGN_OR_RETURN(const size_t size, co_await Receive(input_storage_.mutable_span()));
+      input_ = input_storage_.view().substr(0, size);
+    }
+  }
+  co_return Status{};
+}
+
+Task<Result<Buffer>> SocketStream::ReadBuffer(size_t size) {
+  Buffer buffer = Buffer::Allocate(size);
+  ROWAN_CO_RETURN_IF_ERROR(co_await Read(buffer.mutable_span()));
+  co_return buffer;
+}
+
+Task<Status> SocketStream::Skip(size_t size) {
+  while (size > 0) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer skipped, co_await ReadBuffer(std::min(size, kInputBufferBytes)));
+    size -= skipped.size();
+  }
+  co_return Status{};
+}
+
+Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
+  if (bytes_since_suspension_ >= kMaxBytesPerTurn) {
+    co_await runtime_.Yield();
+    bytes_since_suspension_ = 0;
+  }
+  while (true) {
+    const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
+    if (size > 0) {
+      bytes_since_suspension_ += size;
+      co_return static_cast<size_t>(size);
+    }
+    if (size == 0 || (errno != EAGAIN && errno != EINTR)) co_return MakeDisconnectError();
+    co_await watcher_->WaitUntilReadable();
+    bytes_since_suspension_ = 0;
+  }
+}
+
+Task<Status> SocketStream::Write(BufferList data) {
+  std::vector<iovec> parts;
+  parts.reserve(data.buffers().size());
+  for (const Buffer& buffer : data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  for (std::span<iovec> unsent = parts; !unsent.empty();) {
+    const msghdr message{.msg_iov = unsent.data(), .msg_iovlen = std::min<size_t>(unsent.size(), IOV_MAX)};
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0) {
+      if (errno != EAGAIN && errno != EINTR) co_return MakeDisconnectError();
+      co_await watcher_->WaitUntilWritable();
+      continue;
+    }
+    size_t size = result;
+    for (; !unsent.empty() && size >= unsent.front().iov_len; unsent = unsent.subspan(1))
+      size -= unsent.front().iov_len;
+    if (size > 0) unsent.front() = {static_cast<char*>(unsent.front().iov_base) + size, unsent.front().iov_len - size};
+  }
+  co_return Status{};
+}
+
+}  // namespace rowan::nbd

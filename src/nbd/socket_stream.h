@@ -1,0 +1,31 @@
+// A connected non-blocking socket with buffered input. One read and one write may be pending at a time.
+#pragma once
+
+#include "base/buffer.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan::nbd {
+
+class SocketStream {
+ public:
+  SocketStream(PosixRuntime& runtime, FileDescriptor socket);
+
+  // Fills `destination`. The end of the stream is kUnavailable.
+  Task<Status> Read(std::span<char> destination);
+  Task<Result<Buffer>> ReadBuffer(size_t size);
+  Task<Status> Skip(size_t size);
+  Task<Status> Write(BufferList data);
+
+ private:
+  Task<Result<size_t>> Receive(std::span<char> destination);
+
+  PosixRuntime& runtime_;
+  FileDescriptor socket_;
+  std::unique_ptr<DescriptorWatcher> watcher_;
+  Buffer input_storage_;
+  std::string_view input_;
+  size_t bytes_since_suspension_ = 0;
+};
+
+}  // namespace rowan::nbd
