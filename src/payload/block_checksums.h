@@ -13,6 +13,7 @@ inline constexpr size_t kEncodedBlockBytes = sizeof(uint64_t) + kChecksumBlockBy
 
 constexpr size_t CountBlocks(size_t size) { return (size + kChecksumBlockBytes - 1) / kChecksumBlockBytes; }
 constexpr size_t GetEncodedSize(size_t size) { return size + CountBlocks(size) * sizeof(uint64_t); }
+inline constexpr uint32_t kMaxObjectBlocks = CountBlocks(kMaxObjectBytes);
 // Requires a size that GetEncodedSize can return.
 constexpr size_t GetDecodedSize(size_t encoded_size) {
   return encoded_size - (encoded_size + kEncodedBlockBytes - 1) / kEncodedBlockBytes * sizeof(uint64_t);

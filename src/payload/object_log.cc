@@ -308,6 +308,12 @@ Result<std::vector<BucketDigest>> ObjectLog::ListBuckets(const BucketId& first, 
   return buckets;
 }
 
+Result<ObjectDigest> ObjectLog::GetBucketDigest(const BucketId& bucket) {
+  const ObjectDigest digest = state_->index.GetBucketDigest(bucket);
+  ROWAN_RETURN_IF_ERROR(status());
+  return digest;
+}
+
 ObjectDigest ObjectLog::GetGroupDigest(PlacementGroupId placement_group) const {
   return state_->index.GetGroupDigest(placement_group);
 }

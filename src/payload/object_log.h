@@ -79,6 +79,7 @@ class ObjectLog : public RangeReader {
   Result<std::vector<ObjectId>> ListBucketObjects(const BucketId& bucket);
   // Up to `limit` non-empty buckets of the placement group of `first`, from `first` on.
   Result<std::vector<BucketDigest>> ListBuckets(const BucketId& first, size_t limit);
+  Result<ObjectDigest> GetBucketDigest(const BucketId& bucket);
   // Meaningful only while status() is ok.
   ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
 

@@ -1,73 +1,191 @@
 #include "store/store_server.h"
 
-#include "payload/block_checksums.h"
-#include "payload/object_log.h"
-#include "payload/placement.h"
-#include "runtime/synchronization.h"
+#include "store/garbage_sweeper.h"
+#include "store/replicator.h"
+#include "store/scrubber.h"
 
 namespace rowan {
+namespace {
 
-struct StoreServer::State {
-  Status CheckEpoch(const PutObjectRequest& request) const {
-    const PlacementGroup* group = FindPlacementGroup(context.cluster.topology(), request.object.placement_group);
-    if (!context.cluster.is_topology_confirmed() || group == nullptr || group->epoch < request.epoch) {
-      return MakeError(ErrorCode::kUnavailable, "epoch {} is not known yet", request.epoch);
+// How long a put waits for this store to learn its epoch.
+constexpr Duration kTopologyTimeout = 1s;
+
+Status CheckListSize(const std::vector<ObjectId>& objects) {
+  if (objects.size() <= kMaxStoreListSize) return {};
+  return MakeError(ErrorCode::kTooLarge, "the request names {} objects; the limit is {}", objects.size(),
+                   kMaxStoreListSize);
+}
+
+// The request handlers, and the background work on an open log.
+class StoreService {
+ public:
+  explicit StoreService(StoreContext context) : context_(context) {}
+
+  Task<Status> Start() {
+    ROWAN_CO_RETURN_IF_ERROR(co_await replicator_.Start());
+    tasks_.Spawn(ScrubPeriodically(context_, repairer_));
+    RegisterHandlers(&StoreService::PutObject, &StoreService::ReadBlocks, &StoreService::DeleteObjects,
+                     &StoreService::InspectObjects, &StoreService::GetReplicaStates, &StoreService::ListBuckets,
+                     &StoreService::ListBucketObjects, &StoreService::PullObjects, &StoreService::CollectGarbage,
+                     &StoreService::GetStoreStatus);
+    context_.cluster.SetReportFiller([this](NodeReport& report) { FillReport(report); });
+    co_return Status();
+  }
+
+  ~StoreService() { context_.cluster.SetReportFiller({}); }
+
+ private:
+  template <typename... Handlers>
+  void RegisterHandlers(Handlers... handlers) {
+    (context_.rpc_server.Register(this, handlers), ...);
+  }
+
+  void FillReport(NodeReport& report) {
+    const ObjectLogUsage usage = context_.log.GetUsage();
+    report.capacity_bytes = usage.capacity_bytes;
+    report.used_bytes = usage.live_bytes;
+    if (const Status status = context_.log.status(); !status.ok()) report.problems.push_back(status.ToString());
+    if (usage.live_bytes >= usage.capacity_bytes - usage.capacity_bytes / 20) {
+      report.problems.push_back("the store is more than 95% full; delete data or add a store");
     }
-    return group->epoch > request.epoch ? MakeError(ErrorCode::kStaleEpoch) : Status();
+    if (const size_t count = repairer_.GetCorruptObjectCount(); count > 0) {
+      report.problems.push_back(
+          fmt::format("{} objects are corrupt and wait for an intact copy; check the disk", count));
+    }
+    replicator_.FillReport(report);
+  }
+
+  // The seal: the topology only advances, and a restarted store confirms it with the catalog, where each epoch is
+  // durable. Returns kWouldBlock if this store's topology may be behind the request's.
+  Status CheckEpoch(const PutObjectRequest& request) const {
+    const PlacementGroupId id = request.object.placement_group;
+    const PlacementGroup* group = context_.FindGroup(id);
+    if (group != nullptr && group->epoch > request.epoch) {
+      return MakeError(ErrorCode::kStaleEpoch, "placement group {} has epoch {}, not {}", id, group->epoch,
+                       request.epoch);
+    }
+    if (group == nullptr || group->epoch < request.epoch || !context_.cluster.is_topology_confirmed()) {
+      return MakeError(ErrorCode::kWouldBlock);
+    }
+    if (ContainsStore(group->stores, context_.GetSelf())) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not in placement group {}", context_.cluster.self().name, id);
   }
 
   Task<Result<Empty>> PutObject(const PeerIdentity&, PutObjectRequest request) {
-    const TimePoint deadline = context.runtime.Now() + 1s;
-    while (CheckEpoch(request).code == ErrorCode::kUnavailable) {
-      context.cluster.RequestHeartbeat();
-      if (!co_await WaitUntil(context.runtime, context.cluster.topology_changed(), deadline)) break;
+    Status epoch_status = CheckEpoch(request);
+    for (const TimePoint start_time = context_.runtime.Now(); epoch_status.code == ErrorCode::kWouldBlock;) {
+      context_.cluster.RequestHeartbeat();
+      if (!co_await WaitUntil(context_.runtime, context_.cluster.topology_changed(), start_time + kTopologyTimeout)) {
+        co_return MakeError(ErrorCode::kUnavailable, "{} cannot confirm epoch {} of placement group {}",
+                            context_.cluster.self().name, request.epoch, request.object.placement_group);
+      }
+      epoch_status = CheckEpoch(request);
     }
+    ROWAN_CO_RETURN_IF_ERROR(epoch_status);
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), PutKind::kNew));
+    // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
-    ROWAN_CO_RETURN_IF_ERROR(co_await log->PutBlocks(request.object, std::move(request.blocks), PutKind::kNew));
-    ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
+    ++put_count_;
     co_return Empty();
   }
 
   Task<Result<Buffer>> ReadBlocks(const PeerIdentity&, ReadBlocksRequest request) {
-    return log->ReadBlocks(request.object, request.first_block, request.block_count);
+    ++read_count_;
+    Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
+    if (blocks.code() == ErrorCode::kNotFound) {
+      const PlacementGroup* group = context_.FindGroup(request.object.placement_group);
+      if (group != nullptr && group->epoch > request.epoch) co_return MakeError(ErrorCode::kStaleEpoch);
+    }
+    co_return blocks;
   }
 
   Task<Result<Empty>> DeleteObjects(const PeerIdentity&, DeleteObjectsRequest request) {
-    for (const ObjectId& object : request.objects) ROWAN_CO_RETURN_IF_ERROR(log->Delete(object));
+    ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
+    for (const ObjectId& object : request.objects) ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(object));
     co_return Empty();
   }
 
   Task<Result<std::vector<CopyInfo>>> InspectObjects(const PeerIdentity&, InspectObjectsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
+    ROWAN_CO_RETURN_IF_ERROR(context_.log.status());
     std::vector<CopyInfo> copies;
     for (const ObjectId& object : request.objects) {
-      const Result<uint32_t> size = log->GetObjectSize(object);
-      copies.push_back(size.ok() ? CopyInfo{CopyState::kPresent, *size} : CopyInfo{});
+      const Result<uint32_t> size = context_.log.GetObjectSize(object);
+      Status status = size.status();
+      if (size.ok() && request.verifies_checksums) {
+        status = (co_await repairer_.ReadBlocks(object, 0, kMaxObjectBlocks)).status();
+      }
+      if (status.code == ErrorCode::kUnavailable) co_return status;
+      copies.push_back(status.code == ErrorCode::kNotFound
+                           ? CopyInfo()
+                           : CopyInfo{status.ok() ? CopyState::kPresent : CopyState::kCorrupt, *size});
     }
     co_return copies;
   }
 
+  Task<Result<ReplicaStates>> GetReplicaStates(const PeerIdentity&, GetReplicaStatesRequest request) {
+    co_return replicator_.GetReplicaStates(request);
+  }
+
+  Task<Result<std::vector<BucketDigest>>> ListBuckets(const PeerIdentity&, ListBucketsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(replicator_.CheckIncarnation(request.incarnation));
+    co_return context_.log.ListBuckets(request.first, kMaxStoreListSize);
+  }
+
+  Task<Result<std::vector<ObjectId>>> ListBucketObjects(const PeerIdentity&, ListBucketObjectsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(replicator_.CheckIncarnation(request.incarnation));
+    co_return context_.log.ListBucketObjects(request.bucket);
+  }
+
+  Task<Result<Empty>> PullObjects(const PeerIdentity&, PullObjectsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
+    ROWAN_CO_RETURN_IF_ERROR(co_await repairer_.PullObjects(request.source, std::move(request.objects)));
+    co_return Empty();
+  }
+
+  Task<Result<StoreGarbageReport>> CollectGarbage(const PeerIdentity&, CollectStoreGarbageRequest) {
+    return sweeper_.CollectNow();
+  }
+
+  Task<Result<StoreStatus>> GetStoreStatus(const PeerIdentity&, GetStoreStatusRequest) {
+    const ObjectLogUsage usage = context_.log.GetUsage();
+    StoreStatus status{.object_count = usage.object_count,
+                       .live_bytes = usage.live_bytes,
+                       .disk_bytes = usage.disk_bytes,
+                       .capacity_bytes = usage.capacity_bytes,
+                       .corrupt_object_count = repairer_.GetCorruptObjectCount()};
+    ROWAN_CO_RETURN_IF_ERROR(co_await replicator_.MeasureReplication(status));
+    co_return status;
+  }
+
+  const StoreContext context_;
+  uint64_t& put_count_ = context_.runtime.metrics().GetValue("store_puts_total");
+  uint64_t& read_count_ = context_.runtime.metrics().GetValue("store_reads_total");
+  ObjectRepairer repairer_{context_};
+  Replicator replicator_{context_, repairer_};
+  GarbageSweeper sweeper_{context_};
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+struct StoreServer::State {
   NodeContext context;
   StoreOptions options;
   std::unique_ptr<ObjectLog> log;
+  std::optional<StoreService> service;
 };
 
-StoreServer::StoreServer(NodeContext context, StoreOptions options) : state_(new State{context, options}) {}
+StoreServer::StoreServer(NodeContext context, StoreOptions options) : state_(new State{context, options}) {
+  state_->options.log.capacity_bytes = options.capacity_bytes;
+}
+
 StoreServer::~StoreServer() = default;
 
 Task<Status> StoreServer::Start() {
-  ROWAN_CO_ASSIGN_OR_RETURN(state_->log, co_await ObjectLog::Open(state_->context.runtime, "objects",
-                                                                  {.capacity_bytes = state_->options.capacity_bytes}));
-  RpcServer& server = state_->context.rpc_server;
-  server.Register(state_.get(), &State::PutObject);
-  server.Register(state_.get(), &State::ReadBlocks);
-  server.Register(state_.get(), &State::DeleteObjects);
-  server.Register(state_.get(), &State::InspectObjects);
-  state_->context.cluster.SetReportFiller([state = state_.get()](NodeReport& report) {
-    const ObjectLogUsage usage = state->log->GetUsage();
-    report.capacity_bytes = usage.capacity_bytes;
-    report.used_bytes = usage.live_bytes;
-  });
-  co_return Status();
+  State& state = *state_;
+  ROWAN_CO_ASSIGN_OR_RETURN(state.log, co_await ObjectLog::Open(state.context.runtime, "objects", state.options.log));
+  co_return co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start();
 }
 
 }  // namespace rowan

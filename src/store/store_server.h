@@ -4,13 +4,9 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "store/store_options.h"
 
 namespace rowan {
-
-struct StoreOptions {
-  // 0 is the size of the file system.
-  uint64_t capacity_bytes = 0;
-};
 
 class StoreServer {
  public:

@@ -147,8 +147,7 @@ void ObjectIndex::AddLiveBytes(const ObjectLocation& location, int sign) {
 
 void ObjectIndex::AddToDigests(const ObjectId& object, int sign) {
   const std::string key = MakeBucketKey(GetBucket(object));
-  const std::optional<std::string> value = store_->Get(key);
-  ObjectDigest bucket_digest = value ? DecodeEntry<ObjectDigest>(*value) : ObjectDigest();
+  ObjectDigest bucket_digest = GetBucketDigest(GetBucket(object));
   const uint64_t hash = HashObjectId(object);
   for (ObjectDigest* digest : {&bucket_digest, &group_digests_[object.placement_group]}) {
     digest->object_count += sign;
@@ -178,6 +177,11 @@ std::vector<BucketDigest> ObjectIndex::ListBuckets(const BucketId& first, size_t
     return true;
   });
   return buckets;
+}
+
+ObjectDigest ObjectIndex::GetBucketDigest(const BucketId& bucket) {
+  const std::optional<std::string> value = store_ ? store_->Get(MakeBucketKey(bucket)) : std::nullopt;
+  return value ? DecodeEntry<ObjectDigest>(*value) : ObjectDigest();
 }
 
 ObjectDigest ObjectIndex::GetGroupDigest(PlacementGroupId placement_group) const {

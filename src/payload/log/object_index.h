@@ -40,6 +40,7 @@ class ObjectIndex {
   // In key order, starting at `first`, until `visitor` returns false.
   void ScanObjects(const ObjectId& first, const std::function<bool(const LogRecord&)>& visitor);
   std::vector<BucketDigest> ListBuckets(const BucketId& first, size_t limit);
+  ObjectDigest GetBucketDigest(const BucketId& bucket);
   ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
   uint64_t GetLiveBytes(SegmentNumber segment) const;
 

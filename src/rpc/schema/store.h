@@ -1,6 +1,7 @@
 // What gateways, sites, other stores and administrators ask of a store. All of it is safe to retry.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "rpc/method.h"
@@ -92,20 +93,30 @@ struct ReplicaState {
   bool operator==(const ReplicaState&) const = default;
 };
 
-// The store's state for the groups that it shares with `caller`; absent if the hash of that list is `known_hash`.
+struct ReplicaStates {
+  // Random. It changes whenever the store may have lost objects, which makes earlier states void.
+  uint64_t incarnation = 0;
+  // In group order; absent if their hash is the request's `known_hash`.
+  std::optional<std::vector<ReplicaState>> states;
+};
+
+// The store's state for the groups that it shares with `caller`.
 struct GetReplicaStatesRequest {
   static constexpr Method kMethod{404, "GetReplicaStates", Role::kServer};
-  using Response = std::optional<std::vector<ReplicaState>>;
+  using Response = ReplicaStates;
 
   NodeId caller;
-  uint64_t known_hash = 0;  // Of the caller's own list.
+  LogIndex topology_version;
+  uint64_t known_hash = 0;  // Of the caller's own states.
 };
 
 // The non-empty buckets of the group of `first`, from `first` on. A list shorter than kMaxStoreListSize is the last.
+// This request and the next fail with kStale unless `incarnation` is the store's.
 struct ListBucketsRequest {
   static constexpr Method kMethod{405, "ListBuckets", Role::kServer};
   using Response = std::vector<BucketDigest>;
 
+  uint64_t incarnation = 0;
   BucketId first;
 };
 
@@ -113,6 +124,7 @@ struct ListBucketObjectsRequest {
   static constexpr Method kMethod{406, "ListBucketObjects", Role::kServer};
   using Response = std::vector<ObjectId>;
 
+  uint64_t incarnation = 0;
   BucketId bucket;
 };
 

@@ -1,0 +1,21 @@
+// Asks the shards which objects are dead (I13). Only an answer is a proof: after any failure an object counts as alive.
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "rpc/schema/object.h"
+
+namespace rowan {
+
+struct ObjectVerdicts {
+  // Their shard says kDead, or the catalog says that their volume has been deleted.
+  std::vector<ObjectId> dead;
+  std::vector<ObjectId> not_proven_dead;
+  // The last failure, if some objects could not be checked.
+  Status status;
+};
+
+Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> objects);
+
+}  // namespace rowan

@@ -1,0 +1,36 @@
+// What the parts of a store share.
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "payload/block_checksums.h"
+#include "payload/placement.h"
+#include "runtime/synchronization.h"
+#include "store/store_options.h"
+
+namespace rowan {
+
+struct StoreContext : NodeContext {
+  static constexpr Duration kPeerTimeout = 20s;
+  static constexpr Duration kPeerSilenceTimeout = 1s;
+
+  NodeId GetSelf() const { return cluster.self().id; }
+  // Null for an unknown group. Valid until the next co_await.
+  const PlacementGroup* FindGroup(PlacementGroupId id) const { return FindPlacementGroup(cluster.topology(), id); }
+  // True if this store is a current or previous member.
+  bool HoldsGroup(PlacementGroupId id) const {
+    const PlacementGroup* group = FindGroup(id);
+    return group != nullptr && ContainsStore(ListHolders(*group), GetSelf());
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallPeer(NodeId peer, Request request) const {
+    const NodeInfo* node = FindStore(cluster.topology(), peer);
+    if (node == nullptr) co_return MakeError(ErrorCode::kUnavailable, "store {} is not in the topology", peer);
+    co_return co_await rpc_client.Call(node->address, request, kPeerTimeout, kPeerSilenceTimeout);
+  }
+
+  const StoreOptions& options;
+  ObjectLog& log;
+};
+
+}  // namespace rowan

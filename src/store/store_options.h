@@ -1,0 +1,24 @@
+#pragma once
+
+#include "payload/object_log.h"
+
+namespace rowan {
+
+struct StoreOptions {
+  // 0 is the size of the file system. It replaces log.capacity_bytes.
+  uint64_t capacity_bytes = 0;
+  ObjectLogOptions log;
+
+  // Between comparisons of digests with a peer: while anything changes, and while nothing does.
+  Duration anti_entropy_interval = 1s;
+  Duration idle_anti_entropy_interval = 30s;
+  size_t max_concurrent_repairs = 32;
+
+  // Between two orphan sweeps, and between two pages of one.
+  Duration sweep_interval = 5min;
+  Duration sweep_page_interval = 500ms;
+  Duration scrub_interval = 1h;
+  uint64_t scrub_bytes_per_second = 16 * kMiB;
+};
+
+}  // namespace rowan
