@@ -219,11 +219,16 @@ void Replicator::EvaluateGroup(PlacementGroupId id) {
 
 // An object that this store acknowledged is also on another member of the same epoch.
 bool Replicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& group) {
-  return std::ranges::all_of(ListHolders(group), [&](NodeId peer) {
+  size_t pulled_count = 0;
+  size_t skipped_count = 0;
+  for (const NodeId peer : ListHolders(group)) {
     const SharedGroup* shared = FindSharedGroup(peer, id);
-    if (shared == nullptr || shared->pulled || !AreInOneList(group, context_.GetSelf(), peer)) return true;
-    return !catch_up_.IsLost(id) && !FindStore(context_.cluster.topology(), peer)->is_live;
-  });
+    if (shared == nullptr || !AreInOneList(group, context_.GetSelf(), peer)) continue;
+    if (!shared->pulled && (catch_up_.IsLost(id) || FindStore(context_.cluster.topology(), peer)->is_live))
+      return false;
+    ++(shared->pulled ? pulled_count : skipped_count);
+  }
+  return pulled_count > 0 || skipped_count == 0;
 }
 
 bool Replicator::HasPulledSealedMembers(PlacementGroupId id, const PlacementGroup& group) {

@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "payload/block_cache.h"
+#include "unit/payload/test_objects.h"
+
+namespace rowan {
+namespace {
+
+TEST(BlockChecksumsTest, RoundTripsGatheredData) {
+  const ObjectId object = MakeObjectId(1);
+  for (const size_t size : {2, 4095, 4096, 4097, 20000}) {
+    const Buffer data = MakeObjectData(object, size);
+    BufferList pieces = data.Slice(0, size / 2);
+    pieces.Append(data.Slice(size / 2, size - size / 2));
+    const Buffer blocks = EncodeBlocks(object, pieces);
+    EXPECT_EQ(VerifyBlocks(object, 0, blocks.view()), Status());
+    EXPECT_TRUE(StripChecksums(blocks.view()) == data);
+  }
+}
+
+TEST(BlockChecksumsTest, DetectsFlippedMisplacedAndTruncatedBlocks) {
+  const ObjectId object = MakeObjectId(1);
+  std::string blocks(EncodeBlocks(object, MakeObjectData(object, 5000)).view());
+  EXPECT_EQ(VerifyBlocks(object, 1, blocks.substr(kEncodedBlockBytes)), Status());
+  EXPECT_EQ(VerifyBlocks(object, 0, blocks.substr(kEncodedBlockBytes)).code, ErrorCode::kCorrupt);
+  EXPECT_EQ(VerifyBlocks(MakeObjectId(2), 0, blocks).code, ErrorCode::kCorrupt);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    EXPECT_EQ(VerifyBlocks(object, 0, blocks.substr(0, index)).ok(), index == kEncodedBlockBytes);
+    blocks[index] ^= 1;
+    EXPECT_FALSE(VerifyBlocks(object, 0, blocks).ok());
+    blocks[index] ^= 1;
+  }
+}
+
+// Returns true on a hit.
+bool AccessBlock(BlockCache& cache, uint64_t sequence) {
+  const auto [run, is_new] = cache.FindOrReserve({MakeObjectId(sequence), 0, kChecksumBlockBytes});
+  if (is_new) cache.Complete(run, Buffer::AllocateZeroed(kChecksumBlockBytes));
+  return !is_new;
+}
+
+TEST(BlockCacheTest, AScanDoesNotEvictWhatWasHit) {
+  BlockCache cache(kMiB);
+  for (uint64_t count = 0; count < 200; ++count) EXPECT_EQ(AccessBlock(cache, count % 100), count >= 100);
+  for (uint64_t sequence = 1000; sequence < 3000; ++sequence) AccessBlock(cache, sequence);
+  EXPECT_LE(cache.size_bytes(), kMiB);
+  EXPECT_FALSE(AccessBlock(cache, 1000));
+  for (uint64_t sequence = 0; sequence < 100; ++sequence) EXPECT_TRUE(AccessBlock(cache, sequence));
+}
+
+TEST(BlockCacheTest, DoesNotKeepAFailure) {
+  BlockCache cache(kMiB);
+  cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).first, MakeError(ErrorCode::kUnavailable));
+  EXPECT_FALSE(AccessBlock(cache, 1));
+}
+
+}  // namespace
+}  // namespace rowan

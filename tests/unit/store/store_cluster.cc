@@ -1,0 +1,186 @@
+#include "unit/store/store_cluster.h"
+
+#include "base/log.h"
+#include "payload/placement.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kCatalogAddress[] = "catalog:1";
+constexpr GroupId kShard(2);
+
+}  // namespace
+
+StoreCluster::StoreCluster() {
+  SetLogLevel(LogLevel::kError);
+  topology_.version = LogIndex(1);
+  for (const GroupId group : {kCatalogGroup, kShard}) {
+    topology_.groups[group] = {.id = group, .members = {{NodeId(100), kCatalogAddress}}, .has_started = true};
+  }
+  for (NodeId id(1); id.value() <= kStoreCount; ++id) {
+    const std::string name = fmt::format("store{}", id);
+    topology_.nodes[id] = {id, name, NodeKind::kStore, name + ":1", name};
+    simulator_.AddHost(name);
+  }
+  topology_.placement_groups.assign(kGroupCount, {Epoch(1), {NodeId(1), NodeId(2), NodeId(3)}});
+  simulator_.AddHost("catalog").Start([this](Runtime& runtime) { return RunCatalog(runtime); });
+  simulator_.AddHost("client");
+}
+
+StoreCluster::~StoreCluster() {
+  for (const auto& [id, node] : topology_.nodes) {
+    if (GetStore(id.value()).is_running()) GetStore(id.value()).Kill();
+  }
+  for (const char* name : {"client", "catalog"}) {
+    if (simulator_.GetHost(name).is_running()) simulator_.GetHost(name).Kill();
+  }
+}
+
+Task<> StoreCluster::RunCatalog(Runtime& runtime) {
+  RpcServer server(runtime);
+  server.Register<HeartbeatRequest>(
+      [this](const PeerIdentity&, HeartbeatRequest request) -> Task<Result<HeartbeatResponse>> {
+        co_return HandleHeartbeat(request);
+      });
+  server.Register<LookUpVolumeRequest>(
+      [this](const PeerIdentity&, LookUpVolumeRequest request) -> Task<Result<VolumeInfo>> {
+        if (is_volume_deleted_) co_return MakeError(ErrorCode::kStale);
+        co_return VolumeInfo{request.volume, "volume", kShard};
+      });
+  server.Register<CheckObjectsRequest>(
+      [this](const PeerIdentity&, CheckObjectsRequest request) -> Task<Result<std::vector<ObjectState>>> {
+        if (!is_shard_available_) co_return MakeError(ErrorCode::kUnavailable);
+        std::vector<ObjectState> states;
+        for (const ObjectId& object : request.objects) {
+          const ObjectState live_state = object.sequence % 2 == 0 ? ObjectState::kReferenced : ObjectState::kUndecided;
+          states.push_back(dead_objects_.contains(object) ? ObjectState::kDead : live_state);
+        }
+        co_return states;
+      });
+  ROWAN_CHECK(server.Listen(kCatalogAddress).ok());
+  co_await Future<Empty>().Get();
+}
+
+HeartbeatResponse StoreCluster::HandleHeartbeat(const HeartbeatRequest& request) {
+  reports_[request.report.node] = request.report;
+  for (const FilledEpoch& filled : request.report.filled_epochs) {
+    PlacementGroup& group = topology_.placement_groups.at(filled.placement_group.value() - 1);
+    const auto has_filled = [&](NodeId store) {
+      return std::ranges::any_of(reports_[store].filled_epochs, [&](const FilledEpoch& other) {
+        return other.placement_group == filled.placement_group && other.epoch == group.epoch;
+      });
+    };
+    if (group.previous_stores.empty() || !std::ranges::all_of(group.stores, has_filled)) continue;
+    group.previous_stores.clear();
+    ++topology_.version;
+  }
+  return {.topology = request.topology_version == topology_.version ? Buffer() : EncodeToBuffer(topology_)};
+}
+
+Task<> StoreCluster::RunNode(Runtime& runtime, NodeInfo self) {
+  RpcClient rpc_client(runtime);
+  RpcServer rpc_server(runtime);
+  ClusterView cluster(runtime, rpc_client, rpc_server, self, {.catalog_addresses = {kCatalogAddress}});
+  const NodeContext context{runtime, rpc_client, rpc_server, cluster};
+  std::optional<StoreServer> store;
+  std::optional<PayloadClient> client;
+  const std::unique_ptr<RpcServer, void (*)(RpcServer*)> stopper(&rpc_server,
+                                                                 [](RpcServer* server) { server->Stop(); });
+  TaskGroup tasks;
+  EXPECT_EQ(co_await cluster.Start(), Status());
+  if (self.kind == NodeKind::kStore) {
+    EXPECT_EQ(co_await store.emplace(context, store_options_).Start(), Status());
+  } else {
+    client_ = &client.emplace(context, payload_options_);
+    client_tasks_ = &tasks;
+  }
+  ROWAN_CHECK(rpc_server.Listen(self.address).ok());
+  co_await Future<Empty>().Get();
+}
+
+void StoreCluster::StartCluster() {
+  for (uint64_t store = 1; store <= kStoreCount; ++store) StartStore(store);
+  simulator_.GetHost("client").Start(
+      [this](Runtime& runtime) { return RunNode(runtime, {NodeId(50), "client", NodeKind::kGateway, "client:1"}); });
+  simulator_.RunFor(2s);
+}
+
+void StoreCluster::StartStore(uint64_t store) {
+  GetStore(store).Start(
+      [this, store](Runtime& runtime) { return RunNode(runtime, topology_.nodes.at(NodeId(store))); });
+}
+
+void StoreCluster::WipeStore(uint64_t store) {
+  GetStore(store).CutPower();
+  GetStore(store).WipeDisk();
+  StartStore(store);
+}
+
+void StoreCluster::SetLinkToClientBlocked(uint64_t store, bool is_blocked) {
+  simulator_.SetLinkBlocked("client", GetStore(store).name(), is_blocked);
+}
+
+void StoreCluster::ReplaceStore(uint64_t old_store, uint64_t new_store) {
+  for (PlacementGroup& group : topology_.placement_groups) {
+    ++group.epoch;
+    group.previous_stores = group.stores;
+    std::ranges::replace(group.stores, NodeId(old_store), NodeId(new_store));
+  }
+  ++topology_.version;
+}
+
+bool StoreCluster::IsChanging() const {
+  return std::ranges::any_of(topology_.placement_groups,
+                             [](const PlacementGroup& group) { return !group.previous_stores.empty(); });
+}
+
+NodeInfo& StoreCluster::UpdateNode(uint64_t store) {
+  ++topology_.version;
+  return topology_.nodes.at(NodeId(store));
+}
+
+Task<Status> StoreCluster::PutNext(size_t size) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementGroupId group, client_->ChoosePlacementGroup());
+  const ObjectId object = MakeObjectId(++last_sequence_, group.value());
+  ROWAN_CO_RETURN_IF_ERROR(co_await client_->PutObject(object, MakeObjectData(object, size)));
+  sizes_[object] = size;
+  co_return Status();
+}
+
+void StoreCluster::PutObjects(size_t count, size_t size) {
+  for (size_t index = 0; index < count; ++index)
+    ASSERT_EQ(simulator_.Run(PutNext(size)).ToString(), Status().ToString());
+}
+
+Task<> StoreCluster::PutForever() {
+  while (true) {
+    std::ignore = co_await PutNext(1 + random_() % 5000);
+    co_await simulator_.GetHost("client").runtime().Sleep(Duration(random_() % 60'000'000));
+  }
+}
+
+void StoreCluster::ExpectAllReadable() {
+  for (const auto& [object, size] : std::map(sizes_)) {
+    const Result<BufferList> data = simulator_.Run(client_->ReadRange({object, 0, size}));
+    ASSERT_TRUE(data.ok()) << data.status().ToString();
+    ASSERT_TRUE(*data == MakeObjectData(object, size));
+  }
+}
+
+size_t StoreCluster::CountCopies(uint64_t store, CopyState state) {
+  std::vector<ObjectId> objects;
+  for (const auto& [object, size] : sizes_) objects.push_back(object);
+  size_t count = 0;
+  for (std::span<const ObjectId> rest = objects; !rest.empty();) {
+    const auto page = rest.first(std::min(rest.size(), kMaxStoreListSize));
+    rest = rest.subspan(page.size());
+    const auto copies =
+        CallStore(store, InspectObjectsRequest{{page.begin(), page.end()}, state == CopyState::kCorrupt});
+    EXPECT_TRUE(copies.ok()) << copies.status().ToString();
+    if (copies.ok()) count += std::ranges::count(*copies, state, &CopyInfo::state);
+  }
+  return count;
+}
+
+}  // namespace rowan
