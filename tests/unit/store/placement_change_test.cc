@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "runtime/synchronization.h"
 #include "unit/store/store_cluster.h"
 

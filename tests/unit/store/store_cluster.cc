@@ -175,8 +175,12 @@ size_t StoreCluster::CountCopies(uint64_t store, CopyState state) {
   for (std::span<const ObjectId> rest = objects; !rest.empty();) {
     const auto page = rest.first(std::min(rest.size(), kMaxStoreListSize));
     rest = rest.subspan(page.size());
-    const auto copies =
-        CallStore(store, InspectObjectsRequest{{page.begin(), page.end()}, state == CopyState::kCorrupt});
+    const InspectObjectsRequest request{{page.begin(), page.end()}, state == CopyState::kCorrupt};
+    auto copies = CallStore(store, request);
+    if (copies.code() == ErrorCode::kUnavailable) {
+      simulator_.RunFor(2s);  // The request itself may have found the index corrupt, which starts a rebuild.
+      copies = CallStore(store, request);
+    }
     EXPECT_TRUE(copies.ok()) << copies.status().ToString();
     if (copies.ok()) count += std::ranges::count(*copies, state, &CopyInfo::state);
   }
