@@ -23,3 +23,7 @@ add_test_program(simulation simulation rowan_node rowan_client rowan_bench)
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)
 target_link_libraries(rpc_benchmark PRIVATE rowan_rpc)
 add_dependencies(tests rpc_benchmark)
+
+add_executable(volume_benchmark benchmark/volume_benchmark.cc)
+target_link_libraries(volume_benchmark PRIVATE rowan_volume)
+add_dependencies(tests volume_benchmark)

@@ -1,0 +1,144 @@
+// Holds, snapshots, differences and replicas.
+#include "unit/volume/test_shard.h"
+
+namespace rowan {
+namespace {
+
+class ReleaseTest : public testing::Test, public TestShard {
+ protected:
+  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeRequest{kGroup, kVolume, hold_id, 1s}).status(); }
+
+  InodeId file_ = Create("wood.tx", S_IFREG, Create("textures", S_IFDIR));
+  TestReplica site_{{.page_record_count = 2}};
+};
+
+TEST_F(ReleaseTest, UnfinishedFileBlocksAHoldUntilAWriterClosesIt) {
+  Write(file_, 0, 10);
+  EXPECT_EQ(Hold(1), (Status{ErrorCode::kBusy, R"(host "host-a" is still writing "/textures/wood.tx")"}));
+  const SessionId other = OpenWriter("host-b");
+  ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
+  ASSERT_TRUE(Apply(ExpireSessions{kVolume, {session}}).ok());
+  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while writing "/textures/wood.tx")");
+  ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
+  EXPECT_EQ(Hold(1), Status());
+}
+
+TEST_F(ReleaseTest, UnlinkedFileDoesNotBlockAHold) {
+  const InodeId temporary = Create("temporary");
+  Write(temporary, 0, 10);
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "temporary"}).ok());
+  Write(temporary, 0, 10);
+  EXPECT_EQ(Hold(1), Status());
+}
+
+TEST_F(ReleaseTest, UnfinishedImportOutlivesItsSession) {
+  ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
+  ASSERT_TRUE(Mutate(CloseSession()).ok());
+  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while importing "/textures")");
+  ASSERT_TRUE(Mutate(MarkImport{"/textures", true}, OpenWriter("host-b")).ok());
+  EXPECT_EQ(Hold(1), Status());
+}
+
+TEST_F(ReleaseTest, HoldDelaysChangesOfFilesOnly) {
+  ASSERT_EQ(Hold(1), Status());
+  EXPECT_EQ(Hold(2).code, ErrorCode::kBusy);
+  EXPECT_TRUE(Mutate(CreatePin()).ok());
+  const Mutation write = MakeMutation(WriteData{file_, 0, false, MakePayload(10)});
+  EXPECT_EQ(Commit(write).code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(Apply(CreateSnapshotRequest{kGroup, kVolume, "first", 1, 1}).ok());
+  ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, 1}).ok());
+  EXPECT_TRUE(Commit(write).ok());
+  EXPECT_EQ(Hold(1).code, ErrorCode::kConflict);
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "second", 1, 1}).code(), ErrorCode::kConflict);
+}
+
+TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
+  const Version snapshot = CreateSnapshot("b");
+  EXPECT_EQ(CreateSnapshot("b"), snapshot);
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "b", 2}).code(), ErrorCode::kAlreadyExists);
+  CreateSnapshot("a");
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "c", 3, 0, snapshot})->version, snapshot);
+  DeleteSnapshot("b");
+  EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).name, "c");
+  EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery())->inode_count, 3u);
+  DeleteSnapshot("c");
+  EXPECT_EQ(state->ReadDifference({kGroup, kVolume, {}, snapshot}).code(), ErrorCode::kStale);
+}
+
+// The store reads for a difference of 100 files, across a deleted snapshot.
+size_t CountDifferenceReads(size_t file_count) {
+  TestShard shard;
+  shard.CreateSnapshot("empty");
+  std::vector<InodeId> files;
+  for (size_t index = 0; index < file_count; ++index) files.push_back(shard.Create(std::to_string(index)));
+  const Version base = shard.CreateSnapshot("base");
+  for (size_t index = 0; index < 100; ++index) {
+    shard.Write(files[index * (file_count / 100)], 0, 10);
+    if (index == 50) shard.CreateSnapshot("intermediate");
+  }
+  const Version target = shard.CreateSnapshot("target");
+  for (const InodeId file : files) shard.Write(file, 0, 10);
+  shard.DeleteSnapshot("intermediate");
+  shard.Reopen();
+  shard.disk.read_count = 0;
+  shard.ReclaimAll();
+  EXPECT_EQ(ReadAllChanges(shard.GetDifferenceSource(), base, target).size(), 201u);
+  return shard.disk.read_count;
+}
+
+TEST(DifferenceTest, CostDoesNotDependOnTheVolumeSize) {
+  EXPECT_EQ(CountDifferenceReads(200), CountDifferenceReads(20'000));
+}
+
+TEST_F(ReleaseTest, InvalidCursorIsRefused) {
+  EXPECT_EQ(state->ReadDifference({kGroup, kVolume, {}, CreateSnapshot("a"), "x"}).code(), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ReleaseTest, ReplicaReportsOnlyChangedPayloadInBothDirections) {
+  const ObjectId old_object = Write(file_, 0, kMiB);
+  const Version first = CreateSnapshot("first");
+  const ObjectId new_object = Write(file_, 100, 10);
+  const Version second = CreateSnapshot("second");
+  site_.Stage(GetDifferenceSource(), Version(), first);
+  EXPECT_EQ(site_.Stage(GetDifferenceSource(), first, second), (std::vector<ObjectRange>{{new_object, 0, 10}}));
+  site_.replica->DeleteSnapshot({kVolume, first});
+  site_.ReclaimAll();
+  EXPECT_EQ(site_.Stage(GetDifferenceSource(), second, first), (std::vector<ObjectRange>{{old_object, 100, 10}}));
+  EXPECT_EQ(site_.replica->GetPreferredBase(kVolume), first);
+
+  site_.replica->DeleteSnapshot({kVolume, second});
+  site_.ReclaimAll();
+  EXPECT_EQ(site_.replica->ListUnreferencedObjects(10), std::vector{new_object});
+  site_.replica->ForgetObjects({new_object});
+  EXPECT_TRUE(site_.replica->ListUnreferencedObjects(10).empty());
+}
+
+TEST_F(ReleaseTest, PartialSnapshotIsInvisibleAndResumesAfterARestart) {
+  options.page_record_count = 2;
+  Reopen();
+  Write(file_, 0, kMiB);
+  const Version snapshot = CreateSnapshot("first");
+  const std::vector<ObjectRange> first_ranges = site_.Stage(GetDifferenceSource(), Version(), snapshot, 1);
+  site_.Reopen();
+  EXPECT_EQ(site_.GetView(snapshot).Ask(GetAttributesQuery{kRootInode}).code(), ErrorCode::kStale);
+  EXPECT_EQ(site_.replica->FinishSnapshot(kVolume).code, ErrorCode::kConflict);
+  EXPECT_FALSE(site_.replica->GetPartialSnapshot(kVolume)->cursor.empty());
+  EXPECT_EQ(site_.Stage(GetDifferenceSource(), Version(), snapshot, 1), first_ranges);
+  site_.Stage(GetDifferenceSource(), Version(), snapshot);
+  EXPECT_EQ(site_.GetView(snapshot).ListExtents(file_), GetView().ListExtents(file_));
+}
+
+TEST_F(ReleaseTest, MalformedPageHasNoEffect) {
+  const ObjectId object = Write(file_, 0, 10);
+  const Version snapshot = CreateSnapshot("first");
+  ASSERT_TRUE(*site_.replica->BeginSnapshot(kVolume, Version(), snapshot));
+  DifferencePage page = *state->ReadDifference({kGroup, kVolume, {}, snapshot});
+  page.changes.back().value->pop_back();
+  EXPECT_EQ(site_.replica->ApplyPage(kVolume, page).code(), ErrorCode::kInvalidArgument);
+  page.changes.back() = {"c"};
+  EXPECT_EQ(site_.replica->ApplyPage(kVolume, page).code(), ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(site_.replica->IsObjectReferenced(object));
+}
+
+}  // namespace
+}  // namespace rowan
