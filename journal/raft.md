@@ -55,7 +55,8 @@ and full disks, membership changes, and wiped, rolled-back or corrupt disks on a
 
 It found one defect, at seeds 715, 1874 and 2563 with 3 voters. A leader without a store handed over only to a voter that
 was to remain a member. When those needed a snapshot, which that leader cannot send, the group stalled forever. It now
-hands over to any voter that is caught up. After the fix, 6,000 seeds with 3 voters and 3,000 with 5 passed.
+hands over to any voter that is caught up. After the fix, 6,000 seeds with 3 voters and 3,000 with 5 passed, as did
+240 and 120 seeds and all other Raft tests under ASan.
 
 Each safeguard was then removed in turn. The random test ran at most 200 seeds with 3 voters.
 
