@@ -18,6 +18,7 @@ foreach(layer base runtime rpc simulator cluster raft volume payload catalog sto
               fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
+target_link_libraries(catalog_test PRIVATE rowan_meta)  # The catalog is tested against real shards.
 add_test_program(simulation simulation rowan_node rowan_client rowan_bench)
 
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)

@@ -1,0 +1,206 @@
+// Properties of placement, the cluster layout and the fan-out tree.
+#include "catalog/placement.h"
+
+#include <rapidcheck.h>
+
+#include "catalog/cluster_layout.h"
+#include "catalog/fan_out.h"
+#include "cluster/topology_change.h"
+#include "unit/catalog/test_cluster.h"
+
+namespace rowan {
+namespace {
+
+constexpr PlacementLimits kLimits{.max_repairs_per_store = 6, .max_balancing_moves_per_store = 2};
+
+size_t DrawBelow(size_t bound) { return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<size_t>(0, bound)); }
+
+std::vector<NodeInfo> MakeStores(size_t store_count, size_t domain_count) {
+  std::vector<NodeInfo> stores;
+  for (size_t index = 0; index < store_count; ++index) {
+    stores.push_back(MakeNode(index + 1, fmt::format("store-{}", index), NodeKind::kStore));
+    stores.back().failure_domain = fmt::format("rack-{}", index % domain_count);
+  }
+  return stores;
+}
+
+Topology MakeTopology(const std::vector<NodeInfo>& stores, size_t group_count, uint64_t seed) {
+  Topology topology;
+  const TopologyChange change{.nodes = stores, .placement_groups = PlanInitialPlacement(stores, group_count, seed)};
+  ROWAN_CHECK(ApplyTopologyChange(change, topology).ok());
+  return topology;
+}
+
+size_t CountDomains(const Topology& topology, const std::vector<NodeId>& stores) {
+  std::set<std::string> domains;
+  for (const NodeId store : stores) domains.insert(topology.nodes.at(store).failure_domain);
+  return domains.size();
+}
+
+// Applies plans, and checks each against the invariants in placement.h.
+struct PlacementModel {
+  // Returns false if the plan is empty.
+  bool ApplyPlan() {
+    const PlacementChanges changes = PlanPlacementChanges(topology, observations, kLimits);
+    for (const auto& [id, next] : changes) {
+      const PlacementGroup& previous = topology.placement_groups[id.value() - 1];
+      RC_ASSERT(next.stores.size() == kCopyCount && CountDomains(topology, next.stores) == kCopyCount);
+      if (next.previous_stores.empty()) {
+        RC_ASSERT(next.epoch == previous.epoch && next.stores == previous.stores);
+        RC_ASSERT(observations.filled_stores[id].size() >= 2U);
+      } else {
+        RC_ASSERT(previous.previous_stores.empty());
+        RC_ASSERT(next.epoch == previous.epoch + 1 && next.previous_stores == previous.stores);
+        RC_ASSERT(std::ranges::count_if(next.stores, [&](NodeId store) { return IsNew(next, store); }) == 1);
+        for (const NodeId store : next.stores) RC_ASSERT(topology.nodes.at(store).is_live);
+      }
+      observations.filled_stores.erase(id);
+    }
+    RC_ASSERT(ApplyTopologyChange({.version = topology.version + 1, .placement_groups = changes}, topology).ok());
+    std::map<NodeId, uint32_t> incoming_counts;
+    for (const PlacementGroup& group : topology.placement_groups) {
+      for (const NodeId store : group.stores) {
+        if (IsNew(group, store)) RC_ASSERT(++incoming_counts[store] <= kLimits.max_repairs_per_store);
+      }
+    }
+    return !changes.empty();
+  }
+
+  static bool IsNew(const PlacementGroup& group, NodeId store) {
+    return !group.previous_stores.empty() && std::ranges::count(group.previous_stores, store) == 0;
+  }
+
+  void FillStore(NodeId store) {
+    for (PlacementGroupId id(1); id.value() <= topology.placement_groups.size(); ++id) {
+      const PlacementGroup& group = topology.placement_groups[id.value() - 1];
+      if (topology.nodes.at(store).is_live && !group.previous_stores.empty() &&
+          std::ranges::count(group.stores, store)) {
+        observations.filled_stores[id].insert(store);
+      }
+    }
+  }
+
+  void SetLiveness(NodeId store, bool is_live) {
+    topology.nodes.at(store).is_live = is_live;
+    is_live ? void(observations.failed_stores.erase(store)) : void(observations.failed_stores.insert(store));
+  }
+
+  void RunUntilSettled() {
+    size_t round_count = 0;
+    do {
+      RC_ASSERT(++round_count < 1000U);
+      for (const auto& [id, node] : topology.nodes) FillStore(id);
+    } while (ApplyPlan());
+    for (const PlacementGroup& group : topology.placement_groups) RC_ASSERT(group.previous_stores.empty());
+  }
+
+  Topology topology;
+  StoreObservations observations;
+};
+
+TEST(Placement, InitialPlacementIsValidAndNeedsNoBalancing) {
+  EXPECT_TRUE(rc::check([] {
+    const size_t domain_count = 3 + DrawBelow(8);
+    const size_t store_count = domain_count + DrawBelow(30);
+    const Topology topology = MakeTopology(MakeStores(store_count, domain_count), 128, DrawBelow(1000));
+    for (const PlacementGroup& group : topology.placement_groups) {
+      RC_ASSERT(CountDomains(topology, group.stores) == kCopyCount);
+    }
+    RC_ASSERT(PlanPlacementChanges(topology, {}, kLimits).empty());
+    if (store_count % domain_count != 0) return;
+    for (const auto& [store, count] : CountPlacementGroups(topology)) {
+      RC_ASSERT(std::abs(static_cast<double>(count) - 128.0 * kCopyCount / static_cast<double>(store_count)) < 2);
+    }
+  }));
+}
+
+TEST(Placement, RandomFailuresKeepTheInvariantsAndSettle) {
+  EXPECT_TRUE(rc::check([] {
+    const size_t domain_count = 5 + DrawBelow(4);
+    const size_t store_count = domain_count + DrawBelow(10);
+    PlacementModel model{MakeTopology(MakeStores(store_count, domain_count), 64, DrawBelow(1000))};
+    const NodeId drained_store(1);
+    const NodeId lost_store(2);
+    for (int step = 0; step < 200; ++step) {
+      const NodeId store(1 + DrawBelow(store_count));
+      const size_t action = DrawBelow(20);
+      if (action < 6) model.SetLiveness(store, /*is_live=*/action > 0);
+      if (action == 6) model.topology.nodes.at(drained_store).state = NodeState::kDraining;
+      if (action > 6) model.FillStore(store);
+      model.ApplyPlan();
+    }
+    model.topology.nodes.at(drained_store).state = NodeState::kDraining;
+    for (const auto& [id, node] : model.topology.nodes) model.SetLiveness(id, id != lost_store);
+    model.RunUntilSettled();
+    const std::map<NodeId, uint32_t> counts = CountPlacementGroups(model.topology);
+    RC_ASSERT(!counts.contains(drained_store) && !counts.contains(lost_store));
+  }));
+}
+
+TEST(Placement, NewStoreReceivesItsShare) {
+  EXPECT_TRUE(rc::check([] {
+    const size_t store_count = 3 + DrawBelow(12);
+    PlacementModel model{MakeTopology(MakeStores(store_count, store_count), 128, DrawBelow(1000))};
+    const NodeInfo added = MakeNode(store_count + 1, "added", NodeKind::kStore);
+    model.topology.nodes[added.id] = added;
+    model.RunUntilSettled();
+    RC_ASSERT(CountPlacementGroups(model.topology)[added.id] + 1 >= 128 * kCopyCount / (store_count + 1));
+  }));
+}
+
+TEST(Placement, FullStoreOrMissingSpareDomainReceivesNothing) {
+  Topology topology = MakeTopology(MakeStores(4, 4), 16, 1);
+  topology.nodes.at(NodeId(1)).is_live = false;
+  const std::set<NodeId> others = {NodeId(2), NodeId(3), NodeId(4)};
+  EXPECT_FALSE(PlanPlacementChanges(topology, {.failed_stores = {NodeId(1)}}, kLimits).empty());
+  EXPECT_TRUE(PlanPlacementChanges(topology, {.failed_stores = {NodeId(1)}, .full_stores = others}, kLimits).empty());
+  topology = MakeTopology(MakeStores(3, 3), 16, 1);
+  topology.nodes.at(NodeId(1)).is_live = false;
+  EXPECT_TRUE(PlanPlacementChanges(topology, {.failed_stores = {NodeId(1)}}, kLimits).empty());
+}
+
+TEST(ClusterLayout, InvalidNodesAreRefusedWithTheCause) {
+  std::vector<NodeInfo> valid_nodes = MakeStores(3, 3);
+  for (const char* name : {"a", "b", "c"})
+    valid_nodes.push_back(MakeNode(valid_nodes.size() + 1, name, NodeKind::kMeta));
+  const auto validate_changed = [&](const std::function<void(std::vector<NodeInfo>&)>& change_nodes) {
+    std::vector<NodeInfo> nodes = valid_nodes;
+    change_nodes(nodes);
+    return ValidateInitialNodes(nodes).message;
+  };
+  EXPECT_THAT(ValidateInitialNodes(valid_nodes), IsOk());
+  using testing::HasSubstr;
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes[0].failure_domain = "rack-1"; }), HasSubstr("domains, not 2"));
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes[3].failure_domain = "b"; }), HasSubstr("distinct failure"));
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes.pop_back(); }), HasSubstr("3 or 5 meta servers, not 2"));
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes[0].name = "a"; }), HasSubstr("already named a"));
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes[0].address = "a:1"; }), HasSubstr("\"a:1\""));
+  EXPECT_THAT(validate_changed([](auto& nodes) { nodes[0].name = "../x"; }), HasSubstr("invalid node name"));
+}
+
+TEST(FanOut, AtMostTwoSitesUseTheStoresAndSourcesFormNoCycle) {
+  EXPECT_TRUE(rc::check([] {
+    const size_t site_count = 1 + DrawBelow(100);
+    const size_t staged_percent = DrawBelow(3) * 20;
+    std::vector<NodeId> sites;
+    std::set<NodeId> staged_sites;
+    for (NodeId site(1); site.value() <= site_count; ++site) {
+      sites.push_back(site);
+      if (DrawBelow(100) < staged_percent) staged_sites.insert(site);
+    }
+    size_t root_count = 0;
+    std::map<NodeId, size_t> child_counts;
+    for (const NodeId site : sites) {
+      if (staged_sites.contains(site)) continue;
+      const std::vector<NodeId> sources = SelectSources(site, sites, staged_sites);
+      sources.empty() ? ++root_count : ++child_counts[sources.front()];
+      for (const NodeId source : sources) RC_ASSERT(source < site || staged_sites.contains(source));
+    }
+    RC_ASSERT(root_count <= (staged_sites.empty() ? 2U : 0U));
+    if (!staged_sites.empty()) return;
+    for (const auto& [site, count] : child_counts) RC_ASSERT(count <= 4U);
+  }));
+}
+
+}  // namespace
+}  // namespace rowan

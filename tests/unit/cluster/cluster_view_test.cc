@@ -1,0 +1,125 @@
+// ClusterView against a scripted catalog. tests/unit/catalog runs it against the real one.
+#include "cluster/cluster_view.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/schema/catalog.h"
+#include "runtime/synchronization.h"
+#include "simulator/simulator.h"
+
+namespace rowan {
+namespace {
+
+constexpr GroupId kShard{2};
+
+class ClusterViewTest : public testing::Test {
+ protected:
+  ClusterViewTest() {
+    catalog_host_.Start([this](Runtime& runtime) { return RunCatalog(runtime); });
+    StartGateway();
+  }
+
+  void StartGateway() {
+    gateway_host_.Start([this](Runtime& runtime) { return RunGateway(runtime); });
+    simulator_.RunFor(2s);
+  }
+
+  Task<> RunGateway(Runtime& runtime) {
+    RpcClient rpc_client(runtime);
+    RpcServer rpc_server(runtime);
+    ClusterView view(runtime, rpc_client, rpc_server, {.id = NodeId(1), .name = "gateway"}, {{"catalog:1"}});
+    view_ = &view;
+    EXPECT_TRUE((co_await view.Start()).ok());
+    EXPECT_TRUE(rpc_server.Listen("gateway:1").ok());
+    co_await Future<Empty>().Get();
+  }
+
+  Task<> RunCatalog(Runtime& runtime) {
+    RpcServer server(runtime);
+    server.Register<HeartbeatRequest>([this](const PeerIdentity&, auto request) -> Task<Result<HeartbeatResponse>> {
+      confirmation_count_ += request.needs_confirmation;
+      co_return HeartbeatResponse{request.topology_version < topology_.version ? EncodeToBuffer(topology_) : Buffer()};
+    });
+    server.Register<LookUpVolumeRequest>([this](const PeerIdentity&, auto request) -> Task<Result<VolumeInfo>> {
+      ++lookup_count_;
+      co_return VolumeInfo{request.volume, "assets", kShard};
+    });
+    EXPECT_TRUE(server.Listen("catalog:1").ok());
+    co_await Future<Empty>().Get();
+  }
+
+  CommitPoint ReadWitnessRecord() {
+    RpcClient client(simulator_.runtime());
+    return *simulator_.Run(client.Call("gateway:1", GetWitnessRecordRequest{kShard}, 1s));
+  }
+
+  Topology topology_{
+      .version = LogIndex(5),
+      .grants = {{"host", GrantScope::kVolume, "*", /*is_writable=*/true},
+                 {"host", GrantScope::kVolume, "assets", /*is_writable=*/false, /*squashes_root=*/true}}};
+  int confirmation_count_ = 0;
+  int lookup_count_ = 0;
+  ClusterView* view_ = nullptr;
+  Simulator simulator_{1};
+  SimulatedHost& catalog_host_ = simulator_.AddHost("catalog");
+  SimulatedHost& gateway_host_ = simulator_.AddHost("gateway");
+};
+
+TEST_F(ClusterViewTest, RestartWithoutCatalogLoadsAnUnconfirmedTopology) {
+  EXPECT_TRUE(view_->is_topology_confirmed());
+  EXPECT_EQ(confirmation_count_, 1);
+  const DiskId disk_id = view_->disk_id();
+  catalog_host_.Kill();
+  gateway_host_.CutPower();
+  StartGateway();
+  EXPECT_EQ(view_->topology().version, topology_.version);
+  EXPECT_FALSE(view_->is_topology_confirmed());
+  EXPECT_EQ(view_->disk_id(), disk_id);
+  EXPECT_EQ(simulator_.Run(view_->FindVolume(VolumeId(9))).code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ClusterViewTest, WipedDiskGetsANewIdAndCorruptTopologyIsFetchedAgain) {
+  const DiskId disk_id = view_->disk_id();
+  gateway_host_.Kill();
+  ASSERT_TRUE(gateway_host_.CorruptDisk("topology"));
+  StartGateway();
+  EXPECT_EQ(view_->topology().version, topology_.version);
+  gateway_host_.Kill();
+  gateway_host_.WipeDisk();
+  StartGateway();
+  EXPECT_NE(view_->disk_id(), disk_id);
+}
+
+TEST_F(ClusterViewTest, WitnessRecordOnlyRisesAndSurvivesPowerLoss) {
+  view_->ObserveCommitPoint(kShard, {Term(3), LogIndex(10)});
+  simulator_.RunFor(1ms);
+  view_->ObserveCommitPoint(kShard, {Term(3), LogIndex(11)});
+  view_->ObserveCommitPoint(kShard, {Term(2), LogIndex(9)});
+  simulator_.RunFor(100ms);
+  gateway_host_.CutPower();
+  StartGateway();
+  EXPECT_EQ(ReadWitnessRecord(), (CommitPoint{Term(3), LogIndex(11)}));
+}
+
+TEST_F(ClusterViewTest, ConcurrentMissesShareOneLookup) {
+  std::vector<Task<Result<VolumeInfo>>> lookups;
+  for (int index = 0; index < 100; ++index) lookups.push_back(view_->FindVolume(VolumeId(9)));
+  for (const Result<VolumeInfo>& volume : simulator_.Run(RunAll(std::move(lookups)))) EXPECT_EQ(volume->group, kShard);
+  EXPECT_EQ(lookup_count_, 1);
+  EXPECT_NE(view_->FindCachedVolume(VolumeId(9)), nullptr);
+  view_->ForgetVolume(VolumeId(9));
+  EXPECT_EQ(view_->FindCachedVolume(VolumeId(9)), nullptr);
+}
+
+TEST_F(ClusterViewTest, NamedGrantOverridesTheWildcard) {
+  const PeerIdentity peer{"host", Role::kClient};
+  EXPECT_TRUE(view_->CheckAccess(peer, GrantScope::kVolume, "shots", Access::kWrite).ok());
+  EXPECT_FALSE(view_->CheckAccess(peer, GrantScope::kVolume, "assets", Access::kWrite).ok());
+  EXPECT_FALSE(view_->CheckAccess(peer, GrantScope::kChannel, "assets", Access::kRead).ok());
+  EXPECT_TRUE(view_->CheckAccess({"admin", Role::kAdmin}, GrantScope::kChannel, "assets", Access::kWrite).ok());
+  EXPECT_TRUE(view_->IsRootSquashed(peer, "assets"));
+  EXPECT_FALSE(view_->IsRootSquashed(peer, "shots"));
+}
+
+}  // namespace
+}  // namespace rowan
