@@ -17,7 +17,7 @@ constexpr Duration kPropagationCheckInterval = 20ms;
 void NodeMonitor::Reset() {
   start_time_ = replica_.runtime().Now();
   heartbeats_.clear();
-  available_bytes_ = 0;
+  available_bytes_.reset();
 }
 
 Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&, HeartbeatRequest request) {
@@ -83,14 +83,17 @@ Task<> NodeMonitor::WaitForTopologyPropagation() {
 
 uint64_t NodeMonitor::UpdateAvailableBytes() {
   uint64_t free_bytes = 0;
+  bool is_complete = true;
   for (const auto& [id, node] : replica_.state().topology.nodes) {
     if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
+    is_complete &= !node.is_live || FindHeartbeat(id) != nullptr;
     if (const NodeHeartbeat* heartbeat = FindRecentHeartbeat(id)) {
       const NodeReport& report = heartbeat->report;
       free_bytes += report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
     }
   }
-  return available_bytes_ = free_bytes / kCopyCount;
+  if (is_complete) available_bytes_ = free_bytes / kCopyCount;
+  return free_bytes / kCopyCount;
 }
 
 }  // namespace rowan

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "catalog/catalog_replica.h"
 
@@ -35,14 +36,15 @@ class NodeMonitor {
   // Completes when every live node has acknowledged the current topology, or after 2 s.
   Task<> WaitForTopologyPropagation();
 
-  // Logical bytes. It takes time proportional to the node count, so heartbeats return the last result.
+  // Logical bytes. It takes time proportional to the node count, so heartbeats return the last
+  // result that included every live store.
   uint64_t UpdateAvailableBytes();
 
  private:
   CatalogReplica& replica_;
   TimePoint start_time_;
   std::map<NodeId, NodeHeartbeat> heartbeats_;
-  uint64_t available_bytes_ = 0;
+  std::optional<uint64_t> available_bytes_;
   WaitQueue group_status_received_;
 };
 

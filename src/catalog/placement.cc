@@ -81,11 +81,7 @@ class StoreSelector {
 class ChangePlanner {
  public:
   ChangePlanner(const Topology& topology, const StoreObservations& observations, const PlacementLimits& limits)
-      : topology_(topology),
-        observations_(observations),
-        limits_(limits),
-        replaces_failed_stores_(CountDownFailureDomains(topology) < 2),
-        selector_(topology.version.value() << 32) {
+      : topology_(topology), observations_(observations), limits_(limits), selector_(topology.version.value() << 32) {
     for (const auto& [id, node] : topology.nodes) {
       if (node.kind != NodeKind::kStore) continue;
       selector_.AddStore(node,
@@ -118,7 +114,7 @@ class ChangePlanner {
   bool IsLive(NodeId store) const { return GetNode(store).is_live && GetNode(store).state != NodeState::kRemoved; }
   bool IsLost(NodeId store) const {
     return GetNode(store).state == NodeState::kRemoved ||
-           (replaces_failed_stores_ && !IsLive(store) && observations_.failed_stores.contains(store));
+           (!IsLive(store) && observations_.failed_stores.contains(store));
   }
 
   bool IsChangeComplete(PlacementGroupId id) const {
@@ -176,7 +172,6 @@ class ChangePlanner {
   const Topology& topology_;
   const StoreObservations& observations_;
   const PlacementLimits& limits_;
-  const bool replaces_failed_stores_;
   StoreSelector selector_;
   PlacementChanges changes_;
 };

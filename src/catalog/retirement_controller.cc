@@ -14,6 +14,16 @@ constexpr size_t kMaxListedHosts = 8;
 // Nobody waits for a retirement, and each pass reads every session.
 constexpr Duration kRetirementCheckInterval = 500ms;
 
+bool AreAllSitesDead(const Topology& topology) {
+  bool has_site = false;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.kind != NodeKind::kSite || node.state == NodeState::kRemoved) continue;
+    if (node.is_live) return false;
+    has_site = true;
+  }
+  return has_site;
+}
+
 ChannelState GetChannelState(const CatalogState& state, const std::string& name) {
   const auto found = state.channels.find(name);
   if (found == state.channels.end()) return {name};
@@ -28,7 +38,7 @@ ChannelState GetChannelState(const CatalogState& state, const std::string& name)
 }  // namespace
 
 void RetirementController::Reset() {
-  start_time_ = replica_.runtime().Now();
+  reachable_since_ = replica_.runtime().Now();
   sessions_.clear();
   inherited_channels_.clear();
   for (const auto& [name, channel] : replica_.state().channels) {
@@ -86,17 +96,15 @@ void RetirementController::AddHostUsage(ChannelOverview& channel) const {
 
 void RetirementController::ExpireSessions() {
   const TimePoint expiry_time = replica_.runtime().Now() - replica_.options().host_session_timeout;
+  if (expiry_time < reachable_since_) return;
+  inherited_channels_.clear();
   for (auto& [channel, sessions] : sessions_) {
     std::erase_if(sessions, [&](const auto& entry) { return entry.second.receive_time <= expiry_time; });
   }
 }
 
 bool RetirementController::CanRetire(const ReleaseRecord& record) const {
-  if (record.state != ReleaseState::kRetiring) return false;
-  if (inherited_channels_.contains(record.release.channel) &&
-      replica_.runtime().Now() - start_time_ < replica_.options().host_session_timeout) {
-    return false;
-  }
+  if (record.state != ReleaseState::kRetiring || inherited_channels_.contains(record.release.channel)) return false;
   const auto sessions = sessions_.find(record.release.channel);
   return sessions == sessions_.end() || std::ranges::all_of(sessions->second, [&](const auto& entry) {
            const HostReport& report = entry.second.report;
@@ -114,7 +122,10 @@ Task<> RetirementController::RetireRelease(RetireReleaseCommand command) {
 Task<> RetirementController::Run() {
   KeyedTasks<ReleaseKey> retirements(replica_.changed());
   while (true) {
+    const TimePoint sleep_time = replica_.runtime().Now();
     co_await replica_.runtime().Sleep(kRetirementCheckInterval);
+    const bool was_paused = replica_.runtime().Now() - sleep_time > 4 * kRetirementCheckInterval;
+    if (was_paused || AreAllSitesDead(replica_.state().topology)) reachable_since_ = replica_.runtime().Now();
     ExpireSessions();
     for (const auto& [name, channel] : replica_.state().channels) {
       for (const auto& [number, record] : channel.releases) {

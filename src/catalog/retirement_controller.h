@@ -39,8 +39,10 @@ class RetirementController {
   Task<> RetireRelease(RetireReleaseCommand command);
 
   CatalogReplica& replica_;
-  TimePoint start_time_;
-  // The channels that had an activated release, and so may have had sessions, before this term.
+  // Since when hosts have been able to report. Silence before that does not count against a session.
+  TimePoint reachable_since_;
+  // The channels that had an activated release, and so may have had sessions, before this term. Cleared
+  // once those sessions have expired.
   std::set<std::string> inherited_channels_;
   std::map<std::string, std::map<SessionId, HostSession>> sessions_;
 };

@@ -36,12 +36,31 @@ std::vector<GroupInfo> FindStartedGroups(const Topology& topology, const NodeMon
   return started_groups;
 }
 
-StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor) {
+// After an outage of several failure domains the stores return one by one, so their silence counts only from its end.
+class OutageTracker {
+ public:
+  Duration UpdateTimeSinceOutage(const Topology& topology, TimePoint now) {
+    if (std::exchange(version_, topology.version) != topology.version) {
+      is_outage_ = CountDownFailureDomains(topology) > 1;
+    }
+    if (is_outage_) last_outage_time_ = now;
+    return last_outage_time_ ? now - *last_outage_time_ : Duration::max();
+  }
+
+ private:
+  LogIndex version_;
+  bool is_outage_ = false;
+  std::optional<TimePoint> last_outage_time_;
+};
+
+StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, Duration time_since_outage) {
   const Topology& topology = replica.state().topology;
   StoreObservations observations;
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind != NodeKind::kStore) continue;
-    if (monitor.GetSilence(id) >= replica.options().store_replacement_timeout) observations.failed_stores.insert(id);
+    if (std::min(monitor.GetSilence(id), time_since_outage) >= replica.options().store_replacement_timeout) {
+      observations.failed_stores.insert(id);
+    }
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
     if (heartbeat == nullptr) continue;
     const NodeReport& report = heartbeat->report;
@@ -80,12 +99,15 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   const CatalogOptions& options = replica.options();
   // The last input for which planning found nothing to do; an idle cluster does not plan again.
   std::pair<LogIndex, StoreObservations> settled_input;
+  OutageTracker outages;
   while (true) {
     monitor.UpdateAvailableBytes();
     const Topology& topology = replica.state().topology;
     TopologyChange change{.nodes = FindLivenessChanges(replica, monitor),
                           .groups = FindStartedGroups(topology, monitor)};
-    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor)); input != settled_input) {
+    const Duration time_since_outage = outages.UpdateTimeSinceOutage(topology, runtime.Now());
+    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage));
+        input != settled_input) {
       change.placement_groups = PlanPlacementChanges(
           topology, input.second, {options.max_repairs_per_store, options.max_balancing_moves_per_store});
       if (change.placement_groups.empty()) settled_input = std::move(input);

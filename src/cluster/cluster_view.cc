@@ -154,7 +154,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
-  available_bytes = response.available_bytes;
+  available_bytes = response.available_bytes.value_or(available_bytes);
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   const Status status = ApplyTopologyUpdate(response);
   if (topology.version != request.topology_version) {

@@ -23,10 +23,10 @@ struct TopologyChange {
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.
 struct HeartbeatResponse {
-  Buffer topology;              // An encoded Topology.
-  std::vector<Buffer> changes;  // Encoded TopologyChanges that follow the sender's version, in order.
-  uint64_t available_bytes = 0;
-  CommitPoint commit_point;  // Of the catalog.
+  Buffer topology;                          // An encoded Topology.
+  std::vector<Buffer> changes;              // Encoded TopologyChanges that follow the sender's version, in order.
+  std::optional<uint64_t> available_bytes;  // Unknown to a new leader until the live stores have reported.
+  CommitPoint commit_point;                 // Of the catalog.
 };
 
 struct HeartbeatRequest {

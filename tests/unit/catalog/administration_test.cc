@@ -43,8 +43,12 @@ TEST(Cluster, IdleClusterAppendsNothingToTheLog) {
 TEST(Cluster, NewLeaderMarksOnlyTheDeadNode) {
   TestCluster cluster;
   const std::string leader = cluster.GetCatalogLeaderName();
+  cluster.simulator().RunFor(1s);
   cluster.GetHost(leader).CutPower();
-  cluster.simulator().RunFor(10s);
+  for (int step = 0; step < 1000; ++step) {
+    cluster.simulator().RunFor(10ms);
+    ASSERT_EQ(cluster.GetView("gateway-0").GetAvailableBytes(), 4 * kGiB);
+  }
   for (const auto& [id, node] : cluster.GetTopology().nodes) EXPECT_EQ(node.is_live, node.name != leader) << node.name;
   EXPECT_THAT(cluster.GetStatus().problems, Contains(HasSubstr(leader)));
   cluster.StartNode(leader);
@@ -77,6 +81,19 @@ TEST(Cluster, NodesFollowTheTopologyThroughChangesAndAfterALongAbsence) {
   }
 }
 
+TEST(Cluster, HeartbeatRatePerNodeIsBoundedWhileNodesDie) {
+  TestCluster cluster({.store_count = 37, .gateway_count = 120, .site_count = 40});
+  const std::string metric = "rpc_requests_total{method=\"Heartbeat\"}";
+  const uint64_t initial_count = cluster.GetMetric(metric);
+  for (int index = 0; index < 20; ++index) {
+    cluster.GetHost(fmt::format("gateway-{}", index)).Kill();
+    cluster.simulator().RunFor(500ms);
+  }
+  // Per node and second: the periodic heartbeats, and an acknowledgement for each that brought a change.
+  EXPECT_LT(cluster.GetMetric(metric) - initial_count, 200 * 10 * 5);
+  EXPECT_FALSE(FindNodeByName(cluster.GetView("site-39").topology(), "gateway-10")->is_live);
+}
+
 TEST(Stores, DeadStoreIsReplacedAfterTheTimeoutAndRefilledWhenItReturns) {
   TestCluster cluster;
   cluster.GetHost("store-1").CutPower();
@@ -97,6 +114,8 @@ TEST(Stores, NothingIsReplacedWhileTwoFailureDomainsAreDown) {
   EXPECT_EQ(CountGroupsOf(cluster, "store-0"), group_count);
   EXPECT_THAT(cluster.GetStatus().problems, Contains(HasSubstr("2 failure domains are down")));
   cluster.StartNode("store-1");
+  cluster.simulator().RunFor(20s);
+  EXPECT_EQ(CountGroupsOf(cluster, "store-0"), group_count);
   EXPECT_TRUE(cluster.WaitUntil([&] { return CountGroupsOf(cluster, "store-0") == 0; }));
 }
 

@@ -260,6 +260,17 @@ TEST_F(ReleaseTest, NewLeaderWaitsUntilUnknownSessionsHaveExpired) {
   EXPECT_THAT(ListNumbers(), ElementsAre(2));
 }
 
+TEST_F(ReleaseTest, SessionDoesNotExpireWhileNoSiteCanRelayItsReports) {
+  StartRetirement([&] { ReportFor(5s, {ReleaseNumber(1)}); });
+  for (const char* name : {"site-0", "site-1", "site-2"}) cluster.GetHost(name).Kill();
+  cluster.simulator().RunFor(3min);
+  cluster.StartNode("site-0");
+  cluster.simulator().RunFor(50s);
+  EXPECT_THAT(ListNumbers(), ElementsAre(1, 2));
+  cluster.simulator().RunFor(20s);
+  EXPECT_THAT(ListNumbers(), ElementsAre(2));
+}
+
 TEST_F(ReleaseTest, HoldKeepsAReleaseAndItsVolume) {
   SetReleaseHoldRequest hold{.channel = kChannel, .number = ReleaseNumber(1), .hold_name = "trailer"};
   StartRetirement([&] { ASSERT_THAT(cluster.Call(hold), IsOk()); });
