@@ -4,15 +4,9 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
-#include "payload/payload_client.h"
+#include "site/site_options.h"
 
 namespace rowan {
-
-struct SiteOptions {
-  // The bound on staged payload; 0 is most of the file system.
-  uint64_t capacity_bytes = 0;
-  PayloadOptions payload;
-};
 
 class SiteServer {
  public:

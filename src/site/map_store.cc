@@ -1,0 +1,165 @@
+#include "site/map_store.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kDirectory[] = "maps";
+constexpr uint32_t kFormatVersion = 1;
+
+// SnapshotReplica owns the keys that start with a lower-case letter.
+constexpr std::string_view kHeaderKey = "H";
+constexpr std::string_view kReleasesBegin = "R";
+constexpr std::string_view kReleasesEnd = "S";
+
+std::string MakeReleaseKey(const ReleaseKey& key) {
+  return fmt::format("{}{}/{:016x}", kReleasesBegin, key.channel, key.number);
+}
+std::string MakeCursorSourceKey(VolumeId volume) { return fmt::format("C{:016x}", volume); }
+std::string MakePendingPrefix(VolumeId volume) { return fmt::format("P{:016x}", volume); }
+std::string MakePendingKey(const ObjectId& object) {
+  return fmt::format("{}{:016x}{:016x}", MakePendingPrefix(object.volume), object.generation, object.sequence);
+}
+
+}  // namespace
+
+MapStore::MapStore(Runtime& runtime, const SiteOptions& options, std::unique_ptr<KeyValueStore> backing_store)
+    : runtime_(runtime),
+      options_(options),
+      backing_store_(std::move(backing_store)),
+      store_(*backing_store_),
+      writes_(runtime, {.max_in_flight = 1, .timeout = 60s},
+              [this](std::vector<Durability> requests, Duration) { return WriteUpdates(std::move(requests)); }) {}
+
+Task<Result<std::unique_ptr<MapStore>>> MapStore::Open(Runtime& runtime, const SiteOptions& options,
+                                                       uint64_t payload_index_id) {
+  Result<std::unique_ptr<MapStore>> maps = co_await OpenExisting(runtime, options, payload_index_id);
+  if (maps.code() != ErrorCode::kCorrupt) co_return maps;
+  LogWarning("discarding the staged maps: {}", maps.status());
+  ROWAN_CO_RETURN_IF_ERROR(co_await Remove(runtime));
+  co_return co_await OpenExisting(runtime, options, payload_index_id);
+}
+
+Task<Result<std::unique_ptr<MapStore>>> MapStore::OpenExisting(Runtime& runtime, const SiteOptions& options,
+                                                               uint64_t payload_index_id) {
+  ROWAN_CO_ASSIGN_OR_RETURN(auto backing_store,
+                            co_await runtime.disk().OpenKeyValueStore(kDirectory, options.map_store));
+  std::unique_ptr<MapStore> maps(new MapStore(runtime, options, std::move(backing_store)));
+  ROWAN_CO_RETURN_IF_ERROR(maps->Load(payload_index_id));
+  co_return maps;
+}
+
+Task<Status> MapStore::Remove(Runtime& runtime) {
+  ++runtime.metrics().GetValue("site_map_resets_total");
+  return runtime.disk().Remove(kDirectory);
+}
+
+template <typename T>
+T MapStore::DecodeValue(const std::optional<std::string_view>& value) {
+  if (!value) return {};
+  Result<T> decoded = Decode<T>(*value);
+  if (decoded.ok()) return *std::move(decoded);
+  store_.SetError(MakeError(ErrorCode::kCorrupt, "site record is undecodable: {}", decoded.status()));
+  return {};
+}
+
+Status MapStore::Load(uint64_t payload_index_id) {
+  header_ = DecodeValue<Header>(store_.Get(kHeaderKey));
+  ROWAN_RETURN_IF_ERROR(status());
+  if (header_.format_version == 0) {
+    header_ = {kFormatVersion, runtime_.GetRandom() | 1, payload_index_id};
+    store_.Put(kHeaderKey, EncodeToString(header_));
+  }
+  if (header_.format_version != kFormatVersion) {
+    return MakeError(ErrorCode::kNotSupported, "site maps have format version {}; expected {}", header_.format_version,
+                     kFormatVersion);
+  }
+  if (header_.payload_index_id != payload_index_id) {
+    return MakeError(ErrorCode::kCorrupt, "the payload index was rebuilt, so objects may be missing");
+  }
+  replica_ = SnapshotReplica::Create(store_, options_.map);
+  store_.Scan(kReleasesBegin, kReleasesEnd, [&](std::string_view, std::string_view value) {
+    const auto release = DecodeValue<Release>(value);
+    staged_releases_[{release.channel, release.number}] = release;
+    return true;
+  });
+  IndexViews();
+  return status();
+}
+
+Task<Result<std::vector<Status>>> MapStore::WriteUpdates(std::vector<Durability> requests) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await store_.Checkpoint());
+  if (std::ranges::count(requests, Durability::kSynced) > 0) ROWAN_CO_RETURN_IF_ERROR(co_await backing_store_->Sync());
+  co_return std::vector<Status>(requests.size());
+}
+
+Task<Status> MapStore::YieldAndCheckpoint() {
+  if (store_.GetDirtyBytes() >= options_.checkpoint_bytes) co_return co_await writes_.Submit(Durability::kBuffered);
+  co_await runtime_.Yield();
+  co_return status();
+}
+
+void MapStore::IndexViews() {
+  channels_by_view_.clear();
+  for (const auto& [key, release] : staged_releases_) {
+    for (const ReleasedVolume& volume : release.volumes) {
+      std::vector<std::string>& channels = channels_by_view_[volume.view];
+      if (channels.empty() || channels.back() != key.channel) channels.push_back(key.channel);
+    }
+  }
+}
+
+const std::vector<std::string>* MapStore::FindChannels(const View& view) const {
+  const auto found = channels_by_view_.find(view);
+  return found != channels_by_view_.end() ? &found->second : nullptr;
+}
+
+Task<Status> MapStore::AddStagedRelease(Release release) {
+  const ReleaseKey key{release.channel, release.number};
+  store_.Put(MakeReleaseKey(key), EncodeToString(release));
+  ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
+  staged_releases_[key] = std::move(release);
+  IndexViews();
+  co_return {};
+}
+
+void MapStore::RemoveStagedRelease(const ReleaseKey& key) {
+  store_.Delete(MakeReleaseKey(key));
+  if (staged_releases_.erase(key) > 0) IndexViews();
+}
+
+void MapStore::AddPendingObject(const ObjectId& object, uint32_t length) {
+  const std::string key = MakePendingKey(object);
+  if (length <= DecodeValue<ObjectRange>(store_.Get(key)).length) return;
+  store_.Put(key, EncodeToString(ObjectRange{object, 0, length}));
+}
+
+bool MapStore::IsObjectPending(const ObjectId& object) { return store_.Get(MakePendingKey(object)).has_value(); }
+
+void MapStore::RemovePendingObject(const ObjectId& object) { store_.Delete(MakePendingKey(object)); }
+
+std::vector<ObjectRange> MapStore::ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
+                                                      size_t max_count) {
+  const std::string prefix = MakePendingPrefix(volume);
+  std::vector<ObjectRange> objects;
+  // '~' follows every hexadecimal digit.
+  store_.Scan(after ? MakePendingKey(*after) + '~' : prefix, prefix + '~',
+              [&](std::string_view, std::string_view value) {
+                objects.push_back(DecodeValue<ObjectRange>(value));
+                return objects.size() < max_count;
+              });
+  return objects;
+}
+
+CursorSource MapStore::GetCursorSource(VolumeId volume) {
+  return DecodeValue<CursorSource>(store_.Get(MakeCursorSourceKey(volume)));
+}
+
+void MapStore::SetCursorSource(VolumeId volume, CursorSource source) {
+  store_.Put(MakeCursorSourceKey(volume), EncodeToString(source));
+}
+
+}  // namespace rowan

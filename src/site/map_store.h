@@ -1,0 +1,94 @@
+// A site's durable metadata, in one key-value store: the maps, the objects that they name and that have yet to be
+// fetched, and the releases that are staged.
+//
+// A page of a map and its pending objects are written atomically, a pending object is removed only after its payload is
+// durable, and a release is recorded only after its volumes have no pending object. So after any crash, a recorded
+// release is complete. Everything here can be staged again, so a damaged store is discarded.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "rpc/schema/release_site.h"
+#include "runtime/batcher.h"
+#include "site/site_options.h"
+#include "volume/snapshot_replica.h"
+
+namespace rowan {
+
+// Names the server at which a difference cursor is valid: a shard, or one incarnation of a peer's maps.
+struct CursorSource {
+  GroupId shard;
+  uint64_t replica_id = 0;
+
+  bool operator==(const CursorSource&) const = default;
+};
+
+class MapStore {
+ public:
+  // Starts empty if the store is damaged, or was written for another `payload_index_id` (ObjectLog::index_id).
+  static Task<Result<std::unique_ptr<MapStore>>> Open(Runtime& runtime, const SiteOptions& options,
+                                                      uint64_t payload_index_id);
+  // Requires that no MapStore is open.
+  static Task<Status> Remove(Runtime& runtime);
+
+  SnapshotReplica& replica() { return *replica_; }
+  // Check it before a result that was computed from this store leaves the process.
+  const Status& status() const { return store_.status(); }
+  uint64_t replica_id() const { return header_.replica_id; }
+  uint64_t payload_index_id() const { return header_.payload_index_id; }
+
+  // Makes all earlier updates durable.
+  Task<Status> Flush() { return writes_.Submit(Durability::kSynced); }
+  // Called between steps of a long job: bounds the unwritten updates, and lets requests run.
+  Task<Status> YieldAndCheckpoint();
+
+  const std::map<ReleaseKey, Release>& staged_releases() const { return staged_releases_; }
+  // The channels whose staged releases contain `view`; null if there is none.
+  const std::vector<std::string>* FindChannels(const View& view) const;
+  // The release counts as staged once it is durable.
+  Task<Status> AddStagedRelease(Release release);
+  void RemoveStagedRelease(const ReleaseKey& key);
+
+  // A pending object is a range that starts at offset 0. Adding it again can only lengthen it.
+  void AddPendingObject(const ObjectId& object, uint32_t length);
+  bool IsObjectPending(const ObjectId& object);
+  void RemovePendingObject(const ObjectId& object);
+  // In the order in which the objects were written, which is the same at every site.
+  std::vector<ObjectRange> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after, size_t max_count);
+
+  CursorSource GetCursorSource(VolumeId volume);
+  void SetCursorSource(VolumeId volume, CursorSource source);
+
+ private:
+  struct Header {
+    uint32_t format_version = 0;
+    uint64_t replica_id = 0;
+    uint64_t payload_index_id = 0;
+  };
+
+  MapStore(Runtime& runtime, const SiteOptions& options, std::unique_ptr<KeyValueStore> backing_store);
+  static Task<Result<std::unique_ptr<MapStore>>> OpenExisting(Runtime& runtime, const SiteOptions& options,
+                                                              uint64_t payload_index_id);
+  Status Load(uint64_t payload_index_id);
+  Task<Result<std::vector<Status>>> WriteUpdates(std::vector<Durability> requests);
+  void IndexViews();
+  template <typename T>
+  T DecodeValue(const std::optional<std::string_view>& value);
+
+  Runtime& runtime_;
+  const SiteOptions& options_;
+  std::unique_ptr<KeyValueStore> backing_store_;
+  WriteBehindStore store_;
+  std::unique_ptr<SnapshotReplica> replica_;
+  Header header_;
+  std::map<ReleaseKey, Release> staged_releases_;
+  absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
+  // Serializes checkpoints, and keeps a cancelled caller from interrupting one.
+  Batcher<Durability, Status> writes_;
+};
+
+}  // namespace rowan

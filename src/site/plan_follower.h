@@ -1,0 +1,59 @@
+// Keeps one SyncSite call open at the catalog: it carries this site's staged releases there, and brings the plan back.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "cluster/cluster_view.h"
+#include "rpc/schema/release_site.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+class PlanFollower {
+ public:
+  using Plan = std::map<ReleaseKey, PlannedRelease>;
+  // Sets `staged_releases` and `progress`.
+  using ReportFiller = std::function<void(SyncSiteRequest&)>;
+
+  // Notifies `changed` of each new plan.
+  PlanFollower(NodeContext context, Duration report_interval, ReportFiller fill_report, WaitQueue& changed);
+
+  void Start();
+
+  // Empty before the first plan. Do not keep references into it across a co_await.
+  const Plan& plan() const { return plan_; }
+  bool ContainsView(const View& view) const { return views_.contains(view); }
+  bool ContainsVolume(VolumeId volume) const {
+    const auto first_view = views_.lower_bound({volume});
+    return first_view != views_.end() && first_view->volume == volume;
+  }
+  // Sends the report now, because the staged releases have changed.
+  void RequestReport();
+  // Succeeds once plan() comes from a read of the catalog that began after this call. kUnavailable within 2 s.
+  Task<Status> RefreshPlan();
+
+ private:
+  Task<> Run();
+  Task<> SyncSite(SyncSiteRequest request, uint64_t refresh_count);
+
+  NodeContext context_;
+  Duration report_interval_;
+  ReportFiller fill_report_;
+  WaitQueue& changed_;
+
+  Plan plan_;
+  std::set<View> views_;
+  uint64_t digest_ = 0;
+
+  bool is_call_running_ = false;
+  bool is_report_due_ = false;
+  uint64_t requested_refresh_count_ = 0;
+  uint64_t completed_refresh_count_ = 0;
+  WaitQueue call_state_changed_;
+  WaitQueue refreshed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

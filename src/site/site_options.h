@@ -1,0 +1,32 @@
+#pragma once
+
+#include "payload/object_log.h"
+#include "payload/payload_client.h"
+#include "volume/map_options.h"
+
+namespace rowan {
+
+struct SiteOptions {
+  // The bound on staged payload; 0 is 80% of the file system. Payload beyond it is read through from the stores.
+  uint64_t capacity_bytes = 0;
+  // The bound on the rate of staged payload, which keeps disk and network available for reads; 0 is unlimited.
+  uint64_t staging_bytes_per_second = 256 * kMiB;
+  // Payload that is being fetched or flushed at one time.
+  size_t staging_window_bytes = 32 * kMiB;
+  // How long a peer may take to start on a map, or to stage one object, before the next source is tried.
+  Duration peer_wait_timeout = 3s;
+  // How long peers may take to complete a map that they have started on.
+  Duration peer_map_timeout = 5min;
+  Duration peer_silence_timeout = 700ms;
+  // The longest time between two reports of progress to the catalog.
+  Duration progress_interval = 1s;
+  // Unwritten map updates that make staging wait for a checkpoint.
+  size_t checkpoint_bytes = 2 * kMiB;
+
+  PayloadOptions payload;
+  ObjectLogOptions object_log;  // `capacity_bytes` above replaces its own.
+  MapOptions map;
+  KeyValueStoreOptions map_store;
+};
+
+}  // namespace rowan

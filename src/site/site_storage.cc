@@ -1,0 +1,84 @@
+#include "site/site_storage.h"
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+// Requests check the maps themselves, so this delays only the recovery.
+constexpr Duration kMonitorInterval = 500ms;
+
+}  // namespace
+
+SiteStorage::Staging::Staging(SiteStorage& storage, std::unique_ptr<MapStore> opened_maps)
+    : maps(std::move(opened_maps)),
+      context{storage.context_,  storage.options_,  *maps,
+              *storage.payload_, storage.follower_, storage.transfer_advanced_},
+      stager(context, storage.plan_changed_) {}
+
+SiteStorage::SiteStorage(NodeContext context, const SiteOptions& options)
+    : context_(context),
+      options_(options),
+      follower_(context, options.progress_interval, std::bind_front(&SiteStorage::FillSyncRequest, this),
+                plan_changed_) {}
+
+Task<Status> SiteStorage::Start() {
+  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_));
+  ROWAN_CO_RETURN_IF_ERROR(co_await OpenMaps());
+  context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
+  follower_.Start();
+  tasks_.Spawn(MonitorMaps());
+  co_return {};
+}
+
+Task<Status> SiteStorage::OpenMaps() {
+  ROWAN_CO_ASSIGN_OR_RETURN(auto maps, co_await MapStore::Open(context_.runtime, options_, payload_->log().index_id()));
+  staging_ = std::make_unique<Staging>(*this, std::move(maps));
+  co_return {};
+}
+
+Status SiteStorage::CheckMaps() const {
+  return staging_ ? staging_->maps->status() : MakeError(ErrorCode::kUnavailable, "they are being replaced");
+}
+
+Result<MapStore*> SiteStorage::GetMaps() {
+  const Status status = CheckMaps();
+  if (status.ok()) return staging_->maps.get();
+  return MakeError(ErrorCode::kUnavailable, "{} cannot read its maps: {}", context_.cluster.self().name, status);
+}
+
+Task<> SiteStorage::MonitorMaps() {
+  while (true) {
+    co_await context_.runtime.Sleep(kMonitorInterval);
+    const ObjectLog& log = payload_->log();
+    Status status = CheckMaps();
+    if (status.ok() && (!log.status().ok() || log.index_id() == staging_->maps->payload_index_id())) continue;
+    if (staging_) LogWarning("reopening the maps: {}", status.ok() ? "the payload index was rebuilt" : status.message);
+    staging_.reset();
+    follower_.RequestReport();
+    // After any other error, the durable state is still consistent.
+    status = status.code == ErrorCode::kCorrupt ? co_await MapStore::Remove(context_.runtime) : Status();
+    if (status.ok()) status = co_await OpenMaps();
+    if (!status.ok()) LogWarning("cannot open the maps: {}", status);
+  }
+}
+
+void SiteStorage::FillSyncRequest(SyncSiteRequest& request) {
+  if (!CheckMaps().ok()) return;
+  for (const auto& [key, release] : staging_->maps->staged_releases()) request.staged_releases.push_back(key);
+  request.progress = staging_->stager.GetProgress();
+}
+
+void SiteStorage::FillNodeReport(NodeReport& report) {
+  const ObjectLogUsage usage = payload_->log().GetUsage();
+  report.capacity_bytes = usage.capacity_bytes;
+  report.used_bytes = usage.live_bytes;
+  if (!payload_->HasSpaceFor(kMaxObjectBytes)) {
+    report.problems.push_back("The site is full, and reads further payload from the stores; add disk space.");
+  }
+  if (const Status status = CheckMaps(); !status.ok()) {
+    report.problems.push_back(fmt::format("The site cannot read its maps ({}); check its disk.", status));
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,50 @@
+// Owns a site's payload, maps and staging, and replaces the maps when they or the payload index turn out to be damaged.
+#pragma once
+
+#include <memory>
+
+#include "site/stager.h"
+
+namespace rowan {
+
+class SiteStorage {
+ public:
+  SiteStorage(NodeContext context, const SiteOptions& options);
+
+  Task<Status> Start();
+
+  // kUnavailable while the maps are damaged or being replaced. The pointer is valid until the next co_await.
+  Result<MapStore*> GetMaps();
+  SitePayload& payload() { return *payload_; }
+  PlanFollower& follower() { return follower_; }
+  // Requires that GetMaps succeeds.
+  MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
+  // Notified when a map is complete and when an object ceases to be pending.
+  WaitQueue& transfer_advanced() { return transfer_advanced_; }
+
+ private:
+  struct Staging {
+    Staging(SiteStorage& storage, std::unique_ptr<MapStore> opened_maps);
+
+    std::unique_ptr<MapStore> maps;
+    StagingContext context;
+    Stager stager;
+  };
+
+  Task<Status> OpenMaps();
+  Status CheckMaps() const;
+  Task<> MonitorMaps();
+  void FillSyncRequest(SyncSiteRequest& request);
+  void FillNodeReport(NodeReport& report);
+
+  NodeContext context_;
+  const SiteOptions& options_;
+  WaitQueue plan_changed_;
+  WaitQueue transfer_advanced_;
+  std::unique_ptr<SitePayload> payload_;
+  PlanFollower follower_;
+  std::unique_ptr<Staging> staging_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

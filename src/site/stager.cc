@@ -1,0 +1,183 @@
+#include "site/stager.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr size_t kDeletionPageSize = 1024;
+
+}  // namespace
+
+Stager::Stager(StagingContext& context, WaitQueue& changed)
+    : context_(context), maps_(context.maps), changed_(changed) {
+  tasks_.Spawn(Run());
+  tasks_.Spawn(RunReclamation());
+}
+
+std::vector<StagingProgress> Stager::GetProgress() const {
+  std::vector<StagingProgress> progress;
+  for (const auto& [channel, job] : jobs_) {
+    if (!job.is_finished) progress.push_back(job.progress);
+  }
+  return progress;
+}
+
+MapState Stager::GetMapState(const View& view) const {
+  if (maps_.replica().HasSnapshot(view)) return MapState::kComplete;
+  const bool is_staging = std::ranges::any_of(jobs_, [&](const auto& entry) {
+    return entry.second.current_view == view && entry.second.progress.problem.empty();
+  });
+  return is_staging ? MapState::kStaging : MapState::kMissing;
+}
+
+Task<> Stager::Run() {
+  while (!(co_await context_.follower.RefreshPlan()).ok()) {
+  }
+  while (true) {
+    DropRetiredReleases();
+    for (const VolumeId volume : maps_.replica().ListVolumes()) DropRetiredSnapshots(volume);
+    StartJobs();
+    is_reclamation_due_ = true;
+    reclamation_due_.NotifyAll();
+    co_await changed_.Wait();
+  }
+}
+
+void Stager::DropRetiredReleases() {
+  const PlanFollower::Plan& plan = context_.follower.plan();
+  std::vector<ReleaseKey> retired_releases;
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    const ReleaseKey& key = entry->second.progress.release;
+    // A cancelled job may have written its release's record already.
+    if (!plan.contains(key)) retired_releases.push_back(key);
+    entry = entry->second.is_finished || !plan.contains(key) ? jobs_.erase(entry) : std::next(entry);
+  }
+  for (const auto& [key, release] : maps_.staged_releases()) {
+    if (!plan.contains(key)) retired_releases.push_back(key);
+  }
+  for (const ReleaseKey& key : retired_releases) {
+    LogInfo("dropping release {} of channel {:?}", key.number, key.channel);
+    maps_.RemoveStagedRelease(key);
+    context_.follower.RequestReport();
+  }
+}
+
+void Stager::DropRetiredSnapshots(VolumeId volume) {
+  SnapshotReplica& replica = maps_.replica();
+  const auto is_planned = [&](Version snapshot) { return context_.follower.ContainsView({volume, snapshot}); };
+  if (const auto partial = replica.GetPartialSnapshot(volume); partial && !is_planned(partial->target)) {
+    replica.AbortSnapshot(volume);
+  }
+  const std::vector<Version> snapshots = replica.ListSnapshots(volume);
+  // A site that missed all planned releases keeps its payload referenced until a new map names what is still used.
+  if (context_.follower.ContainsVolume(volume) && std::ranges::none_of(snapshots, is_planned)) return;
+  for (const Version snapshot : snapshots) {
+    if (!is_planned(snapshot)) replica.DeleteSnapshot({volume, snapshot});
+  }
+}
+
+void Stager::StartJobs() {
+  for (const auto& [key, planned] : context_.follower.plan()) {
+    if (maps_.staged_releases().contains(key) || jobs_.contains(key.channel)) continue;
+    Job& job = jobs_[key.channel];
+    job.progress.release = key;
+    job.task.Spawn(RunJob(job, planned.release));
+  }
+}
+
+Task<> Stager::RunJob(Job& job, Release release) {
+  Runtime& runtime = context_.node.runtime;
+  const TimePoint start_time = runtime.Now();
+  Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);
+  for (Status previous_error;;) {
+    const Status status = co_await StageRelease(job, release);
+    if (status.ok()) break;
+    if (status.code != previous_error.code) {
+      LogWarning("cannot stage release {} of channel {:?}: {}", release.number, release.channel, status);
+    }
+    previous_error = status;
+    job.progress.problem = status.ToString();
+    job.progress.total_bytes = job.progress.staged_bytes;
+    co_await backoff.Wait();
+  }
+  LogInfo("staged release {} of channel {:?}: {} bytes in {:.3f} s", release.number, release.channel,
+          job.progress.staged_bytes, ConvertToSeconds(runtime.Now() - start_time));
+  ++runtime.metrics().GetValue("site_staged_releases_total");
+  job.is_finished = true;
+  context_.follower.RequestReport();
+  changed_.NotifyAll();
+}
+
+Task<Status> Stager::StageRelease(Job& job, const Release& release) {
+  for (const ReleasedVolume& volume : release.volumes) {
+    if (maps_.FindChannels(volume.view) != nullptr) continue;
+    const PlanFollower::Plan& plan = context_.follower.plan();
+    const auto planned = plan.find(job.progress.release);
+    if (planned == plan.end()) co_return MakeError(ErrorCode::kStale, "the release is retired");
+    job.current_view = volume.view;
+    VolumeTransfer transfer(context_, volume.view, planned->second.sources, job.progress);
+    if (const Status status = co_await transfer.Run(); !status.ok()) {
+      co_return MakeError(status.code, "volume {:?}: {}", volume.name, status);
+    }
+  }
+  co_return co_await maps_.AddStagedRelease(release);
+}
+
+Task<> Stager::RunReclamation() {
+  for (bool may_have_orphans = true;;) {
+    while (!std::exchange(is_reclamation_due_, false)) co_await reclamation_due_.Wait();
+    Status status = co_await ReclaimSpace();
+    // Until the plan is staged, an unreferenced object may be one that discarded maps named and new ones will name.
+    if (status.ok() && may_have_orphans && jobs_.empty()) {
+      status = co_await DeleteOrphanObjects();
+      may_have_orphans = !status.ok();
+    }
+    if (status.ok()) continue;
+    LogWarning("cannot reclaim space: {}", status);
+    is_reclamation_due_ = true;
+    co_await context_.node.runtime.Sleep(kMaxRetryDelay);
+  }
+}
+
+Task<Status> Stager::ReclaimSpace() {
+  SnapshotReplica& replica = maps_.replica();
+  while (replica.HasReclaimableRecords()) {
+    replica.ReclaimRecords();
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps_.YieldAndCheckpoint());
+  }
+  while (!replica.ListUnreferencedObjects(1).empty()) {
+    // Otherwise a crash could bring back a release without its payload.
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps_.Flush());
+    const std::vector<ObjectId> objects = replica.ListUnreferencedObjects(kDeletionPageSize);
+    ROWAN_CO_RETURN_IF_ERROR(maps_.status());
+    for (const ObjectId& object : objects) {
+      ROWAN_CO_RETURN_IF_ERROR(context_.payload.log().Delete(object));
+      if (maps_.IsObjectPending(object)) maps_.RemovePendingObject(object);
+    }
+    replica.ForgetObjects(objects);
+  }
+  co_return {};
+}
+
+// A crash may undo deletions, and discarded maps leave their objects behind.
+Task<Status> Stager::DeleteOrphanObjects() {
+  ObjectLog& log = context_.payload.log();
+  for (std::optional<ObjectId> last_object;;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, log.ListObjects(last_object, kDeletionPageSize));
+    if (page.empty()) co_return {};
+    for (const StoredObject& stored : page) {
+      if (maps_.replica().IsObjectReferenced(stored.object)) continue;
+      ROWAN_CO_RETURN_IF_ERROR(maps_.status());
+      ROWAN_CO_RETURN_IF_ERROR(log.Delete(stored.object));
+    }
+    last_object = page.back().object;
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps_.YieldAndCheckpoint());
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,49 @@
+// Makes a site's maps and payload match the plan. Channels are staged concurrently, and each channel's releases in
+// ascending order; what the plan omits is dropped. Nothing is dropped before a plan has been read.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "rpc/schema/site.h"
+#include "site/volume_transfer.h"
+
+namespace rowan {
+
+class Stager {
+ public:
+  // `changed` is the queue that the follower notifies.
+  Stager(StagingContext& context, WaitQueue& changed);
+
+  std::vector<StagingProgress> GetProgress() const;
+  MapState GetMapState(const View& view) const;
+
+ private:
+  struct Job {
+    StagingProgress progress;
+    View current_view;
+    bool is_finished = false;
+    TaskGroup task;
+  };
+
+  Task<> Run();
+  void DropRetiredReleases();
+  void DropRetiredSnapshots(VolumeId volume);
+  void StartJobs();
+  Task<> RunJob(Job& job, Release release);
+  Task<Status> StageRelease(Job& job, const Release& release);
+
+  Task<> RunReclamation();
+  Task<Status> ReclaimSpace();
+  Task<Status> DeleteOrphanObjects();
+
+  StagingContext& context_;
+  MapStore& maps_;
+  WaitQueue& changed_;
+  bool is_reclamation_due_ = false;
+  WaitQueue reclamation_due_;
+  std::map<std::string, Job> jobs_;  // By channel.
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,223 @@
+#include "site/volume_transfer.h"
+
+#include "base/log.h"
+#include "payload/block_checksums.h"
+#include "rpc/schema/site.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kShardTimeout = 5s;
+constexpr Duration kPeerTimeout = 20s;
+constexpr size_t kPendingPageSize = 1024;
+// The least that an object takes of the window, which thereby bounds the number of calls in flight too.
+constexpr size_t kMinObjectCost = 64 * kKiB;
+
+}  // namespace
+
+VolumeTransfer::VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources,
+                               StagingProgress& progress)
+    : context_(context),
+      replica_(context.maps.replica()),
+      metrics_(context.node.runtime.metrics()),
+      view_(view),
+      progress_(progress) {
+  const auto& nodes = context.node.cluster.topology().nodes;
+  for (const NodeId source : sources) {
+    if (const auto found = nodes.find(source); found != nodes.end()) peers_.push_back(found->second.address);
+  }
+}
+
+Task<Status> VolumeTransfer::Run() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await LockAndPullMap());
+  co_return co_await PullObjects();
+}
+
+void VolumeTransfer::DropPeer(const Address& peer, const Status& error) {
+  if (std::erase(peers_, peer) == 0) return;
+  LogInfo("skipping the source {} of snapshot {} of volume {}: {}", peer, view_.snapshot, view_.volume, error);
+  ++metrics_.GetValue("site_source_failovers_total");
+}
+
+Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
+  const SiteOptions& options = context_.options;
+  const TimePoint deadline = context_.node.runtime.GetDeadline(options.peer_map_timeout);
+  while (!peers_.empty()) {
+    const Address peer = peers_.front();
+    const Result<WaitForMapResponse> response = co_await context_.node.rpc_client.Call(
+        peer, WaitForMapRequest{view_, options.peer_wait_timeout}, kPeerTimeout, options.peer_silence_timeout);
+    if (!response.ok()) {
+      DropPeer(peer, response.status());
+    } else if (response->state == MapState::kComplete) {
+      co_return CursorSource{.replica_id = response->replica_id};
+    } else if (response->state != MapState::kStaging) {
+      DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is not staging the map"));
+    } else if (context_.node.runtime.Now() >= deadline) {
+      DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is still staging the map"));
+    }
+  }
+  co_return std::nullopt;
+}
+
+// The lock is not held while a peer lacks the map: that peer may be waiting for this site on behalf of another channel.
+Task<Status> VolumeTransfer::LockAndPullMap() {
+  Semaphore& mutex = context_.volume_mutexes.try_emplace(view_.volume, 1).first->second;
+  while (true) {
+    volume_lock_ = {};
+    std::optional<CursorSource> source;
+    if (!replica_.HasSnapshot(view_) || !context_.maps.ListPendingObjects(view_.volume, std::nullopt, 1).empty()) {
+      source = co_await WaitForPeer();
+    }
+    const Address peer = source ? peers_.front() : Address();
+    volume_lock_ = co_await mutex.Acquire();
+    if (replica_.HasSnapshot(view_)) co_return {};
+
+    if (source) {
+      const Status status = co_await PullMap(peer, *source);
+      if (status.ok() || !context_.maps.status().ok()) co_return status;
+      DropPeer(peer, status);
+      continue;
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.node.cluster.FindVolume(view_.volume));
+    const Status status = co_await PullMap(peer, {.shard = volume.group});
+    if (status.code == ErrorCode::kVolumeMoved) context_.node.cluster.ForgetVolume(view_.volume);
+    co_return status;
+  }
+}
+
+// Sources keep only the snapshots of the plan.
+Version VolumeTransfer::ChooseBase() {
+  const auto is_planned = [&](Version snapshot) { return context_.follower.ContainsView({view_.volume, snapshot}); };
+  if (const Version preferred = replica_.GetPreferredBase(view_.volume); is_planned(preferred)) return preferred;
+  std::vector<Version> snapshots = replica_.ListSnapshots(view_.volume);
+  std::erase_if(snapshots, std::not_fn(is_planned));
+  return snapshots.empty() ? Version() : snapshots.back();
+}
+
+Task<Status> VolumeTransfer::PullMap(Address peer, CursorSource source) {
+  MapStore& maps = context_.maps;
+  ReadDifferenceRequest request{source.shard, view_.volume, ChooseBase(), view_.snapshot};
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool has_begun,
+                              replica_.BeginSnapshot(view_.volume, request.base_snapshot, view_.snapshot));
+    if (has_begun) break;
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+  }
+  if (const auto partial = replica_.GetPartialSnapshot(view_.volume);
+      partial && maps.GetCursorSource(view_.volume) == source) {
+    request.cursor = partial->cursor;
+  }
+
+  Result<DifferencePage> page = co_await ReadPage(peer, request);
+  while (page.ok() && !page->next_cursor.empty()) {
+    // The source produces the next page while this one is applied.
+    request.cursor = page->next_cursor;
+    std::optional<Result<DifferencePage>> next_page;
+    TaskGroup prefetch;
+    prefetch.Spawn(internal::StoreResult(ReadPage(peer, request), next_page));
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+    co_await context_.node.runtime.Yield();
+    ROWAN_CO_RETURN_IF_ERROR(ApplyPage(*page, source));
+    co_await prefetch.Join();
+    ROWAN_CHECK(next_page.has_value());
+    page = *std::move(next_page);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(page);
+  ROWAN_CO_RETURN_IF_ERROR(ApplyPage(*page, source));
+  ROWAN_CO_RETURN_IF_ERROR(replica_.FinishSnapshot(view_.volume));
+  context_.transfer_advanced.NotifyAll();
+  co_return {};
+}
+
+Task<Result<DifferencePage>> VolumeTransfer::ReadPage(Address peer, ReadDifferenceRequest request) {
+  if (peer.empty()) return context_.node.cluster.GetGroupClient(request.group).Call(request, kShardTimeout);
+  return context_.node.rpc_client.Call(peer, request, kPeerTimeout, context_.options.peer_silence_timeout);
+}
+
+Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source) {
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectRange> ranges, replica_.ApplyPage(view_.volume, page));
+  context_.maps.SetCursorSource(view_.volume, source);
+  std::map<ObjectId, uint32_t> lengths;
+  for (const ObjectRange& range : ranges) {
+    lengths[range.object] = std::max(lengths[range.object], range.offset + range.length);
+  }
+  for (const auto& [object, length] : lengths) {
+    if (!context_.payload.HasPrefix(object, length)) context_.maps.AddPendingObject(object, length);
+  }
+  metrics_.GetValue("site_staged_records_total") += page.changes.size();
+  progress_.problem.clear();
+  return context_.maps.status();
+}
+
+Task<Status> VolumeTransfer::PullObjects() {
+  MapStore& maps = context_.maps;
+  const auto list_next_page = [&](const std::vector<ObjectRange>& page) {
+    return maps.ListPendingObjects(view_.volume, page.back().object, kPendingPageSize);
+  };
+  const std::vector<ObjectRange> first_page = maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize);
+  for (auto page = first_page; !page.empty(); page = list_next_page(page)) {
+    for (const ObjectRange& prefix : page) progress_.total_bytes += prefix.length;
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+  }
+
+  TaskGroup object_tasks;
+  for (auto page = first_page; !page.empty() && object_error_.ok(); page = list_next_page(page)) {
+    for (const ObjectRange& prefix : page) {
+      Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(prefix.length, kMinObjectCost));
+      if (!object_error_.ok()) break;
+      // Pacing one object at a time keeps a cancelled transfer from leaving a long debt.
+      if (context_.payload.HasSpaceFor(prefix.length)) co_await context_.rate_limiter.Acquire(prefix.length);
+      object_tasks.Spawn(RunObjectTask(prefix, std::move(permit)));
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+  }
+  co_await object_tasks.Join();
+  ROWAN_CO_RETURN_IF_ERROR(object_error_);
+  co_return maps.status();
+}
+
+Task<> VolumeTransfer::RunObjectTask(ObjectRange prefix, Semaphore::Permit) {
+  if (const Status status = co_await PullObject(prefix); !status.ok()) {
+    object_error_ = MakeError(status.code, "object {}: {}", prefix.object, status);
+    co_return;
+  }
+  context_.maps.RemovePendingObject(prefix.object);
+  progress_.staged_bytes += prefix.length;
+  progress_.problem.clear();
+  context_.transfer_advanced.NotifyAll();
+}
+
+Task<Status> VolumeTransfer::PullObject(ObjectRange prefix) {
+  SitePayload& payload = context_.payload;
+  if (!replica_.IsObjectReferenced(prefix.object) || payload.HasPrefix(prefix.object, prefix.length)) co_return {};
+  if (payload.HasSpaceFor(prefix.length)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await FetchBlocks(prefix));
+    const Status status = co_await payload.log().PutBlocks(prefix.object, std::move(blocks), PutKind::kNew);
+    if (status.code != ErrorCode::kNoSpace) co_return status;
+  }
+  metrics_.GetValue("site_unstaged_bytes_total") += prefix.length;
+  co_return {};
+}
+
+Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectRange prefix) {
+  const SiteOptions& options = context_.options;
+  const FetchObjectRequest request{prefix.object, prefix.length, options.peer_wait_timeout};
+  const auto covers_prefix = [&](const Buffer& blocks) { return blocks.size() >= GetEncodedSize(prefix.length); };
+  for (const Address& peer : std::deque(peers_)) {
+    if (std::ranges::count(peers_, peer) == 0) continue;
+    Result<Buffer> blocks =
+        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, options.peer_silence_timeout);
+    if (blocks.ok() && covers_prefix(*blocks)) {
+      metrics_.GetValue("site_staged_peer_bytes_total") += GetDecodedSize(blocks->size());
+      co_return blocks;
+    }
+    // A peer that lacks one object may well have the others.
+    if (!blocks.ok() && blocks.code() != ErrorCode::kNotFound) DropPeer(peer, blocks.status());
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await context_.payload.ReadStoredPrefix(prefix.object, prefix.length));
+  if (!covers_prefix(blocks)) co_return MakeError(ErrorCode::kOutOfRange, "it ends before offset {}", prefix.length);
+  metrics_.GetValue("site_staged_store_bytes_total") += GetDecodedSize(blocks.size());
+  co_return blocks;
+}
+
+}  // namespace rowan

@@ -1,0 +1,67 @@
+// One attempt to stage one snapshot: first the map difference, then the pending objects. Each comes from the first
+// planned peer that delivers, and otherwise from the shard and the stores. A cancelled or failed attempt loses only the
+// work in flight.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "site/map_store.h"
+#include "site/plan_follower.h"
+#include "site/rate_limiter.h"
+#include "site/site_payload.h"
+
+namespace rowan {
+
+// What the transfers of one site share.
+struct StagingContext {
+  NodeContext node;
+  const SiteOptions& options;
+  MapStore& maps;
+  SitePayload& payload;
+  PlanFollower& follower;
+  // Notified when a map is complete and when an object ceases to be pending.
+  WaitQueue& transfer_advanced;
+
+  RateLimiter rate_limiter{node.runtime, options.staging_bytes_per_second};
+  Semaphore window{options.staging_window_bytes};
+  // A volume has one partial snapshot and one set of pending objects, whichever channels contain it.
+  std::map<VolumeId, Semaphore> volume_mutexes;
+};
+
+class VolumeTransfer {
+ public:
+  // Adds to `progress`.
+  VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources, StagingProgress& progress);
+
+  // Succeeds once the map is complete and each object is durable or does not fit. The maps are not yet flushed.
+  Task<Status> Run();
+
+ private:
+  // Drops peers until the first has the map, and returns the identity of its maps; nullopt if none is left.
+  Task<std::optional<CursorSource>> WaitForPeer();
+  void DropPeer(const Address& peer, const Status& error);
+  Task<Status> LockAndPullMap();
+
+  Version ChooseBase();
+  // From the shard if `peer` is empty.
+  Task<Status> PullMap(Address peer, CursorSource source);
+  Task<Result<DifferencePage>> ReadPage(Address peer, ReadDifferenceRequest request);
+  Status ApplyPage(const DifferencePage& page, CursorSource source);
+
+  Task<Status> PullObjects();
+  Task<> RunObjectTask(ObjectRange prefix, Semaphore::Permit window_permit);
+  Task<Status> PullObject(ObjectRange prefix);
+  Task<Result<Buffer>> FetchBlocks(ObjectRange prefix);
+
+  StagingContext& context_;
+  SnapshotReplica& replica_;
+  Metrics& metrics_;
+  const View view_;
+  StagingProgress& progress_;
+  std::deque<Address> peers_;  // Those that have not failed, best first.
+  Semaphore::Permit volume_lock_;
+  Status object_error_;
+};
+
+}  // namespace rowan
