@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/log.h"
 #include "rpc/schema/site.h"
@@ -61,7 +60,8 @@ class SiteReleaseClient final : public ReleaseClient {
                               co_await pool_.Call(GetReleaseRequest{{options_.channel, number}}));
     ObserveState(std::move(response.state));
     if (!IsUsable(number)) {
-      co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is retired", number, options_.channel);
+      co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is beyond the retention count", number,
+                          options_.channel);
     }
     co_return std::move(response.release);
   }
@@ -69,7 +69,8 @@ class SiteReleaseClient final : public ReleaseClient {
   Task<Result<std::vector<ReleaseNumber>>> ListReleases() override {
     ROWAN_CO_RETURN_IF_ERROR(co_await ReadChannel(/*requires_staged_release=*/false));
     std::vector<ReleaseNumber> releases = state_.active_releases;
-    std::erase_if(releases, [&](ReleaseNumber number) { return !IsUsable(number); });
+    std::erase_if(releases,
+                  [&](ReleaseNumber number) { return !IsUsable(number) && !ContainsRelease(used_releases_, number); });
     co_return releases;
   }
 
@@ -88,8 +89,9 @@ class SiteReleaseClient final : public ReleaseClient {
     return MakeError(ErrorCode::kNotFound, "channel {:?} has no release", options_.channel);
   }
 
+  // The retirement of a retiring release may already be proposed, so no new use of it starts (I14).
   bool IsUsable(ReleaseNumber number) const {
-    return ContainsRelease(state_.active_releases, number) && !abandoned_releases_.contains(number);
+    return ContainsRelease(state_.active_releases, number) && !ContainsRelease(state_.retiring_releases, number);
   }
 
   Task<Status> LoadFloor() {
@@ -151,8 +153,6 @@ class SiteReleaseClient final : public ReleaseClient {
       return ContainsRelease(state_.retiring_releases, number);
     });
     state_ = std::move(state);
-    std::erase_if(abandoned_releases_,
-                  [&](ReleaseNumber number) { return !ContainsRelease(state_.retiring_releases, number); });
     if (has_new_retirement) {
       is_report_due_ = true;
       report_due_.NotifyAll();
@@ -167,9 +167,7 @@ class SiteReleaseClient final : public ReleaseClient {
                       .known_version = state_.version,
                       .is_closing = is_closing};
     if (lister_ && !is_closing) report.used_releases = lister_(state_.retiring_releases);
-    for (const ReleaseNumber number : state_.retiring_releases) {
-      if (!ContainsRelease(report.used_releases, number)) abandoned_releases_.insert(number);
-    }
+    used_releases_ = report.used_releases;
     ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await pool_.Call(ReportHostRequest{std::move(report)}));
     ObserveState(std::move(state));
     co_return {};
@@ -194,9 +192,8 @@ class SiteReleaseClient final : public ReleaseClient {
   ReleaseNumber floor_;  // Durable.
   Semaphore floor_mutex_{1};
 
-  ChannelState state_;  // The newest seen.
-  // Retiring releases that a report has omitted. The catalog may retire them at any time, so no new use starts (I14).
-  std::set<ReleaseNumber> abandoned_releases_;
+  ChannelState state_;                        // The newest seen.
+  std::vector<ReleaseNumber> used_releases_;  // As of the last report.
   std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister_;
   bool is_report_due_ = false;
   WaitQueue report_due_;

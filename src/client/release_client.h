@@ -29,9 +29,9 @@ class ReleaseClient {
 
   // A fresh read, never below the floor; a higher floor is flushed before this completes (I11).
   virtual Task<Result<ReleaseNumber>> ResolveCurrent() = 0;
-  // kNotFound if the release is not active yet or has been retired.
+  // kNotFound if the release is not active yet, or is retiring or retired.
   virtual Task<Result<Release>> GetRelease(ReleaseNumber number) = 0;
-  // The active releases that are not retired, in ascending order.
+  // The active releases that are not retiring, or that this host uses, in ascending order.
   virtual Task<Result<std::vector<ReleaseNumber>>> ListReleases() = 0;
 
   // `lister` returns the releases that the host still uses, which are then not retired (I14). It is called for each

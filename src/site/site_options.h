@@ -2,6 +2,7 @@
 
 #include "payload/object_log.h"
 #include "payload/payload_client.h"
+#include "runtime/disk.h"
 #include "volume/map_options.h"
 
 namespace rowan {
