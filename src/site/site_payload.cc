@@ -18,8 +18,16 @@ SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::u
       log_(std::move(log)),
       reader_(context, options.payload),
       store_health_(context, options.payload),
-      stores_(context, options.payload, store_health_) {
-  reader_.SetLocalSource(std::bind_front(&SitePayload::ReadStagedBlocks, this));
+      stores_(context, options.payload, store_health_) {}
+
+Task<Result<BufferList>> SitePayload::ReadRange(ObjectRange range) {
+  const uint32_t skipped_size = range.offset % kChecksumBlockBytes;
+  const Result<Buffer> blocks = co_await ReadStagedBlocks(range.object, range.offset / kChecksumBlockBytes,
+                                                          CountBlocks(skipped_size + range.length));
+  if (!blocks.ok() || GetDecodedSize(blocks->size()) < skipped_size + range.length) {
+    co_return co_await reader_.ReadRange(range);
+  }
+  co_return BufferList(StripChecksums(blocks->view()).Slice(skipped_size, range.length));
 }
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options) {

@@ -12,11 +12,12 @@
 
 namespace rowan {
 
-class SitePayload {
+class SitePayload : public RangeReader {
  public:
   static Task<Result<std::unique_ptr<SitePayload>>> Open(NodeContext context, const SiteOptions& options);
 
-  RangeReader& reader() { return reader_; }
+  RangeReader& reader() { return *this; }
+  Task<Result<BufferList>> ReadRange(ObjectRange range) override;
   ObjectLog& log() { return *log_; }
 
   // Whether the staged copy has at least `length` bytes.
