@@ -37,7 +37,12 @@ ChunkExtent ChunkExtent::Clip(uint32_t begin, uint32_t end) const {
 }
 
 std::span<const ChunkExtent> Chunk::FindExtents(uint32_t begin, uint32_t end) const {
-  const auto first = std::ranges::upper_bound(extents, begin, {}, &ChunkExtent::GetEndOffset);
+  if (extents.empty()) return {};
+  // Equal-sized extents make this estimate exact, which saves the cache misses of a binary search.
+  auto first = extents.begin() + uint64_t{begin} * extents.size() / kChunkBytes;
+  if (begin < first->offset || begin >= first->GetEndOffset()) {
+    first = std::ranges::upper_bound(extents, begin, {}, &ChunkExtent::GetEndOffset);
+  }
   return {first, std::find_if(first, extents.end(), [&](const ChunkExtent& extent) { return extent.offset >= end; })};
 }
 

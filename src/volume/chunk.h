@@ -37,7 +37,7 @@ struct ChunkExtent {
 struct Chunk {
   static constexpr RecordKind kKind = RecordKind::kChunk;
 
-  // The extents that overlap [begin, end).
+  // The extents that overlap [begin, end), a range within the chunk that is not empty.
   std::span<const ChunkExtent> FindExtents(uint32_t begin, uint32_t end) const;
   // Unmaps [begin, end), passing each part that was mapped to `on_removed`.
   void RemoveRange(uint32_t begin, uint32_t end, absl::FunctionRef<void(const ChunkExtent&)> on_removed);

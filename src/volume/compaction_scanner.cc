@@ -11,8 +11,7 @@ constexpr double kMinObjectUtilization = 0.8;
 constexpr double kMinVolumeUtilization = 0.85;
 // A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
 constexpr size_t kMaxCandidateExtents = 256;
-constexpr size_t kChunksPerScan = 64;
-constexpr RecordKey kEndChunkKey{RecordKind::kChunk, InodeId(kMaxInteger)};
+constexpr size_t kKeysPerScan = 64;
 
 void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent) {
   const auto has_capacity = [&](const std::vector<Extent>& extents) {
@@ -20,7 +19,9 @@ void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, cons
     for (const Extent& other : extents) length += other.source.length;
     return extents.size() < kMaxCandidateExtents && length <= kMaxObjectBytes;
   };
-  if (candidates.empty() || candidates.back().inode != inode || !has_capacity(candidates.back().extents)) {
+  if (candidates.empty() || candidates.back().inode != inode ||
+      extent.file_offset < candidates.back().extents.back().GetEndOffset() ||
+      !has_capacity(candidates.back().extents)) {
     candidates.push_back({inode});
   }
   candidates.back().extents.push_back(extent);
@@ -35,26 +36,39 @@ size_t CountMergeableExtents(const std::vector<Extent>& extents) {
   return count;
 }
 
+// `stored_key` is of the live table, or of the creation index, which also lists other kinds and history.
+std::optional<RecordKey> ParseLiveChunkKey(LiveVolume& volume, std::string_view stored_key) {
+  KeyReader reader = KeyReader::SkipVolumePrefix(stored_key);
+  const Version stamp(reader.remaining().size() > RecordKey::kEncodedSize ? reader.ReadInteger() : 0);
+  const RecordKey key = reader.ReadRecordKey();
+  if (key.kind != RecordKind::kChunk) return std::nullopt;
+  if (stamp && stamp != volume.map.Load<Chunk>(key.inode, key.index).stamp) return std::nullopt;
+  return key;
+}
+
 }  // namespace
 
 std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes) {
-  auto volume = next_key_ ? volumes.find(*current_volume_) : volumes.end();
-  if (volume == volumes.end()) {
-    volume = current_volume_ ? volumes.upper_bound(*current_volume_) : volumes.begin();
-    while (volume != volumes.end() && !BeginPass(volume->second)) ++volume;
-    if (volume == volumes.end()) {
+  auto position = next_key_.empty() ? volumes.end() : volumes.find(*current_volume_);
+  if (position == volumes.end()) {
+    next_key_.clear();
+    position = current_volume_ ? volumes.upper_bound(*current_volume_) : volumes.begin();
+    while (position != volumes.end() && !BeginPass(position->second)) ++position;
+    if (position == volumes.end()) {
       current_volume_.reset();
-      next_key_.reset();
       return std::nullopt;
     }
-    current_volume_ = volume->first;
-    next_key_ = {RecordKind::kChunk};
+    current_volume_ = position->first;
   }
+  LiveVolume& volume = position->second;
   std::vector<CompactionCandidate> candidates;
-  for (size_t work_count = 0; next_key_ && work_count < page_record_count_;) {
-    const RecordPage page = volume->second.map.history().List(*next_key_, kEndChunkKey, Version(), kChunksPerScan);
-    next_key_ = page.next_key;
-    for (const Record& record : page.records) work_count += 1 + ExamineChunk(volume->second, record.key, candidates);
+  for (size_t work_count = 0; !next_key_.empty() && work_count < page_record_count_;) {
+    const std::vector<StoredPair> pairs = ListStored(volume.store(), next_key_, end_key_, kKeysPerScan);
+    next_key_ = pairs.size() == kKeysPerScan ? pairs.back().key + '\0' : std::string();
+    for (const StoredPair& pair : pairs) {
+      const std::optional<RecordKey> key = ParseLiveChunkKey(volume, pair.key);
+      work_count += 1 + (key ? ExamineChunk(volume, *key, candidates) : 0);
+    }
   }
   return candidates;
 }
@@ -71,6 +85,11 @@ bool CompactionScanner::BeginPass(LiveVolume& volume) {
   Pass& pass = passes_[volume.map.volume()];
   if (!pass.needs_repeat && pass.fingerprint == fingerprint) return false;
   pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/false};
+  // With a snapshot, only the records that were created after it can move.
+  const Key prefix = newest_snapshot ? volume.MakeKey(VolumeTable::kCreations)
+                                     : volume.MakeKey(VolumeTable::kLive, RecordKind::kChunk);
+  next_key_ = (newest_snapshot ? volume.MakeKey(VolumeTable::kCreations, newest_snapshot + 1) : prefix).view();
+  end_key_ = prefix.GetPrefixEnd();
   return true;
 }
 

@@ -34,7 +34,9 @@ class CompactionScanner {
   size_t page_record_count_;
   std::map<VolumeId, Pass> passes_;
   std::optional<VolumeId> current_volume_;
-  std::optional<RecordKey> next_key_;  // Set while the pass over `current_volume_` is unfinished.
+  // The keys that the pass over `current_volume_` has yet to visit. `next_key_` is empty after its last.
+  std::string next_key_;
+  Key end_key_;
 };
 
 }  // namespace rowan::volume

@@ -78,9 +78,11 @@ bool ExtentEditor::DeleteChunks(ChunkRemoval& removal) {
 
 void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std::span<const Extent> extents) {
   VolumeMap& map = volume_.map;
-  Cached<Chunk>& chunk = map.Load<Chunk>(file_.id(), index);
+  const bool is_past_end = index * kChunkBytes >= file_.attributes.size && file_.removals.empty();
+  Cached<Chunk>& chunk = is_past_end ? map.LoadAbsent<Chunk>(file_.id(), index) : map.Load<Chunk>(file_.id(), index);
   if (extents.empty() && chunk->FindExtents(begin, end).empty()) return;
-  map.BeginChunkChange(chunk);
+  std::optional<std::string> history_copy = map.CopyIfCovered(chunk);
+  if (history_copy) map.AddReferences(chunk.value);
   VolumeHeader& header = volume_.header;
   header.fragmented_chunk_count -= chunk->extents.size() > kMaxUnfragmentedExtents;
 
@@ -102,9 +104,9 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
 
   header.fragmented_chunk_count += chunk->extents.size() > kMaxUnfragmentedExtents;
   chunk->version = file_.map_version = header.version;
-  if (!chunk->extents.empty()) return map.Save(chunk);
+  if (!chunk->extents.empty()) return map.Save(chunk, std::move(history_copy));
   file_.unmap_version = header.version;
-  map.Delete(chunk);
+  map.Delete(chunk, std::move(history_copy));
 }
 
 }  // namespace rowan::volume

@@ -16,22 +16,22 @@ inline constexpr uint64_t kMaxInteger = std::numeric_limits<uint64_t>::max();
 
 // The first byte of a key.
 enum class Table : char {
-  kDeadObjects = 'd',          // Queue index.
-  kFormat = 'f',               //
-  kVolumeList = 'l',           // Volume.
-  kShard = 's',                //
+  kDeadObjects = 'd',  // Queue index.
+  kFormat = 'f',
+  kVolumeList = 'l',  // Volume.
+  kShard = 's',
   kDeletedVolumes = 't',       // Volume.
   kUnreferencedObjects = 'u',  // Volume, object. Only in a replica.
   kVolumeData = 'v',           // Volume, VolumeTable, ...
 };
 
 enum class VolumeTable : char {
-  kCreations = 'c',        // Creation stamp, RecordKey.
-  kReplacements = 'd',     // End stamp, RecordKey.
-  kHistory = 'h',          // RecordKey, end stamp.
-  kLocks = 'k',            // Inode, session.
-  kLocksBySession = 'l',   // Session, inode.
-  kHeader = 'm',           //
+  kCreations = 'c',       // Creation stamp, RecordKey.
+  kReplacements = 'd',    // End stamp, RecordKey.
+  kHistory = 'h',         // RecordKey, end stamp.
+  kLocks = 'k',           // Inode, session.
+  kLocksBySession = 'l',  // Session, inode.
+  kHeader = 'm',
   kSnapshotNames = 'n',    // Name.
   kObjects = 'o',          // Generation, sequence, placement group.
   kImports = 'p',          // Path.

@@ -77,7 +77,7 @@ void SetLinkTarget(const OperationContext& context, const Link& link, Cached<Ino
   directory.entry_count -= link.target != nullptr;
   directory.attributes.link_count -= link.IsDirectory();
   if (target == nullptr) {
-    context.volume.map.Delete(*link.entry);
+    context.volume.map.Delete(*link.entry, context.volume.map.CopyIfCovered(*link.entry));
   } else {
     ++directory.entry_count;
     directory.attributes.link_count += target->value.IsDirectory();
@@ -121,7 +121,7 @@ Status ValidateCreation(const CreateInode& operation) {
 Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint32_t mode, uint32_t user_id,
                                uint32_t group_id) {
   ++context.volume.header.usage.inode_count;
-  Cached<Inode>& inode = context.volume.map.Load<Inode>(id);
+  Cached<Inode>& inode = context.volume.map.LoadAbsent<Inode>(id);
   inode->attributes = {.inode = id,
                        .mode = mode,
                        .link_count = S_ISDIR(mode) ? 2u : 1u,

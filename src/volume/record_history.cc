@@ -23,10 +23,11 @@ void RecordHistory::RemoveSnapshotReference(Version snapshot) {
                              next == state_.snapshots.end() ? state_.stamp : next->first};
 }
 
-void RecordHistory::PrepareReplacement(const RecordKey& key, Version old_stamp, bool will_exist) {
+void RecordHistory::PrepareReplacement(const RecordKey& key, Version old_stamp, std::optional<std::string> old_value,
+                                       bool will_exist) {
   if (will_exist && old_stamp == stamp()) return;
   if (IsCovered(old_stamp)) {
-    std::optional<std::string> old_value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kLive, key));
+    if (!old_value) old_value = store_.Get(MakeVolumeKey(volume_, VolumeTable::kLive, key));
     if (!old_value) return static_cast<void>(ReportMissingRecord(store_, "inode", key.inode.value()));
     store_.Put(MakeVolumeKey(volume_, VolumeTable::kHistory, key, stamp()), *std::move(old_value));
     store_.Put(MakeVolumeKey(volume_, VolumeTable::kReplacements, stamp(), key), EncodeToString(old_stamp));

@@ -58,7 +58,9 @@ class RecordHistory {
   void RemoveSnapshotReference(Version snapshot);
 
   // Maintains history and indexes before the live record, which has `old_stamp`, is deleted or written with stamp().
-  void PrepareReplacement(const RecordKey& key, Version old_stamp, bool will_exist);
+  // If it is covered and `old_value` is nullopt, its stamped value is read from the store.
+  void PrepareReplacement(const RecordKey& key, Version old_stamp, std::optional<std::string> old_value,
+                          bool will_exist);
 
   // Both return the stamped value that `snapshot` sees. The first ignores the live record.
   std::optional<std::string> ReadHistory(const RecordKey& key, Version snapshot);

@@ -1,62 +1,12 @@
-// A replica applies differences to live records, and takes a local snapshot of them when one is complete. Local
-// snapshots are numbered in that order, so the source's versions may arrive in any order. When the next difference has
-// another base, or the live records belong to no snapshot any more, a local difference rewinds them.
 #include "volume/snapshot_replica.h"
 
 #include "volume/difference.h"
 #include "volume/map_reader.h"
+#include "volume/replica_volume.h"
 
 namespace rowan {
 namespace volume {
 namespace {
-
-// Turns the live records into those of `target`. It holds a reference to each of its two local snapshots.
-struct Rewind {
-  Version source;
-  Version target;
-  std::string cursor;
-};
-
-struct ReplicaHeader {
-  MapState map;
-  std::map<Version, Version> local_snapshots;  // By the source's version.
-  // The local snapshot that the live records equal: Version() if there are no records, nullopt if they equal none.
-  std::optional<Version> live_snapshot = Version();
-  std::optional<Rewind> rewind;
-  std::optional<PartialSnapshot> partial;
-};
-
-using AnyRecord = std::variant<Chunk, Entry, Inode, Usage, Xattrs>;
-
-struct DecodedChange {
-  RecordKey key;
-  AnyRecord record;
-  bool is_deletion = false;
-};
-
-template <size_t Index = 0>
-Result<DecodedChange> DecodeChange(const RecordChange& change) {
-  if constexpr (Index == std::variant_size_v<AnyRecord>) {
-    return MakeError(ErrorCode::kInvalidArgument, "difference has a record with the invalid key {:?}",
-                     change.key.substr(0, 2 * RecordKey::kEncodedSize));
-  } else {
-    using T = std::variant_alternative_t<Index, AnyRecord>;
-    const RecordKey key = KeyReader(change.key).ReadRecordKey();
-    if (key.kind != T::kKind || change.key.size() != RecordKey::kEncodedSize) return DecodeChange<Index + 1>(change);
-    Result<T> record = change.value ? Decode<T>(*change.value) : T();
-    if (record.ok()) return DecodedChange{key, *std::move(record), !change.value};
-    return MakeError(ErrorCode::kInvalidArgument, "difference has an undecodable record of inode {}", key.inode);
-  }
-}
-
-Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page) {
-  std::vector<DecodedChange> changes;
-  changes.reserve(page.changes.size());
-  for (const RecordChange& change : page.changes) {
-    ROWAN_ASSIGN_OR_RETURN(changes.emplace_back(), DecodeChange(change));
-  }
-  return changes;
-}
 
 // Appends the payload ranges of `chunk` that `base` does not map at the same offsets.
 void AppendNewRanges(VolumeId volume, Chunk chunk, const Chunk* base, std::vector<ObjectRange>& ranges) {
@@ -80,83 +30,6 @@ void AppendNewRanges(VolumeId volume, Chunk chunk, const Chunk* base, std::vecto
     }
   }
 }
-
-struct ReplicaVolume {
-  ReplicaVolume(RecordCache& cache, VolumeId id, ReplicaHeader initial_header, ObjectObserver& observer)
-      : header(std::move(initial_header)), map(cache, id, header.map, observer) {}
-
-  // Version() for Version(), and nullopt if the snapshot is not complete.
-  std::optional<Version> FindLocalSnapshot(Version snapshot) const {
-    if (!snapshot) return Version();
-    const auto found = header.local_snapshots.find(snapshot);
-    return found != header.local_snapshots.end() ? std::optional(found->second) : std::nullopt;
-  }
-
-  // The snapshot that was finished last, as the source's version and the local one.
-  std::pair<Version, Version> FindLastSnapshot() const {
-    std::pair<Version, Version> last;
-    for (const auto& snapshot : header.local_snapshots) {
-      if (snapshot.second > last.second) last = snapshot;
-    }
-    return last;
-  }
-
-  Version SnapshotLiveRecords() {
-    const Version snapshot = map.history().stamp();
-    map.CreateSnapshot(snapshot);
-    return snapshot;
-  }
-
-  void ApplyChange(DecodedChange& change) {
-    std::visit(
-        [&]<typename T>(T& value) {
-          Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
-          if constexpr (std::is_same_v<T, Chunk>) {
-            map.AddReferences(value);
-            // A covered record takes its references into history.
-            if (!map.history().IsCovered(record.stamp)) map.ReleaseReferences(record.value);
-          }
-          record.value = std::move(value);
-          change.is_deletion ? map.Delete(record) : map.Save(record);
-        },
-        change.record);
-    map.cache().Trim();
-  }
-
-  // Whether the live records hold references that no complete or partial snapshot needs.
-  bool NeedsRewind() const { return !header.partial && !header.live_snapshot; }
-
-  void CancelRewind() {
-    if (!header.rewind) return;
-    map.history().RemoveSnapshotReference(header.rewind->source);
-    map.history().RemoveSnapshotReference(header.rewind->target);
-    header.rewind.reset();
-  }
-
-  // Applies one page of the rewind to the local snapshot `target`.
-  void AdvanceRewind(Version target, size_t page_record_count) {
-    if (!header.rewind || header.rewind->target != target) {
-      CancelRewind();
-      if (target) map.history().AddSnapshotReference(target);
-      header.rewind = {SnapshotLiveRecords(), target};
-      header.live_snapshot.reset();
-    }
-    Result<DifferencePage> page =
-        ReadDifferencePage(map.history(), header.rewind->source, target, header.rewind->cursor, page_record_count);
-    Result<std::vector<DecodedChange>> changes = page.ok() ? DecodeChanges(*page) : page.status();
-    if (!changes.ok()) return map.store().SetError({ErrorCode::kCorrupt, changes.status().message});
-    for (DecodedChange& change : *changes) ApplyChange(change);
-    header.rewind->cursor = page->next_cursor;
-    if (!page->next_cursor.empty()) return;
-    CancelRewind();
-    if (!target || map.history().HasSnapshot(target)) header.live_snapshot = target;
-  }
-
-  bool HasReclaimableRecords() { return NeedsRewind() || map.history().HasSweeps(); }
-
-  ReplicaHeader header;
-  VolumeMap map;
-};
 
 class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserver {
  public:

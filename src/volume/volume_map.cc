@@ -2,10 +2,6 @@
 
 namespace rowan::volume {
 
-void VolumeMap::BeginChunkChange(const Cached<Chunk>& chunk) {
-  if (history_.IsCovered(chunk.stamp)) AddReferences(chunk.value);
-}
-
 void VolumeMap::AddReferences(const Chunk& chunk) {
   for (const ChunkExtent& extent : chunk.extents) objects_.AddReference(extent.GetSource(volume()));
 }

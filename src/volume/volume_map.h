@@ -35,6 +35,13 @@ class VolumeMap {
     return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}));
   }
 
+  // As Load, without a read of the store, for a record that cannot exist.
+  template <typename T>
+  Cached<T>& LoadAbsent(InodeId inode, uint64_t index = 0) {
+    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}),
+                          [] { return std::optional<std::string>(); });
+  }
+
   // The record that `snapshot` sees, or the live one for Version(). Null if there is none.
   template <typename T>
   const T* Find(Version snapshot, InodeId inode, uint64_t index = 0) {
@@ -47,23 +54,26 @@ class VolumeMap {
     return record->exists() ? &record->value : nullptr;
   }
 
+  // Call it before changing `record`, and pass the result to Save or Delete, to spare them a read of the store.
+  std::optional<std::string> CopyIfCovered(const CacheEntry& record) const {
+    return history_.IsCovered(record.stamp) ? std::optional(record.EncodeStamped()) : std::nullopt;
+  }
+
   template <typename T>
-  void Save(Cached<T>& record) {
+  void Save(Cached<T>& record, std::optional<std::string> old_value = std::nullopt) {
     constexpr bool kIsWrittenBack = std::is_same_v<T, Inode> || std::is_same_v<T, Chunk>;
     if (kIsWrittenBack && record.stamp == history_.stamp()) return cache_.MarkDirty(record);
-    history_.PrepareReplacement(GetRecordKey(record), record.stamp, /*will_exist=*/true);
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, std::move(old_value), /*will_exist=*/true);
     record.stamp = history_.stamp();
     cache_.Write(record);
   }
 
   template <typename T>
-  void Delete(Cached<T>& record) {
-    history_.PrepareReplacement(GetRecordKey(record), record.stamp, /*will_exist=*/false);
+  void Delete(Cached<T>& record, std::optional<std::string> old_value = std::nullopt) {
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, std::move(old_value), /*will_exist=*/false);
     cache_.Delete(record);
   }
 
-  // Call once before changing a chunk: if a copy of it goes to history, that copy needs its own references.
-  void BeginChunkChange(const Cached<Chunk>& chunk);
   void AddReferences(const Chunk& chunk);
   void ReleaseReferences(const Chunk& chunk);
 
