@@ -1,0 +1,86 @@
+#include "bench/asset_reader.h"
+
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "base/units.h"
+#include "bench/failure_counter.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kTextureHeaderBytes = 4 * kKiB;
+constexpr size_t kFirstReadBytes = 256 * kKiB;
+constexpr size_t kMinTileBytes = 2 * kKiB;
+constexpr size_t kMaxTileBytes = 48 * kKiB;
+
+}  // namespace
+
+Result<AssetReader> AssetReader::Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor) {
+  const uint64_t floor = release_floor.Get();
+  AssetReader reader;
+  std::error_code error;
+  reader.directory_ = is_pinned ? std::filesystem::canonical(directory, error).string() : directory;
+  if (error) return MakeSystemError(error.value(), "resolve " + directory);
+  reader.is_pinned_ = is_pinned;
+  reader.release_floor_ = &release_floor;
+  ROWAN_ASSIGN_OR_RETURN(reader.manifest_, ReadAssetManifest(reader.directory_));
+  if (reader.manifest_.version < floor) {
+    return MakeWrongAnswer("stale release: {} has version {} after version {} was seen", directory,
+                           reader.manifest_.version, floor);
+  }
+  release_floor.Raise(reader.manifest_.version);
+  return reader;
+}
+
+Status AssetReader::LoadSmallFile(uint32_t index) const {
+  const Asset asset{AssetKind::kSmallFile, index};
+  struct stat attributes{};
+  for (uint32_t search_path_index = 0; search_path_index < asset.GetSearchPathIndex(); ++search_path_index) {
+    const std::string path = directory_ + "/" + asset.GetCandidatePath(search_path_index);
+    if (stat(path.c_str(), &attributes) == 0) return MakeWrongAnswer("{} exists, expected ENOENT", path);
+    if (errno != ENOENT) return MakeSystemError(errno, "stat " + path);
+  }
+  const std::string path = directory_ + "/" + asset.GetPath();
+  if (stat(path.c_str(), &attributes) != 0) return MakeSystemError(errno, "stat " + path);
+  ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kFirstReadBytes));
+  const uint64_t size = asset.GetSize(file.version());
+  // Without a pin, stat and open may name different releases, but only if the file has changed since the task began.
+  if (file.version() <= manifest_.version && std::cmp_not_equal(attributes.st_size, size)) {
+    return MakeWrongAnswer("stat {} gives size {}, expected {}", path, attributes.st_size, size);
+  }
+  return file.CheckRemainder(size);
+}
+
+Status AssetReader::SampleTexture(uint32_t index, size_t tile_count, RandomGenerator& random) const {
+  const Asset asset{AssetKind::kTexture, index};
+  ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kTextureHeaderBytes));
+  for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
+    const size_t length = DrawUniform(random, kMinTileBytes, kMaxTileBytes);
+    const uint64_t offset = DrawUniform(random, kTextureHeaderBytes, asset.GetSize(file.version()) - length);
+    ROWAN_RETURN_IF_ERROR(file.CheckRange(offset, length));
+  }
+  return {};
+}
+
+Status AssetReader::StreamGeometry(uint32_t index) const {
+  const Asset asset{AssetKind::kGeometry, index};
+  ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kFirstReadBytes));
+  return file.CheckRemainder(asset.GetSize(file.version()));
+}
+
+Result<VersionedFileReader> AssetReader::OpenAsset(const Asset& asset, size_t header_size) const {
+  const uint64_t floor = release_floor_->Get();
+  const std::string path = directory_ + "/" + asset.GetPath();
+  ROWAN_ASSIGN_OR_RETURN(VersionedFileReader file, VersionedFileReader::Open(path, asset.GetFileId(), header_size));
+  const uint64_t tree_version = is_pinned_ ? manifest_.version : std::max(floor, file.version());
+  if (const uint64_t expected_version = asset.GetFileVersion(tree_version); file.version() != expected_version) {
+    return MakeWrongAnswer("mixed releases: {} has version {}, but release {} has version {}", path, file.version(),
+                           tree_version, expected_version);
+  }
+  release_floor_->Raise(tree_version);
+  return file;
+}
+
+}  // namespace rowan

@@ -1,0 +1,36 @@
+// The asset reads of one render task. It checks every byte, that the release is not older than one that any task had
+// already seen, and that a pinned task reads a single release.
+#pragma once
+
+#include <string>
+
+#include "bench/asset_tree.h"
+#include "bench/version_floor.h"
+#include "bench/versioned_file.h"
+#include "bench/zipf_distribution.h"
+
+namespace rowan {
+
+class AssetReader {
+ public:
+  // If `is_pinned`, the symlinks in `directory` are resolved once, now; otherwise by every call.
+  static Result<AssetReader> Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor);
+
+  // Probes the search paths in order, and reads the file from the one that has it.
+  Status LoadSmallFile(uint32_t index) const;
+  // Reads the header and `tile_count` unaligned tiles.
+  Status SampleTexture(uint32_t index, size_t tile_count, RandomGenerator& random) const;
+  Status StreamGeometry(uint32_t index) const;
+
+  const AssetManifest& manifest() const { return manifest_; }
+
+ private:
+  Result<VersionedFileReader> OpenAsset(const Asset& asset, size_t header_size) const;
+
+  std::string directory_;
+  bool is_pinned_ = true;
+  VersionFloor* release_floor_ = nullptr;
+  AssetManifest manifest_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,171 @@
+#include "bench/render_wave.h"
+
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "bench/asset_reader.h"
+#include "bench/shot_directory.h"
+
+namespace rowan {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kSmallFilesPerTask = 50;
+constexpr size_t kTexturesPerTask = 16;
+constexpr size_t kTilesPerTexture = 8;
+constexpr double kZipfExponent = 0.99;
+constexpr Duration kLiveCacheInterval = 100ms;
+// Keeps a dead mount, whose calls fail at once, from being polled in a busy loop.
+constexpr Duration kFailureDelay = 10ms;
+constexpr uint32_t kMaxConcurrentTaskCount = 4096;
+constexpr uint64_t kMinFrameBytes = kKiB;
+
+class RenderWave {
+ public:
+  RenderWave(const RenderOptions& options, const AssetManifest& manifest, ShotDirectory& shots)
+      : options_(options),
+        shots_(shots),
+        small_files_(manifest.small_file_count, kZipfExponent),
+        textures_(manifest.texture_count, kZipfExponent),
+        start_barrier_(options.concurrent_task_count) {}
+
+  RenderReport Run(CpuMeter& cpu_meter) {
+    cpu_meter.Restart();
+    const Clock::time_point start_time = Clock::now();
+    deadline_ = start_time + options_.duration;
+    {
+      const std::jthread cache_writer([this](const std::stop_token& stop) { RunLiveCacheWriter(stop); });
+      {
+        std::vector<std::jthread> workers;
+        for (size_t index = 0; index < options_.concurrent_task_count; ++index) {
+          workers.emplace_back([this, index] { RunWorker(index); });
+        }
+      }
+      report_.elapsed_time = Clock::now() - start_time;
+      report_.cpu_usage = cpu_meter.GetUsage();
+    }
+    for (size_t index = 0; index < shots_.mount_count(); ++index) failures_.Record(shots_.CheckLog(index));
+    failures_.Record(shots_.Remove());
+    report_.failures = failures_.GetFailures();
+    return report_;
+  }
+
+ private:
+  void RunLiveCacheWriter(const std::stop_token& stop) {
+    for (auto time = Clock::now(); !stop.stop_requested(); time = std::max(time + kLiveCacheInterval, Clock::now())) {
+      std::this_thread::sleep_until(time);
+      failures_.Record(shots_.ReplaceLiveCache(shots_.mount_count() - 1));
+    }
+  }
+
+  void RunWorker(size_t host_index) {
+    RandomGenerator random(CreateRandomSeed());
+    std::future<void> compositor;
+    start_barrier_.arrive_and_wait();
+    for (bool is_cold = true; is_cold || Clock::now() < deadline_; is_cold = false) {
+      const uint64_t frame_number = next_frame_number_++;
+      if (frame_number >= options_.max_task_count) break;
+      const Result<uint32_t> asset_version = RunTask(host_index, frame_number, is_cold, random);
+      if (!failures_.Record(asset_version.status())) {
+        std::this_thread::sleep_for(kFailureDelay);
+        continue;
+      }
+      // One frame per thread at most waits for the compositor, which bounds the disk space.
+      if (compositor.valid()) compositor.wait();
+      compositor = std::async(std::launch::async, &RenderWave::CompositeFrame, this, host_index + 1, frame_number,
+                              *asset_version);
+    }
+  }
+
+  // Returns the asset version.
+  Result<uint32_t> RunTask(size_t host_index, uint64_t frame_number, bool is_cold, RandomGenerator& random) {
+    const Clock::time_point start_time = Clock::now();
+    const std::string& directory = options_.asset_directories[host_index % options_.asset_directories.size()];
+    ROWAN_ASSIGN_OR_RETURN(const AssetReader assets,
+                           AssetReader::Open(directory, !options_.opens_through_current, release_floor_));
+    for (size_t index = 0; index < kSmallFilesPerTask; ++index) {
+      ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(small_files_.DrawRank(random) % assets.manifest().small_file_count));
+    }
+    if (is_cold) RecordLatency(report_.cold_starts, start_time);
+
+    for (size_t index = 0; index < kTexturesPerTask; ++index) {
+      const uint32_t texture_index = textures_.DrawRank(random) % assets.manifest().texture_count;
+      ROWAN_RETURN_IF_ERROR(assets.SampleTexture(texture_index, kTilesPerTexture, random));
+    }
+    ROWAN_RETURN_IF_ERROR(assets.StreamGeometry(frame_number % assets.manifest().geometry_count));
+    const Status cache_status = shots_.CheckLiveCache(host_index);
+
+    // A task with a stale input still writes its frame, as it would on a farm.
+    ROWAN_RETURN_IF_ERROR(shots_.WriteFrame(host_index, frame_number));
+    ROWAN_RETURN_IF_ERROR(shots_.AppendToLog(host_index, frame_number));
+    RecordLatency(report_.task_latencies, start_time);
+    if (cache_status.ok()) return assets.manifest().version;
+    failures_.Record(shots_.CheckAndDeleteFrame(host_index + 1, frame_number));
+    return cache_status;
+  }
+
+  void CompositeFrame(size_t host_index, uint64_t frame_number, uint32_t asset_version) {
+    if (!failures_.Record(shots_.CheckAndDeleteFrame(host_index, frame_number))) return;
+    const std::lock_guard lock(report_mutex_);
+    ++report_.task_counts[asset_version];
+  }
+
+  void RecordLatency(LatencyHistogram& histogram, Clock::time_point start_time) {
+    const std::lock_guard lock(report_mutex_);
+    histogram.Record(Clock::now() - start_time);
+  }
+
+  const RenderOptions& options_;
+  ShotDirectory& shots_;
+  const ZipfDistribution small_files_;
+  const ZipfDistribution textures_;
+  std::latch start_barrier_;
+  Clock::time_point deadline_;
+  std::atomic<uint64_t> next_frame_number_ = 0;
+  VersionFloor release_floor_;
+  FailureCounter failures_;
+  std::mutex report_mutex_;
+  RenderReport report_;
+};
+
+Status ValidateOptions(const RenderOptions& options) {
+  if (options.asset_directories.empty() || options.shot_directories.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected at least one --assets and one --shots directory");
+  }
+  if (options.concurrent_task_count < 1 || options.concurrent_task_count > kMaxConcurrentTaskCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "--tasks {} is not between 1 and {}", options.concurrent_task_count,
+                     kMaxConcurrentTaskCount);
+  }
+  if (options.frame_bytes < kMinFrameBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "--frame-size {} is below {}", options.frame_bytes, kMinFrameBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+uint64_t RenderReport::CountVerifiedTasks() const {
+  uint64_t total_count = 0;
+  for (const auto& [version, count] : task_counts) total_count += count;
+  return total_count;
+}
+
+Result<RenderReport> RunRenderWave(const RenderOptions& options) {
+  ROWAN_RETURN_IF_ERROR(ValidateOptions(options));
+  ROWAN_ASSIGN_OR_RETURN(CpuMeter cpu_meter, CpuMeter::Create(options.cluster_directory));
+  Result<AssetManifest> manifest;
+  for (const std::string& directory : options.asset_directories) {
+    manifest = ReadAssetManifest(directory);
+    if (!manifest.ok()) return MakeError(manifest.code(), "{}; `rowan bench assets` writes it", manifest.status());
+  }
+  ShotDirectory shots(options.shot_directories, CreateRandomSeed(), options.frame_bytes);
+  if (const Status status = shots.Create(); !status.ok()) {
+    std::ignore = shots.Remove();
+    return status;
+  }
+  return RenderWave(options, *manifest, shots).Run(cpu_meter);
+}
+
+}  // namespace rowan

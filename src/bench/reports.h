@@ -1,0 +1,14 @@
+// The results of the benchmarks, as JSON and as text.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "bench/render_wave.h"
+
+namespace rowan {
+
+nlohmann::ordered_json ConvertToJson(const RenderReport& report);
+std::string FormatReport(const RenderReport& report);
+
+}  // namespace rowan
