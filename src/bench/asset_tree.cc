@@ -91,7 +91,8 @@ std::string Asset::GetPath() const {
 }
 
 std::string Asset::GetCandidatePath(uint32_t search_path_index) const {
-  return fmt::format("plugins/path-{}/package-{}/module-{}.py", search_path_index, index / kSmallFilesPerPackage, index);
+  return fmt::format("plugins/path-{}/package-{}/module-{}.py", search_path_index, index / kSmallFilesPerPackage,
+                     index);
 }
 
 Result<AssetManifest> ReadAssetManifest(const std::string& directory) {
@@ -100,7 +101,8 @@ Result<AssetManifest> ReadAssetManifest(const std::string& directory) {
   std::istringstream fields(text);
   std::string format;
   AssetManifest manifest;
-  fields >> format >> manifest.version >> manifest.small_file_count >> manifest.texture_count >> manifest.geometry_count;
+  fields >> format >> manifest.version >> manifest.small_file_count >> manifest.texture_count >>
+      manifest.geometry_count;
   if (!fields || format != kManifestFormat || !ValidateManifest(manifest).ok()) {
     return MakeError(ErrorCode::kCorrupt, "{} is not a manifest of format {}", path, kManifestFormat);
   }

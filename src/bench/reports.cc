@@ -34,7 +34,8 @@ Json DivideCpuUsage(const CpuUsage& usage, uint64_t operation_count, double unit
 
 std::string FormatCpuUsage(const Json& usage, std::string_view unit) {
   std::vector<std::string> parts;
-  for (const auto& [name, value] : usage.items()) parts.push_back(fmt::format("{} {:.1f} {}", name, value.get<double>(), unit));
+  for (const auto& [name, value] : usage.items())
+    parts.push_back(fmt::format("{} {:.1f} {}", name, value.get<double>(), unit));
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
@@ -50,6 +51,44 @@ std::string FormatFailures(const Failures& failures) {
   for (const std::string& message : failures.wrong_answers) text += "\n  " + message;
   text += fmt::format("\nerrors          {}", failures.error_count);
   for (const std::string& message : failures.errors) text += "\n  " + message;
+  return text;
+}
+
+// [upper bound in ms, count] pairs, from which the percentiles of several processes together can be computed.
+Json ConvertBucketsToJson(const LatencyHistogram& latencies) {
+  Json json = Json::array();
+  for (const auto& [bound, count] : latencies.ListBuckets()) json.push_back({ConvertToMilliseconds(bound), count});
+  return json;
+}
+
+struct LoadSummary {
+  explicit LoadSummary(const LoadReport& report) {
+    for (const LoadInterval& interval : report.timeline) total.Merge(interval);
+    const double frequency = report.timeline.empty() ? 0 : 1 / ConvertToSeconds(report.options.duration);
+    read_rate = total.reads.count() * frequency;
+    write_rate = total.writes.count() * frequency;
+    steal_cores = report.cpu_usage.steal * frequency;
+    cpu_microseconds = DivideCpuUsage(report.cpu_usage, total.reads.count() + total.writes.count(), 1e6);
+    total.Merge(report.late_operations);
+    longest_stall_milliseconds = ConvertToMilliseconds(std::max(total.reads.maximum(), total.writes.maximum()));
+  }
+
+  LoadInterval total;
+  double read_rate;
+  double write_rate;
+  double steal_cores;
+  double longest_stall_milliseconds;
+  Json cpu_microseconds;
+};
+
+std::string FormatTimeline(const std::vector<LoadInterval>& timeline) {
+  std::string text = "second     reads    writes  read p99 ms  write p99 ms    max ms  failures\n";
+  for (size_t index = 0; index < timeline.size(); ++index) {
+    const auto& [reads, writes, failure_count] = timeline[index];
+    text += fmt::format("{:6}{:10}{:10}{:13.2f}{:14.2f}{:10.1f}{:10}\n", index + 1, reads.count(), writes.count(),
+                        ConvertToMilliseconds(reads.GetPercentile(99)), ConvertToMilliseconds(writes.GetPercentile(99)),
+                        ConvertToMilliseconds(std::max(reads.maximum(), writes.maximum())), failure_count);
+  }
   return text;
 }
 
@@ -74,12 +113,58 @@ Json ConvertToJson(const RenderReport& report) {
 std::string FormatReport(const RenderReport& report) {
   const double seconds = ConvertToSeconds(report.elapsed_time);
   const uint64_t task_count = report.CountVerifiedTasks();
-  std::string text = fmt::format("verified tasks  {:.1f} per second ({} in {:.1f} s)\n", task_count / seconds, task_count, seconds);
-  for (const auto& [version, count] : report.task_counts) text += fmt::format("  {} on asset version {}\n", count, version);
+  std::string text =
+      fmt::format("verified tasks  {:.1f} per second ({} in {:.1f} s)\n", task_count / seconds, task_count, seconds);
+  for (const auto& [version, count] : report.task_counts)
+    text += fmt::format("  {} on asset version {}\n", count, version);
   return text + fmt::format("cold start      {}\ntask            {}\nCPU per task    {}\n{}",
                             FormatLatencies(report.cold_starts), FormatLatencies(report.task_latencies),
                             FormatCpuUsage(DivideCpuUsage(report.cpu_usage, task_count, 1e3), "ms"),
                             FormatFailures(report.failures));
+}
+
+Json ConvertToJson(const LoadReport& report) {
+  const LoadSummary summary(report);
+  Json json = {{"offered_per_second", report.options.arrival_rate},
+               {"reads_per_second", summary.read_rate},
+               {"writes_per_second", summary.write_rate},
+               {"dropped_arrivals", report.dropped_count},
+               {"seconds", ConvertToSeconds(report.options.duration)},
+               {"sessions", report.options.session_count},
+               {"connection_per_session", report.options.has_connection_per_session},
+               {"gateways", report.gateway_count},
+               {"read_ms", ConvertToJson(summary.total.reads)},
+               {"write_ms", ConvertToJson(summary.total.writes)},
+               {"longest_stall_ms", summary.longest_stall_milliseconds},
+               {"cpu_us_per_operation", summary.cpu_microseconds},
+               {"steal_cores", summary.steal_cores}};
+  json.update(ConvertToJson(report.failures));
+  json["timeline"] = Json::array();
+  for (const LoadInterval& interval : report.timeline) {
+    json["timeline"].push_back({{"reads", interval.reads.count()},
+                                {"writes", interval.writes.count()},
+                                {"failures", interval.failure_count},
+                                {"read_ms", ConvertToJson(interval.reads)},
+                                {"write_ms", ConvertToJson(interval.writes)}});
+  }
+  json["read_histogram"] = ConvertBucketsToJson(summary.total.reads);
+  json["write_histogram"] = ConvertBucketsToJson(summary.total.writes);
+  return json;
+}
+
+std::string FormatReport(const LoadReport& report) {
+  const LoadSummary summary(report);
+  const LoadOptions& options = report.options;
+  const std::string arrivals = options.arrival_rate == 0 ? fmt::format("closed loop, depth {}", options.depth)
+                                                         : fmt::format("{} per second offered, {} dropped",
+                                                                       options.arrival_rate, report.dropped_count);
+  return fmt::format(
+      "{}\nload            {} sessions on {} gateways; {}\nreads           {:.0f} per second; {}\n"
+      "writes          {:.0f} per second; {}\nlongest stall   {:.1f} ms\nCPU per request {}\n{}",
+      FormatTimeline(report.timeline), options.session_count, report.gateway_count, arrivals, summary.read_rate,
+      FormatLatencies(summary.total.reads), summary.write_rate, FormatLatencies(summary.total.writes),
+      summary.longest_stall_milliseconds, FormatCpuUsage(summary.cpu_microseconds, "us"),
+      FormatFailures(report.failures));
 }
 
 }  // namespace rowan

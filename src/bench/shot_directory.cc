@@ -48,7 +48,8 @@ Status ShotDirectory::Remove() const {
 
 Status ShotDirectory::ReplaceLiveCache(size_t host_index) {
   const uint64_t version = ++last_cache_version_;
-  ROWAN_RETURN_IF_ERROR(WriteVersionedFile(GetPath(host_index) + "/cache/live.vdb", wave_id_, version, kLiveCacheBytes));
+  ROWAN_RETURN_IF_ERROR(
+      WriteVersionedFile(GetPath(host_index) + "/cache/live.vdb", wave_id_, version, kLiveCacheBytes));
   cache_floor_.Raise(version);
   return {};
 }
@@ -85,7 +86,8 @@ Status ShotDirectory::AppendToLog(size_t host_index, uint64_t frame_number) {
   const std::string text = fmt::format("wave {:016x} rendered frame {}", wave_id_, frame_number);
   const std::string line = text + "\n";
   const ssize_t size = write(file.get(), line.data(), line.size());
-  const Status status = std::cmp_equal(size, line.size()) ? Status() : MakeSystemError(size < 0 ? errno : EIO, "append to " + path);
+  const Status status =
+      std::cmp_equal(size, line.size()) ? Status() : MakeSystemError(size < 0 ? errno : EIO, "append to " + path);
   const std::lock_guard lock(log_mutex_);
   log_lines_[host_index % paths_.size()][text] = status.ok();
   return status;

@@ -75,7 +75,8 @@ Status VersionedFileReader::CheckRemainder(uint64_t expected_size) const {
     ROWAN_RETURN_IF_ERROR(CheckBytes(offset, bytes));
     offset += bytes.size();
   }
-  return offset == expected_size ? Status() : MakeWrongAnswer("{} has {} bytes, expected {}", path_, offset, expected_size);
+  return offset == expected_size ? Status()
+                                 : MakeWrongAnswer("{} has {} bytes, expected {}", path_, offset, expected_size);
 }
 
 Result<std::string_view> VersionedFileReader::Read(uint64_t offset, size_t length) const {

@@ -1,10 +1,14 @@
 // rowan bench: the workloads and checkers of src/bench.
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "bench/asset_tree.h"
 #include "bench/reports.h"
 #include "cli/commands.h"
+#include "cli/connection.h"
 #include "cli/output.h"
+#include "rpc/group_client.h"
+#include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
 namespace {
@@ -74,12 +78,69 @@ Status RunRender(const GlobalOptions& options, const RenderArguments& arguments)
   return PrintReport(options, RunRenderWave(render));
 }
 
+struct LoadArguments {
+  void Declare(Command& command) {
+    command.AddParameter("--volumes COUNT", volume_count, "Use the block volumes bench-load-0, -1, ... (default: 1)");
+    command.AddParameter("--size SIZE", volume_size, "Size of each volume; choose more than all caches (default: 2G)");
+    command.AddParameter("--rate COUNT", load.arrival_rate,
+                         "Operations per second, open-loop (default: a closed loop)");
+    command.AddParameter("--depth COUNT", load.depth, "Operations in flight in a closed loop (default: 1024)");
+    command.AddParameter("--sessions COUNT", load.session_count, "Sessions, spread over all gateways (default: 64)");
+    command.AddParameter("--threads COUNT", thread_count, "Event loops (default: a quarter of the cores)");
+    command.AddFlag("--connection-per-session", load.has_connection_per_session,
+                    "Do not share a thread's connections among its sessions");
+    command.AddParameter("--reads-per-write RATIO", load.reads_per_write, "0 is only writes (default: 10)");
+    command.AddParameter("--zipf EXPONENT", load.zipf_exponent, "0 is uniform (default: 0.99)");
+    command.AddParameter("--warmup TIME", load.warmup_duration, "Checked, but not measured (default: 2s)");
+    command.AddParameter("--duration TIME", load.duration, "Length of the measurement (default: 20s)");
+    command.AddParameter("--start-at UNIX_SECONDS", load.start_time, "Start the warm-up together with other processes");
+    DeclareClusterDirectory(command, load.cluster_directory);
+  }
+
+  LoadOptions load;
+  uint16_t volume_count = 1;
+  ByteSize volume_size{load.volume_bytes};
+  std::optional<uint32_t> thread_count;
+};
+
+// Does nothing without an administrator's configuration: the volumes must then exist.
+Status CreateLoadVolumes(const ClientConfig& config, const LoadOptions& load) {
+  if (config.catalog.empty()) return {};
+  ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<ClusterConnection> connection, ClusterConnection::Create(config));
+  std::vector<Address> members;
+  for (const Endpoint& member : config.catalog) members.push_back(member.address);
+  GroupClient catalog(*connection->rpc_client, members);
+  for (const std::string& name : load.volume_names) {
+    const CreateVolumeRequest request{RequestId(connection->runtime->GetRandom()), name, load.volume_bytes};
+    const Result<VolumeInfo> volume = connection->runtime->Run(catalog.Call(request, 10s));
+    if (volume.code() != ErrorCode::kAlreadyExists) ROWAN_RETURN_IF_ERROR(volume);
+  }
+  return {};
+}
+
+Status RunLoad(const GlobalOptions& options, const LoadArguments& arguments) {
+  LoadOptions load = arguments.load;
+  load.volume_bytes = arguments.volume_size.bytes;
+  load.thread_count = arguments.thread_count.value_or(
+      std::max(1U, std::min(std::thread::hardware_concurrency() / 4, load.session_count)));
+  for (size_t index = 0; index < arguments.volume_count; ++index) {
+    load.volume_names.push_back(fmt::format("bench-load-{}", index));
+  }
+  ROWAN_RETURN_IF_ERROR(ValidateLoadOptions(load));
+  ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
+  load.tls = config.tls;
+  load.gateways = config.gateways;
+  ROWAN_RETURN_IF_ERROR(CreateLoadVolumes(config, load));
+  return PrintReport(options, RunPeakLoad(load));
+}
+
 }  // namespace
 
 void AddBenchCommands(Command& root) {
   Command& bench = root.AddGroup("bench", "Run benchmarks that check every answer");
   bench.AddCommand("assets", "Write a version of the render wave's asset tree", WriteAssets);
   bench.AddCommand("render", "Run a render wave on any POSIX directories", RunRender);
+  bench.AddCommand("load", "Run the peak load of 4 KiB reads and writes against the gateways", RunLoad);
 }
 
 }  // namespace rowan
