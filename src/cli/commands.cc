@@ -15,6 +15,7 @@ Command CreateRootCommand() {
   AddNodeCommands(root);
   AddGatewayCommands(root);
   AddAccessCommands(root);
+  AddBenchCommands(root);
   return root;
 }
 

@@ -8,6 +8,7 @@ namespace rowan {
 Command CreateRootCommand();
 
 void AddAccessCommands(Command& root);
+void AddBenchCommands(Command& root);
 void AddClusterCommands(Command& root);
 void AddGatewayCommands(Command& root);
 void AddMountCommands(Command& root);
