@@ -3,15 +3,43 @@ BUILD_TYPE ?= release
 BUILD_DIRECTORY := build/$(BUILD_TYPE)
 SANITIZERS_asan := address,undefined
 SANITIZERS_tsan := thread
+# One job per core, and per GiB of memory.
+JOBS ?= $(shell tools/count_jobs.sh)
+# Debian's interpreter, which sees the packages that apt installs.
+PYTHON := /usr/bin/python3
 
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
+export ROWAN_BINARY := $(abspath $(BUILD_DIRECTORY))/rowan
 
-.PHONY: all configure
+.PHONY: all configure demo test lint format clean
+.NOTPARALLEL:
 
 all: configure
-	ninja -C $(BUILD_DIRECTORY) rowan
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan
 
 configure:
-	test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
+	@tools/install_packages.sh tools/packages.txt
+	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 	  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DROWAN_SANITIZERS=$(SANITIZERS_$(BUILD_TYPE))
+
+demo: all
+	@exec $(PYTHON) tools/demo.py
+
+# SUITES selects among unit, models and python.
+test: configure
+	@tools/install_packages.sh tools/packages-test.txt
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
+	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)
+
+lint: configure
+	@tools/install_packages.sh tools/packages-lint.txt
+	ninja -C $(BUILD_DIRECTORY) build.ninja
+	tools/lint.sh $(BUILD_DIRECTORY) $(JOBS)
+
+format:
+	@tools/install_packages.sh tools/packages-lint.txt
+	find src tests \( -name '*.h' -o -name '*.cc' \) -print0 | xargs -0 -P $(JOBS) -n 16 clang-format-19 -i
+
+clean:
+	rm -rf build

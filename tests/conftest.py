@@ -1,0 +1,55 @@
+"""Fixtures of the integration and fault tests. tools/harness has the operations on a cluster."""
+
+import os
+
+import pytest
+
+from harness import Cluster
+
+LOG_TAIL_LINE_COUNT = 25
+
+
+@pytest.fixture
+def create_cluster(request):
+    """A function that takes options of `rowan cluster up` and returns a running cluster, destroyed after the test."""
+    clusters = request.node.clusters = []
+
+    def create(*options, is_started=True):
+        cluster = Cluster()
+        clusters.append(cluster)
+        request.addfinalizer(lambda: destroy_cluster(cluster))
+        if is_started:
+            # Many clusters share the machine, so each must not size its caches for all of its memory.
+            cluster.start("--set", "cache_size=128M", *options)
+        return cluster
+
+    return create
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """A running cluster of 3 meta servers, 4 stores, 3 gateways and 3 sites."""
+    return create_cluster()
+
+
+@pytest.fixture
+def fuse():
+    """Skips a test that mounts, if this machine cannot."""
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("/dev/fuse is missing or inaccessible")
+
+
+def destroy_cluster(cluster):
+    crashes = cluster.find_crashes()
+    cluster.destroy()
+    assert not crashes
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Attaches the end of every log to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed and call.when != "teardown":
+        for cluster in getattr(item, "clusters", []):
+            for name, lines in sorted(cluster.read_logs().items()):
+                report.sections.append((f"log of {name}", "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))

@@ -1,0 +1,184 @@
+"""A local cluster with its mounts and NBD servers, all below one directory."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_processes, run_rowan, stop_process,
+                               wait_until)
+
+MAX_PAGES_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
+CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+
+
+def supports_whole_io() -> bool:
+    """Whether a live mount can receive unaligned 1 MiB calls as one request on this machine."""
+    if not MAX_PAGES_LIMIT_PATH.exists():
+        return False
+    return os.access(MAX_PAGES_LIMIT_PATH, os.W_OK) or int(MAX_PAGES_LIMIT_PATH.read_text()) > 256
+
+
+@dataclass
+class Client:
+    """A `rowan mount`, `rowan release mount` or `rowan nbd` process. `path` is its mount point or socket."""
+
+    path: Path
+    state_directory: Path
+    config: Path
+    arguments: list[object]
+    is_mount: bool
+
+    @property
+    def uri(self) -> str:
+        return f"nbd+unix:///?socket={self.path}"
+
+    @property
+    def pid_file(self) -> Path:
+        return self.state_directory / "pid"
+
+    def get_pid(self) -> int:
+        return int(self.pid_file.read_text())
+
+    def start(self) -> None:
+        run_rowan(*self.arguments, "--state-directory", self.state_directory, "--pid-file", self.pid_file,
+                  config=self.config)
+
+    def stop(self, signal_number: int = signal.SIGTERM) -> None:
+        """Ends the process and detaches its mount. `start` restarts it with the same state directory."""
+        if pid := find_pid_file_owner(self.pid_file):
+            stop_process(pid, signal_number)
+        if self.is_mount:
+            subprocess.run(["fusermount3", "-uzq", self.path], check=False, stderr=subprocess.DEVNULL)
+
+
+class Cluster:
+    """Nodes have the names of `rowan cluster up`: meta-0, store-0, gateway-0, site-0 and so on."""
+
+    def __init__(self) -> None:
+        # A short path, because that of a Unix socket has at most 107 bytes.
+        self.root = Path(tempfile.mkdtemp(prefix="rowan-"))
+        self.root.chmod(0o755)
+        self.directory = self.root / "cluster"
+        self.config = self.directory / "admin.toml"
+        self.clients: list[Client] = []
+        self._children: list[subprocess.Popen[bytes]] = []
+
+    def start(self, *options: object) -> None:
+        """Runs `rowan cluster up`, which starts the nodes that are not running and waits until all is healthy."""
+        run_rowan("cluster", "up", self.directory, *options)
+
+    def stop(self) -> None:
+        run_rowan("cluster", "down", self.directory)
+
+    def run(self, *arguments: object, check: bool = True, timeout: float = 120) -> subprocess.CompletedProcess[str]:
+        return run_rowan(*arguments, config=self.config, check=check, timeout=timeout)
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run("--json", *arguments).stdout)
+
+    def list_nodes(self, role: str = "") -> list[str]:
+        return sorted(path.name for path in (self.directory / "nodes").glob(f"{role}*"))
+
+    def get_node_directory(self, name: str) -> Path:
+        return self.directory / "nodes" / name
+
+    def find_pid(self, name: str) -> int | None:
+        return find_pid_file_owner(self.get_node_directory(name) / "pid")
+
+    def get_pid(self, name: str) -> int:
+        if pid := self.find_pid(name):
+            return pid
+        raise ProcessLookupError(f"node {name} is not running")
+
+    def get_address(self, name: str) -> tuple[str, int]:
+        config_text = (self.get_node_directory(name) / "node.toml").read_text()
+        host, port = re.findall(r'^address = "(.+):(\d+)"', config_text, re.MULTILINE)[0]
+        return host, int(port)
+
+    def get_leader(self, volume: str | None = None) -> str:
+        """Returns the name of the node that leads the shard of `volume`, or the catalog."""
+        shards = {entry["name"]: entry["shard"] for entry in self.run_json("volume", "list")}
+        group_name = "catalog" if volume is None else shards[volume]
+
+        def find_leader() -> str:
+            leaders = {group["name"]: group["leader"] for group in self.run_json("status")["groups"]}
+            return leaders[group_name] or ""
+
+        return wait_until(find_leader, f"{group_name} has a leader")
+
+    def kill_nodes(self, *names: str) -> None:
+        """Ends the nodes with SIGKILL. It pauses all of them first, so that they fail at the same moment."""
+        pids = [self.get_pid(name) for name in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for pid in pids:
+            stop_process(pid)
+
+    def pause_node(self, name: str) -> None:
+        os.kill(self.get_pid(name), signal.SIGSTOP)
+
+    def resume_node(self, name: str) -> None:
+        os.kill(self.get_pid(name), signal.SIGCONT)
+
+    def start_node(self, name: str, command_prefix: tuple[str, ...] = ()) -> None:
+        """Starts one node without waiting for a healthy cluster. `command_prefix` is for `ip netns exec NAME`."""
+        directory = self.get_node_directory(name)
+        with (directory / "log").open("ab") as log:
+            self._children.append(subprocess.Popen(
+                [*command_prefix, ROWAN_BINARY, "serve", directory / "node.toml"],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True))
+        wait_until(lambda: self.find_pid(name), f"{name} runs")
+
+    def wait_until_healthy(self, timeout: float = 120) -> None:
+        wait_until(lambda: self.run("status", "--check", check=False).returncode == 0, "the cluster is healthy",
+                   timeout)
+
+    def mount(self, volume: str, *options: object, config: Path | None = None) -> Client:
+        fallback = [] if supports_whole_io() else ["--allow-split-io"]
+        return self._start_client(["mount", *options, *fallback, volume], config, is_mount=True)
+
+    def mount_release(self, channel: str, *options: object, config: Path | None = None) -> Client:
+        return self._start_client(["release", "mount", *options, channel], config, is_mount=True)
+
+    def serve_nbd(self, volume: str, *options: object, config: Path | None = None) -> Client:
+        return self._start_client(["nbd", *options, volume, "--socket"], config, is_mount=False)
+
+    def _start_client(self, arguments: list[object], config: Path | None, is_mount: bool) -> Client:
+        name = f"client-{len(self.clients)}"
+        path = self.root / (f"{name}.mount" if is_mount else f"{name}.socket")
+        if is_mount:
+            path.mkdir()
+        client = Client(path, self.root / name, config or self.config, [*arguments, path], is_mount)
+        self.clients.append(client)
+        client.start()
+        return client
+
+    def read_logs(self) -> dict[str, list[str]]:
+        """Returns the log lines of every node and client, by name."""
+        paths = [*self.directory.glob("nodes/*/log"), *(client.state_directory / "log" for client in self.clients)]
+        return {path.parent.name: path.read_text(errors="replace").splitlines() for path in paths if path.exists()}
+
+    def find_crashes(self) -> list[str]:
+        """Returns the log lines that report a failed check or a sanitizer finding."""
+        logs = self.read_logs()
+        return [f"{name}: {line}" for name, lines in logs.items() for line in lines if CRASH_PATTERN.search(line)]
+
+    def destroy(self) -> None:
+        """Kills every process, detaches every mount and deletes all files."""
+        # Pid files would miss a process that an interrupted command has only just started.
+        while pids := find_rowan_processes(self.root):
+            for pid in pids:
+                stop_process(pid)
+        for client in self.clients:
+            client.stop()
+        for child in self._children:
+            child.kill()
+            child.wait()
+        shutil.rmtree(self.root)
