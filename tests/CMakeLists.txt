@@ -28,3 +28,7 @@ add_dependencies(tests rpc_benchmark)
 add_executable(volume_benchmark benchmark/volume_benchmark.cc)
 target_link_libraries(volume_benchmark PRIVATE rowan_volume)
 add_dependencies(tests volume_benchmark)
+
+add_executable(object_log_benchmark benchmark/object_log_benchmark.cc)
+target_link_libraries(object_log_benchmark PRIVATE rowan_payload)
+add_dependencies(tests object_log_benchmark)

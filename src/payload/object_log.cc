@@ -10,6 +10,8 @@ constexpr Duration kMaintenanceInterval = 1s;
 // How long a put waits for the writer's queue or for compaction.
 constexpr Duration kAdmissionTimeout = 1500ms;
 constexpr size_t kMaxQueuedBatches = 16;
+// A checkpoint blocks the loop for about 4 ms per MiB.
+constexpr size_t kMaxDirtyIndexBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -61,7 +63,7 @@ struct ObjectLog::State {
     for (auto next = segments.segments().lower_bound(start.segment); next != segments.segments().end(); ++next) {
       ROWAN_CO_RETURN_IF_ERROR(co_await ReplaySegment(next->first, next->first == start.segment ? start.offset : 0));
       index.SetLogPosition({next->first + 1, 0});
-      if (bytes_since_checkpoint >= options.checkpoint_bytes) std::ignore = co_await Checkpoint();
+      if (IsCheckpointDue()) std::ignore = co_await Checkpoint();
     }
     co_return index.status();
   }
@@ -82,6 +84,10 @@ struct ObjectLog::State {
     }
   }
 
+  bool IsCheckpointDue() const {
+    return bytes_since_checkpoint >= options.checkpoint_bytes || index.GetDirtyBytes() >= kMaxDirtyIndexBytes;
+  }
+
   Task<Status> Checkpoint() {
     bytes_since_checkpoint = 0;
     last_checkpoint_time = runtime.Now();
@@ -95,8 +101,8 @@ struct ObjectLog::State {
     co_await compactor.RefreshCapacity();
     const Result<bool> has_compacted = co_await compactor.RunStep(is_urgent);
     writer.batch_completed().NotifyAll();
-    if (index.is_dirty() && (is_urgent || bytes_since_checkpoint >= options.checkpoint_bytes ||
-                             runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
+    if (index.is_dirty() &&
+        (is_urgent || IsCheckpointDue() || runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await Checkpoint());
     }
     co_return has_compacted;

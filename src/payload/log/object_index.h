@@ -46,6 +46,7 @@ class ObjectIndex {
 
   Status status() const;
   bool is_dirty() const { return is_dirty_; }
+  size_t GetDirtyBytes() const { return store_ ? store_->GetDirtyBytes() : 0; }
   uint64_t id() const { return summary_.id; }
   LogPosition log_position() const { return summary_.position; }
   uint64_t object_count() const { return summary_.object_count; }
