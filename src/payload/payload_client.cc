@@ -49,8 +49,11 @@ struct PayloadClient::State {
   // `runs` are adjacent. The fetch outlives a cancelled reader, because others may wait for it.
   Task<> FetchRuns(RunList runs) {
     const ObjectRange first = runs.front()->range;
-    const Result<Buffer> blocks = co_await reader.ReadBlocks(
-        first.object, first.offset / kChecksumBlockBytes, CountBlocks(GetEndOffset(runs.back()->range) - first.offset));
+    const uint32_t first_block = first.offset / kChecksumBlockBytes;
+    const uint32_t block_count = CountBlocks(GetEndOffset(runs.back()->range)) - first_block;
+    Result<Buffer> blocks;
+    if (local_source) blocks = co_await local_source(first.object, first_block, block_count);
+    if (!blocks.ok()) blocks = co_await reader.ReadBlocks(first.object, first_block, block_count);
     std::string_view remaining = blocks.ok() ? blocks->view() : std::string_view();
     for (const auto& run : runs) {
       const std::string_view run_blocks = remaining.substr(0, GetEncodedSize(run->range.length));
@@ -91,6 +94,7 @@ struct PayloadClient::State {
   StoreHealth health;
   ReplicaReader reader;
   ReplicaWriter writer;
+  BlockSource local_source;
   uint64_t& hit_count;
   uint64_t& miss_count;
   TaskGroup fetches;
@@ -99,6 +103,8 @@ struct PayloadClient::State {
 PayloadClient::PayloadClient(NodeContext context, PayloadOptions options)
     : state_(std::make_unique<State>(context, options)) {}
 PayloadClient::~PayloadClient() = default;
+
+void PayloadClient::SetLocalSource(BlockSource source) { state_->local_source = std::move(source); }
 
 Result<PlacementGroupId> PayloadClient::ChoosePlacementGroup() { return state_->writer.ChoosePlacementGroup(); }
 

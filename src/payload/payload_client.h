@@ -1,6 +1,7 @@
 // Puts objects on the stores and reads them back, through a cache that never needs invalidation (I1).
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -27,8 +28,14 @@ struct PayloadOptions {
 
 class PayloadClient : public RangeReader {
  public:
+  // As ObjectLog::ReadBlocks: the blocks are verified already.
+  using BlockSource = std::function<Task<Result<Buffer>>(ObjectId, uint32_t first_block, uint32_t block_count)>;
+
   PayloadClient(NodeContext context, PayloadOptions options);
   ~PayloadClient() override;
+
+  // A cache miss asks `source` first, and the stores after any error.
+  void SetLocalSource(BlockSource source);
 
   // A group whose stores are responsive and have space. Successive calls stay on a few groups, and move on over time.
   // Errors: kUnavailable, kNoSpace.
