@@ -55,8 +55,9 @@ struct SyncSiteRequest {
 // One host session's use of one channel (I14). A host reports every few seconds through any site, and its session
 // expires after 60 s of silence. The session begins when its first report is answered; it uses no release before that.
 //
-// The host's promise: while its newest ChannelState shows a release as retiring, it may continue to use that release
-// but does not start to, not even before its next report. Reports may be repeated or reordered.
+// The host's promise: it starts no use of a retiring release that it has omitted from a report since it learned of the
+// retirement, nor of one that was already retiring in the session's first answer, unless a later ChannelState shows
+// that release as no longer retiring. Reports may be repeated or reordered.
 struct HostReport {
   SessionId session;  // Random, for each mount.
   std::string channel;
