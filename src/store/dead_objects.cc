@@ -2,12 +2,21 @@
 
 #include <map>
 
+#include "rpc/schema/catalog.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kCheckTimeout = 1500ms;
+
+// Absent if the volume has been purged. That it is deleted proves nothing, because it may be restored.
+Task<Result<std::optional<GroupId>>> FindShard(ClusterView& cluster, VolumeId volume) {
+  const Result<VolumeInfo> info = co_await cluster.FindVolume(volume);
+  if (info.ok()) co_return std::optional(info->group);
+  if (info.code() != ErrorCode::kStale) co_return info.status();
+  co_return co_await cluster.GetGroupClient(kCatalogGroup).Call(LocateVolumeRequest{volume}, kCheckTimeout);
+}
 
 Task<> CheckOnShard(ClusterView& cluster, CheckObjectsRequest request, ObjectVerdicts& verdicts) {
   const Result<std::vector<ObjectState>> states =
@@ -31,11 +40,10 @@ Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> ob
   for (const auto& [volume_id, volume_objects] : objects_by_volume) {
     // One timeout of the catalog is enough.
     const bool can_look_up = verdicts.status.ok() || cluster.FindCachedVolume(volume_id) != nullptr;
-    const Result<VolumeInfo> volume = can_look_up ? co_await cluster.FindVolume(volume_id) : verdicts.status;
-    const bool is_deleted = volume.code() == ErrorCode::kStale;
-    if (!volume.ok() && !is_deleted) verdicts.status = volume.status();
+    const Result<std::optional<GroupId>> shard = can_look_up ? co_await FindShard(cluster, volume_id) : verdicts.status;
+    if (!shard.ok()) verdicts.status = shard.status();
     std::vector<ObjectId>& list =
-        volume.ok() ? objects_by_shard[volume->group] : (is_deleted ? verdicts.dead : verdicts.not_proven_dead);
+        !shard.ok() ? verdicts.not_proven_dead : (*shard ? objects_by_shard[**shard] : verdicts.dead);
     list.insert(list.end(), volume_objects.begin(), volume_objects.end());
   }
   TaskGroup checks;

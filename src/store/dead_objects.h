@@ -9,7 +9,7 @@
 namespace rowan {
 
 struct ObjectVerdicts {
-  // Their shard says kDead, or the catalog says that their volume has been deleted.
+  // Their shard says kDead, or the catalog says that their volume has been purged.
   std::vector<ObjectId> dead;
   std::vector<ObjectId> not_proven_dead;
   // The last failure, if some objects could not be checked.

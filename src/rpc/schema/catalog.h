@@ -48,6 +48,15 @@ struct LookUpVolumeRequest {
   std::string name;
 };
 
+// A fresh read, for garbage collection: the shard of a volume in any phase, also of a deleted one that can still be
+// restored. Absent once the volume has been purged, which is final.
+struct LocateVolumeRequest {
+  static constexpr Method kMethod{209, "LocateVolume", Role::kServer};
+  using Response = std::optional<GroupId>;
+
+  VolumeId volume;
+};
+
 // A fresh read, for commands that call shards or stores directly.
 struct GetTopologyRequest {
   static constexpr Method kMethod{202, "GetTopology", Role::kServer};

@@ -90,7 +90,12 @@ TEST_P(RepairTest, SweepDeletesOnlyWhatIsProvenDead) {
   EXPECT_GT(report.reclaimed_bytes, 9 * 6000);
   EXPECT_EQ(CountCopies(1), 20);
 
+  // A deleted volume can be restored.
   is_volume_deleted_ = true;
+  simulator_.RunFor(6min);
+  EXPECT_EQ(CountCopies(1) + CountCopies(2) + CountCopies(3), 60);
+
+  is_volume_purged_ = true;
   simulator_.RunFor(6min);
   for (uint64_t store = 1; store <= 3; ++store) EXPECT_EQ(CallStore(store, GetStoreStatusRequest{})->object_count, 0);
 }

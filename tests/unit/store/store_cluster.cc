@@ -48,6 +48,10 @@ Task<> StoreCluster::RunCatalog(Runtime& runtime) {
         if (is_volume_deleted_) co_return MakeError(ErrorCode::kStale);
         co_return VolumeInfo{request.volume, "volume", kShard};
       });
+  server.Register<LocateVolumeRequest>(
+      [this](const PeerIdentity&, LocateVolumeRequest) -> Task<Result<std::optional<GroupId>>> {
+        co_return is_volume_purged_ ? std::nullopt : std::optional(kShard);
+      });
   server.Register<CheckObjectsRequest>(
       [this](const PeerIdentity&, CheckObjectsRequest request) -> Task<Result<std::vector<ObjectState>>> {
         if (!is_shard_available_) co_return MakeError(ErrorCode::kUnavailable);

@@ -59,6 +59,7 @@ class StoreCluster : public testing::TestWithParam<uint64_t> {
   std::map<NodeId, NodeReport> reports_;
   std::set<ObjectId> dead_objects_;
   bool is_volume_deleted_ = false;
+  bool is_volume_purged_ = false;
   bool is_shard_available_ = true;
 
   PayloadClient* client_ = nullptr;
