@@ -49,7 +49,5 @@ add_layer(cli DEPENDS bench fuse nbd node LIBRARIES CLI11::CLI11)
 
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli)
-# Temporary: the site server and the host interfaces are not complete yet.
-target_link_options(rowan PRIVATE -Wl,--warn-unresolved-symbols)
 
 add_subdirectory(tests EXCLUDE_FROM_ALL)
