@@ -7,6 +7,7 @@
 namespace rowan {
 
 void FailCheck(const char* expression, const char* file, int line) {
+  SetLogLevel(LogLevel::kError);  // The simulator turns logging off.
   LogError("{}:{}: check failed: {}", file, line, expression);
   std::abort();
 }
