@@ -167,4 +167,31 @@ std::string FormatReport(const LoadReport& report) {
       FormatFailures(report.failures));
 }
 
+Json ConvertToJson(const RecorderReport& report) {
+  Json targets = Json::array();
+  uint64_t error_count = 0;
+  Duration longest_stall{};
+  for (const TargetReport& target : report.targets) {
+    targets.push_back({{"path", target.path},
+                       {"reads", target.read_count},
+                       {"writes", target.write_count},
+                       {"errors", target.error_count},
+                       {"first_error", target.first_error},
+                       {"latency_ms", ConvertToJson(target.latencies)}});
+    error_count += target.error_count;
+    longest_stall = std::max(longest_stall, target.latencies.maximum());
+  }
+  return {{"errors", error_count}, {"longest_stall_ms", ConvertToMilliseconds(longest_stall)}, {"targets", targets}};
+}
+
+std::string FormatReport(const RecorderReport& report) {
+  std::vector<std::string> lines;
+  for (const TargetReport& target : report.targets) {
+    lines.push_back(fmt::format("{}: {} reads, {} writes, {} errors; {}", target.path, target.read_count,
+                                target.write_count, target.error_count, FormatLatencies(target.latencies)));
+    if (target.error_count > 0) lines.push_back("  " + target.first_error);
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
 }  // namespace rowan

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "bench/history_recorder.h"
 #include "bench/peak_load.h"
 #include "bench/render_wave.h"
 
@@ -13,5 +14,7 @@ nlohmann::ordered_json ConvertToJson(const RenderReport& report);
 std::string FormatReport(const RenderReport& report);
 nlohmann::ordered_json ConvertToJson(const LoadReport& report);
 std::string FormatReport(const LoadReport& report);
+nlohmann::ordered_json ConvertToJson(const RecorderReport& report);
+std::string FormatReport(const RecorderReport& report);
 
 }  // namespace rowan

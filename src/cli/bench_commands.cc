@@ -3,11 +3,11 @@
 #include <thread>
 
 #include "bench/asset_tree.h"
+#include "bench/history_checker.h"
 #include "bench/reports.h"
+#include "cli/admin_session.h"
 #include "cli/commands.h"
-#include "cli/connection.h"
 #include "cli/output.h"
-#include "rpc/group_client.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
@@ -104,15 +104,12 @@ struct LoadArguments {
 };
 
 // Does nothing without an administrator's configuration: the volumes must then exist.
-Status CreateLoadVolumes(const ClientConfig& config, const LoadOptions& load) {
+Status CreateLoadVolumes(const GlobalOptions& options, const ClientConfig& config, const LoadOptions& load) {
   if (config.catalog.empty()) return {};
-  ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<ClusterConnection> connection, ClusterConnection::Create(config));
-  std::vector<Address> members;
-  for (const Endpoint& member : config.catalog) members.push_back(member.address);
-  GroupClient catalog(*connection->rpc_client, members);
+  ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<AdminSession> admin, AdminSession::Open(options));
   for (const std::string& name : load.volume_names) {
-    const CreateVolumeRequest request{RequestId(connection->runtime->GetRandom()), name, load.volume_bytes};
-    const Result<VolumeInfo> volume = connection->runtime->Run(catalog.Call(request, 10s));
+    const Result<VolumeInfo> volume =
+        admin->CallCatalog(CreateVolumeRequest{admin->CreateRequestId(), name, load.volume_bytes});
     if (volume.code() != ErrorCode::kAlreadyExists) ROWAN_RETURN_IF_ERROR(volume);
   }
   return {};
@@ -130,8 +127,59 @@ Status RunLoad(const GlobalOptions& options, const LoadArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(options));
   load.tls = config.tls;
   load.gateways = config.gateways;
-  ROWAN_RETURN_IF_ERROR(CreateLoadVolumes(config, load));
+  ROWAN_RETURN_IF_ERROR(CreateLoadVolumes(options, config, load));
   return PrintReport(options, RunPeakLoad(load));
+}
+
+struct RecordArguments {
+  void Declare(Command& command) {
+    command.AddParameter("HISTORY", recorder.history_path, "The output file, for `rowan bench check`");
+    command.AddParameter("--mount MOUNT_POINT", recorder.mount_paths, "A mount of the file volume; repeatable");
+    command.AddParameter("--socket PATH", recorder.socket_paths,
+                         "An NBD socket of the block volume, whose start is overwritten; repeatable");
+    command.AddParameter("--threads COUNT", recorder.threads_per_target,
+                         "Per mount and socket; 0 makes only the final reads (default: 2)");
+    command.AddParameter("--size SIZE", region_size, "Size of the region that all calls share (default: 4M)");
+    command.AddParameter("--duration TIME", recorder.duration, "SIGINT or SIGTERM ends it earlier (default: 10s)");
+    command.AddFlag("--resume", recorder.resumes, "Keep the data of an earlier run, and append to its HISTORY");
+    command.AddFlag("--definite-errors", recorder.has_definite_errors,
+                    "Require that a write which returned an error never becomes visible");
+  }
+
+  RecorderOptions recorder;
+  ByteSize region_size{recorder.region_bytes};
+};
+
+Status RunRecorder(const GlobalOptions& options, const RecordArguments& arguments) {
+  RecorderOptions recorder = arguments.recorder;
+  recorder.region_bytes = arguments.region_size.bytes;
+  ROWAN_ASSIGN_OR_RETURN(const RecorderReport report, RecordHistory(recorder));
+  PrintResult(options, ConvertToJson(report), FormatReport(report));
+  return {};
+}
+
+struct CheckArguments {
+  void Declare(Command& command) {
+    command.AddParameter("HISTORY", paths, "Files recorded on one machine; they are checked as one history");
+  }
+
+  std::vector<std::string> paths;
+};
+
+Status CheckHistoryFiles(const GlobalOptions& options, const CheckArguments& arguments) {
+  History history;
+  for (const std::string& path : arguments.paths) {
+    ROWAN_ASSIGN_OR_RETURN(History calls, LoadHistory(path));
+    std::ranges::move(calls, std::back_inserter(history));
+  }
+  if (history.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "no calls in {}", fmt::join(arguments.paths, ", "));
+  const std::vector<std::string> violations = CheckHistory(history);
+  std::string text = fmt::format("{} calls, {} violations", history.size(), violations.size());
+  for (const std::string& violation : violations) text += "\n" + violation;
+  PrintResult(options, {{"calls", history.size()}, {"violations", violations}}, text);
+  return violations.empty() ? Status()
+                            : MakeError(ErrorCode::kCorrupt, "the history has {} violations", violations.size());
 }
 
 }  // namespace
@@ -141,6 +189,8 @@ void AddBenchCommands(Command& root) {
   bench.AddCommand("assets", "Write a version of the render wave's asset tree", WriteAssets);
   bench.AddCommand("render", "Run a render wave on any POSIX directories", RunRender);
   bench.AddCommand("load", "Run the peak load of 4 KiB reads and writes against the gateways", RunLoad);
+  bench.AddCommand("record", "Record overlapping reads and writes through mounts and NBD sockets", RunRecorder);
+  bench.AddCommand("check", "Check recorded histories for stale, torn and lost data", CheckHistoryFiles);
 }
 
 }  // namespace rowan
