@@ -1,0 +1,110 @@
+"""The benchmarks run on a real cluster, and fail when the answers are wrong."""
+
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import run_rowan
+
+SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
+SMALL_LOAD = ["--size", "2M", "--threads", "2", "--sessions", "6", "--depth", "16", "--warmup", "0"]
+BENCHMARK_SCRIPT = Path(__file__).resolve().parents[2] / "tools/benchmark.py"
+
+
+def run_local_wave(directory):
+    result = run_rowan("bench", "render", "--json", "--assets", directory / "assets", "--shots", directory, "--tasks",
+                       2, "--max-tasks", 6, "--duration", 100, "--frame-size", "300K", check=False)
+    return result.returncode, json.loads(result.stdout)
+
+
+def test_render_wave_counts_only_verified_tasks(tmp_path):
+    run_rowan("bench", "assets", tmp_path / "assets", 1, *SMALL_ASSETS)
+    run_rowan("bench", "assets", tmp_path / "assets", 2)
+    exit_status, report = run_local_wave(tmp_path)
+    assert (exit_status, report["tasks_by_version"], report["wrong_answers"]) == (0, {"2": 6}, 0)
+    assert [path.name for path in tmp_path.iterdir()] == ["assets"]
+
+    with (tmp_path / "assets/geometry/cache-0.abc").open("r+b") as file:
+        file.seek(1_000_000)
+        file.write(b"wrong")
+    exit_status, report = run_local_wave(tmp_path)
+    assert (exit_status, report["verified_tasks"], report["wrong_answers"]) == (1, 0, 6)
+
+
+def test_load_processes_share_volumes(create_cluster):
+    cluster = create_cluster("--sites", 0)
+    options = ["bench", "load", *SMALL_LOAD, "--volumes", 2, "--duration", 2]
+    variants = [["--cluster-directory", cluster.directory], ["--rate", 500, "--connection-per-session"]]
+    cluster.run("bench", "load", *SMALL_LOAD, "--volumes", 2, "--duration", 0)
+    with ThreadPoolExecutor() as executor:
+        reports = list(executor.map(lambda variant: cluster.run_json(*options, *variant), variants))
+    for report in reports:
+        assert (report["wrong_answers"], report["errors"], report["gateways"]) == (0, 0, 3)
+        assert len(report["timeline"]) == 2
+        assert report["read_histogram"]
+    assert reports[0]["cpu_us_per_operation"].keys() >= {"servers", "gateway", "meta", "store"}
+
+
+def test_load_detects_data_that_it_did_not_write(create_cluster, tmp_path):
+    cluster = create_cluster("--sites", 0)
+    options = ["bench", "load", *SMALL_LOAD, "--json", "--duration"]
+    cluster.run(*options, 0)
+    socket = cluster.serve_nbd("bench-load-0").path
+    cluster.run("bench", "record", tmp_path / "history", "--socket", socket, "--size", "1M", "--threads", 0,
+                "--duration", 0)
+    result = cluster.run(*options, 2, check=False)
+    assert result.returncode == 1
+    assert json.loads(result.stdout)["wrong_answers"] > 0
+
+
+def test_recorded_history_is_linearizable_until_data_is_lost(create_cluster, fuse, tmp_path):
+    cluster = create_cluster("--sites", 0)
+    cluster.run("volume", "create", "files")
+    cluster.run("volume", "create", "disk", "--block", "16M")
+    history = tmp_path / "history"
+    mounts = [cluster.mount("files", "--gateway", f"gateway-{index}").path for index in range(2)]
+    sockets = [cluster.serve_nbd("disk", "--gateway", f"gateway-{index}").path for index in range(2)]
+    command = ["bench", "record", history, *(f"--mount={path}" for path in mounts),
+               *(f"--socket={path}" for path in sockets)]
+    assert cluster.run_json(*command, "--duration", 2)["errors"] == 0
+    assert cluster.run_json(*command, "--duration", 1, "--resume")["errors"] == 0
+    assert cluster.run_json("bench", "check", history)["violations"] == []
+
+    (mounts[0] / "rowan-bench-record").write_bytes(b"")
+    cluster.run(*command, "--duration", 0, "--threads", 0, "--resume")
+    result = cluster.run("bench", "check", "--json", history, check=False)
+    assert result.returncode == 1
+    assert json.loads(result.stdout)["violations"]
+
+
+def test_benchmark_script_runs_both_workloads(fuse, tmp_path):
+    output_path = tmp_path / "reports.json"
+    output = subprocess.run(
+        [sys.executable, BENCHMARK_SCRIPT, "--duration=2", "--max-tasks=100", f"--json={output_path}",
+         f"--assets-options={' '.join(SMALL_ASSETS)}", f"--load-options={' '.join(SMALL_LOAD)}",
+         "--render-options=--tasks 4 --frame-size 300K"], check=True, stdout=subprocess.PIPE, text=True).stdout
+    reports = json.loads(output_path.read_text())
+    assert reports["render"][0]["verified_tasks"] >= 4
+    assert [report["name"] for report in reports["load"]] == ["Closed loop", "Open loop at 70%"]
+    assert "| Rowan |" in output
+
+
+@pytest.mark.parametrize("arguments, expected_part", [
+    (["render"], "--assets"),
+    (["render", "--assets", "missing", "--shots", "."], "missing/manifest"),
+    (["assets", "missing", "0"], "version 0"),
+    (["load", "--sessions", "0"], "--sessions 0"),
+    (["load", "--zipf", "-1"], "-1"),
+    (["record", "history"], "--mount"),
+    (["record", "history", "--socket", "missing"], "missing"),
+    (["check", "/dev/null"], "no calls"),
+])
+def test_wrong_arguments_give_one_line(arguments, expected_part, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    result = run_rowan("bench", *arguments, check=False)
+    assert result.returncode in (1, 2)
+    assert result.stderr.count("\n") == 1 and expected_part in result.stderr
