@@ -7,23 +7,20 @@
  *
  *   spin -run -m100000 release_activation.pml
  *
+ * The host also receives the deposed leader's answers, which the quorum round rules out. Those need not be fresh, so the
+ * model shows that the floor alone keeps a host from going backwards.
+ *
  * Each switch (-DNAME) removes one safeguard, and the check must then fail:
- *   NO_CONFIRMATION     a site accepts `current` from a leader that no quorum has confirmed
- *   NO_STAGING_CHECK    a site announces a current release that it has not staged
- *   NO_FLOOR            with unconfirmed answers allowed, the host does not compare them with its floor
- *   NO_FLOOR_FLUSH      with unconfirmed answers allowed, the floor is lost when the host restarts
- *   NO_REPORT_VERSION   a report counts even if it was made before the host learned of the retirement
- *   NO_LEADER_WAIT      a new leader retires before the sessions that it does not know have expired
- *   NO_PROMISE          a host starts to use a retiring release that it has omitted from a report
- *   NO_INITIAL_PROMISE  a new session starts to use a release that was already retiring in its first answer
- *   NO_RETIRE_CONDITION a delayed retirement applies although the release was held in between
- * With -DUNCONFIRMED_ANSWERS the check must pass: it gives up freshness, and shows that the floor alone keeps a host
- * from going backwards.
+ *   MUTATION_NO_CONFIRMATION      a deposed leader's answer counts as a fresh read
+ *   MUTATION_NO_STAGING_CHECK     a site announces a current release that it has not staged
+ *   MUTATION_NO_FLOOR             the host does not compare an answer with its floor
+ *   MUTATION_NO_FLOOR_FLUSH       the floor is lost when the host restarts
+ *   MUTATION_NO_REPORT_VERSION    a report counts even if it was made before the host learned of the retirement
+ *   MUTATION_NO_LEADER_WAIT       a new leader retires before the sessions that it does not know have expired
+ *   MUTATION_NO_PROMISE           a host starts to use a retiring release that it has omitted from a report
+ *   MUTATION_NO_INITIAL_PROMISE   a new session starts to use a release that was already retiring in its first answer
+ *   MUTATION_NO_RETIRE_CONDITION  a delayed retirement applies although the release was held in between
  */
-
-#if defined(NO_FLOOR) || defined(NO_FLOOR_FLUSH)
-#define UNCONFIRMED_ANSWERS
-#endif
 
 #define LAST_RELEASE 3
 #define BIT(number) (1 << (number))
@@ -83,7 +80,7 @@ inline end_host_session() {
   abandoned = 0
 }
 
-#ifdef NO_REPORT_VERSION
+#ifdef MUTATION_NO_REPORT_VERSION
 #define HAS_LEARNED(number) true
 #else
 #define HAS_LEARNED(number) (session_version >= retiring_version[number])
@@ -92,7 +89,7 @@ inline end_host_session() {
   (!proposed_release && (retiring & BIT(number)) && !is_waiting_for_sessions && \
    (!has_session || (HAS_LEARNED(number) && session_release != number)))
 
-#ifdef NO_RETIRE_CONDITION
+#ifdef MUTATION_NO_RETIRE_CONDITION
 #define IS_PROPOSAL_VALID true
 #else
 #define IS_PROPOSAL_VALID \
@@ -151,7 +148,7 @@ end:
        session_release = 0;
        proposed_release = 0;
        proposed_version = 0;
-#ifndef NO_LEADER_WAIT
+#ifndef MUTATION_NO_LEADER_WAIT
        is_waiting_for_sessions = true
 #endif
      }
@@ -177,25 +174,29 @@ end:
   od
 }
 
-#ifdef NO_STAGING_CHECK
+#ifdef MUTATION_NO_STAGING_CHECK
 #define CAN_ANNOUNCE(site, number) true
 #else
 #define CAN_ANNOUNCE(site, number) (staged[site] & BIT(number))
 #endif
 
-#ifdef NO_FLOOR
+#ifdef MUTATION_NO_FLOOR
 #define IS_ACCEPTED(number) true
 #else
 #define IS_ACCEPTED(number) (number >= host_floor)
 #endif
 
-inline resolve_current(site, number) {
+#ifdef MUTATION_NO_CONFIRMATION
+#define IS_DEPOSED_ANSWER_FRESH true
+#else
+#define IS_DEPOSED_ANSWER_FRESH false
+#endif
+
+inline resolve_current(site, number, is_fresh) {
   CAN_ANNOUNCE(site, number) && IS_ACCEPTED(number) ->
   assert(staged[site] & BIT(number));
   assert(number >= highest_resolved);
-#ifndef UNCONFIRMED_ANSWERS
-  assert(number == current);
-#endif
+  assert(!is_fresh || number == current);
   host_floor = number;
   highest_resolved = number
 }
@@ -209,12 +210,10 @@ inline open_release(number) {
 active proctype host() {
 end:
   do
-  :: d_step { resolve_current(0, current) }
-  :: d_step { resolve_current(1, current) }
-#if defined(NO_CONFIRMATION) || defined(UNCONFIRMED_ANSWERS)
+  :: d_step { resolve_current(0, current, true) }
+  :: d_step { resolve_current(1, current, true) }
   :: d_step { has_leader_changed && (staged[1] & BIT(deposed_current)) && IS_ACCEPTED(deposed_current);
-              resolve_current(1, deposed_current) }
-#endif
+              resolve_current(1, deposed_current, IS_DEPOSED_ANSWER_FRESH) }
   :: d_step { open_release(1) }
   :: d_step { open_release(2) }
   :: d_step { used_release -> used_release = 0 }
@@ -222,7 +221,7 @@ end:
        is_report_sent = true;
        report_version = known_version;
        report_release = used_release;
-#ifndef NO_PROMISE
+#ifndef MUTATION_NO_PROMISE
        abandoned = abandoned | (known_retiring & ~BIT(used_release))
 #endif
      }
@@ -232,7 +231,7 @@ end:
        has_session && !is_host_live ->
        is_host_live = true;
        learn_channel_state();
-#ifndef NO_INITIAL_PROMISE
+#ifndef MUTATION_NO_INITIAL_PROMISE
        abandoned = retiring
 #endif
      }
@@ -244,7 +243,7 @@ end:
        has_session = false;
        session_version = 0;
        session_release = 0;
-#ifdef NO_FLOOR_FLUSH
+#ifdef MUTATION_NO_FLOOR_FLUSH
        host_floor = 0
 #endif
      }
