@@ -10,18 +10,17 @@ namespace {
 void AddNodeStatus(const NodeInfo& node, uint32_t group_count, const NodeMonitor& monitor, ClusterStatus& status) {
   const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(node.id);
   NodeStatus& entry = status.nodes.emplace_back(NodeStatus{.info = node, .placement_group_count = group_count});
-  if (heartbeat == nullptr) {
-    status.problems.push_back(
-        fmt::format("{} has not reported yet; check that it runs and reaches the meta servers", node.name));
-    return;
-  }
-  entry.has_reported = true;
   entry.report_age = monitor.GetSilence(node.id);
-  entry.report = heartbeat->report;
+  if (heartbeat != nullptr) {
+    entry.has_reported = true;
+    entry.report = heartbeat->report;
+  }
   if (monitor.FindRecentHeartbeat(node.id) == nullptr) {
     status.problems.push_back(
-        fmt::format("{0} has been silent for {1:.0f} s; restart it, or run `rowan node remove {0}`", node.name,
-                    ConvertToSeconds(entry.report_age)));
+        heartbeat == nullptr && node.is_live
+            ? fmt::format("{} has not reported yet", node.name)
+            : fmt::format("{0} has been silent for at least {1:.0f} s; start it, or run `rowan node remove {0}`",
+                          node.name, ConvertToSeconds(entry.report_age)));
     return;
   }
   if (!heartbeat->topology_version || !node.is_live)

@@ -17,7 +17,7 @@ struct NodeStatus {
   NodeInfo info;
   // False until the node has sent a heartbeat to the current leader; `report` is empty until then.
   bool has_reported = false;
-  Duration report_age{};
+  Duration report_age{};  // Without a report, the time for which the leader has led.
   NodeReport report;
   uint32_t placement_group_count = 0;  // Of a store, including the groups that it is leaving.
 };
