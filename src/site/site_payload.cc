@@ -18,16 +18,8 @@ SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::u
       log_(std::move(log)),
       reader_(context, options.payload),
       store_health_(context, options.payload),
-      stores_(context, options.payload, store_health_) {}
-
-Task<Result<BufferList>> SitePayload::ReadRange(ObjectRange range) {
-  const uint32_t skipped_size = range.offset % kChecksumBlockBytes;
-  const Result<Buffer> blocks = co_await ReadStagedBlocks(range.object, range.offset / kChecksumBlockBytes,
-                                                          CountBlocks(skipped_size + range.length));
-  if (!blocks.ok() || GetDecodedSize(blocks->size()) < skipped_size + range.length) {
-    co_return co_await reader_.ReadRange(range);
-  }
-  co_return BufferList(StripChecksums(blocks->view()).Slice(skipped_size, range.length));
+      stores_(context, options.payload, store_health_) {
+  reader_.SetLocalSource(std::bind_front(&SitePayload::ReadBlocksForHost, this));
 }
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options) {
@@ -62,26 +54,34 @@ Task<Result<Buffer>> SitePayload::ReadStoredPrefix(ObjectId object, uint32_t len
 Task<Result<Buffer>> SitePayload::ReadStagedBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
   Result<Buffer> blocks = co_await log_->ReadBlocks(object, first_block, block_count);
   if (blocks.ok() && CountBlocks(GetDecodedSize(blocks->size())) == block_count) co_return blocks;
-  ++metrics_.GetValue("site_staged_copy_misses_total");
   if (blocks.code() == ErrorCode::kCorrupt || blocks.code() == ErrorCode::kIoError) {
-    if (repairing_objects_.size() < kMaxConcurrentRepairs && repairing_objects_.insert(object).second) {
-      LogWarning("repairing the staged copy of object {}: {}", object, blocks.status());
-      repairs_.Spawn(RepairCopy(object));
-    }
+    if (!repairing_objects_.contains(object)) LogWarning("staged object {} is damaged: {}", object, blocks.status());
+    StartRepair(object);
   }
   co_return MakeError(ErrorCode::kNotFound, "no staged copy has the blocks {} to {} of object {}", first_block,
                       first_block + block_count - 1, object);
 }
 
-// After a failure, the next read of the copy starts another repair.
+Task<Result<Buffer>> SitePayload::ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count) {
+  Result<Buffer> blocks = co_await ReadStagedBlocks(object, first_block, block_count);
+  if (blocks.ok()) co_return blocks;
+  ++metrics_.GetValue("site_store_reads_total");
+  if (HasSpaceFor(kMaxObjectBytes)) StartRepair(object);
+  co_return blocks;
+}
+
+// After a refusal or a failure, the next read of the copy tries again.
+void SitePayload::StartRepair(const ObjectId& object) {
+  if (repairing_objects_.size() < kMaxConcurrentRepairs && repairing_objects_.insert(object).second) {
+    repairs_.Spawn(RepairCopy(object));
+  }
+}
+
+// Copies the whole object, so that it never shortens a prefix that staging writes meanwhile.
 Task<> SitePayload::RepairCopy(ObjectId object) {
-  if (const Result<uint32_t> size = log_->GetObjectSize(object); size.ok()) {
-    const Result<Buffer> blocks = co_await ReadStoredPrefix(object, *size);
-    // The copy may have been deleted or lengthened meanwhile.
-    if (blocks.ok() && HasPrefix(object, *size) && !HasPrefix(object, *size + 1) &&
-        (co_await log_->PutBlocks(object, *blocks, PutKind::kRepair)).ok()) {
-      ++metrics_.GetValue("site_repaired_objects_total");
-    }
+  const Result<Buffer> blocks = co_await ReadStoredPrefix(object, kMaxObjectBytes);
+  if (blocks.ok() && (co_await log_->PutBlocks(object, *blocks, PutKind::kRepair)).ok()) {
+    ++metrics_.GetValue("site_repaired_objects_total");
   }
   repairing_objects_.erase(object);
 }

@@ -1,7 +1,8 @@
 // A site's payload: a memory cache, then the staged copy, then the stores (I9).
 //
 // A staged copy is a prefix of its object, in whole blocks with the writer's checksums, that reaches the last byte that
-// a map names. A copy that is missing, short or damaged is never an error: the stores answer instead.
+// a map names. A copy that is missing, short or damaged is never an error: the stores answer instead, and
+// the read replaces the copy if there is space.
 #pragma once
 
 #include <memory>
@@ -12,12 +13,11 @@
 
 namespace rowan {
 
-class SitePayload : public RangeReader {
+class SitePayload {
  public:
   static Task<Result<std::unique_ptr<SitePayload>>> Open(NodeContext context, const SiteOptions& options);
 
-  RangeReader& reader() { return *this; }
-  Task<Result<BufferList>> ReadRange(ObjectRange range) override;
+  RangeReader& reader() { return reader_; }
   ObjectLog& log() { return *log_; }
 
   // Whether the staged copy has at least `length` bytes.
@@ -30,8 +30,10 @@ class SitePayload : public RangeReader {
  private:
   SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log);
 
-  // Returns exactly `block_count` blocks, and starts the repair of a damaged copy.
+  // Both return exactly `block_count` blocks, or an error.
   Task<Result<Buffer>> ReadStagedBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+  Task<Result<Buffer>> ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count);
+  void StartRepair(const ObjectId& object);
   Task<> RepairCopy(ObjectId object);
 
   Metrics& metrics_;
