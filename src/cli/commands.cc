@@ -16,6 +16,7 @@ Command CreateRootCommand() {
   AddGatewayCommands(root);
   AddAccessCommands(root);
   AddBenchCommands(root);
+  AddDiffCommands(root);
   return root;
 }
 

@@ -10,6 +10,7 @@ Command CreateRootCommand();
 void AddAccessCommands(Command& root);
 void AddBenchCommands(Command& root);
 void AddClusterCommands(Command& root);
+void AddDiffCommands(Command& root);
 void AddGatewayCommands(Command& root);
 void AddMountCommands(Command& root);
 void AddNodeCommands(Command& root);

@@ -1,0 +1,120 @@
+#include "cli/tree_difference.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+
+#include "client/view_reader.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxConcurrentDirectories = 64;
+constexpr uint32_t kPageEntryCount = 2048;
+
+struct EntryPair {
+  std::optional<Attributes> old_entry;
+  std::optional<Attributes> new_entry;
+};
+
+// An inode is InodeId() on the side that lacks the directory.
+struct DirectoryPair {
+  std::string path;
+  InodeId old_inode;
+  InodeId new_inode;
+};
+
+class TreeComparison {
+ public:
+  TreeComparison(ServerPool& pool, View old_view, View new_view)
+      : old_reader_(pool, old_view), new_reader_(pool, new_view) {}
+
+  Task<Result<std::vector<PathChange>>> Run(std::string root_name) {
+    EntryPair root;
+    if (old_reader_.view().volume) {
+      ROWAN_CO_ASSIGN_OR_RETURN(root.old_entry, co_await old_reader_.Ask(GetAttributesQuery{kRootInode}));
+    }
+    if (new_reader_.view().volume) {
+      ROWAN_CO_ASSIGN_OR_RETURN(root.new_entry, co_await new_reader_.Ask(GetAttributesQuery{kRootInode}));
+    }
+    CompareEntries(root_name, root);
+    while (!pending_directories_.empty()) {
+      std::vector<Task<Status>> comparisons;
+      while (!pending_directories_.empty() && comparisons.size() < kMaxConcurrentDirectories) {
+        comparisons.push_back(CompareDirectories(std::move(pending_directories_.back())));
+        pending_directories_.pop_back();
+      }
+      for (const Status& status : co_await RunAll(std::move(comparisons))) ROWAN_CO_RETURN_IF_ERROR(status);
+    }
+    std::ranges::sort(changes_);
+    co_return std::move(changes_);
+  }
+
+ private:
+  static Task<Result<std::vector<DirectoryEntry>>> ListDirectory(ViewReader& reader, InodeId directory) {
+    std::vector<DirectoryEntry> entries;
+    for (bool has_more = static_cast<bool>(directory); has_more;) {
+      const ReadDirectoryQuery query{directory, entries.empty() ? 0 : entries.back().cookie, kPageEntryCount};
+      ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await reader.Ask(query));
+      std::ranges::move(page.entries, std::back_inserter(entries));
+      has_more = !page.is_last;
+    }
+    co_return entries;
+  }
+
+  Task<Status> CompareDirectories(DirectoryPair directories) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto old_entries, co_await ListDirectory(old_reader_, directories.old_inode));
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto new_entries, co_await ListDirectory(new_reader_, directories.new_inode));
+    std::map<std::string_view, EntryPair> pairs;
+    for (const DirectoryEntry& entry : old_entries) pairs[entry.name].old_entry = entry.attributes;
+    for (const DirectoryEntry& entry : new_entries) pairs[entry.name].new_entry = entry.attributes;
+    for (const auto& [name, pair] : pairs) CompareEntries(directories.path + std::string(name), pair);
+    co_return {};
+  }
+
+  void CompareEntries(const std::string& path, const EntryPair& pair) {
+    const auto& [old_entry, new_entry] = pair;
+    if (!old_entry && !new_entry) return;
+    if (old_entry && new_entry && S_ISDIR(old_entry->mode) != S_ISDIR(new_entry->mode)) {
+      CompareEntries(path, {old_entry, std::nullopt});
+      CompareEntries(path, {std::nullopt, new_entry});
+      return;
+    }
+    const bool is_directory = S_ISDIR((old_entry ? old_entry : new_entry)->mode);
+    const std::string reported_path = is_directory ? path + '/' : path;
+    if (!old_entry || !new_entry) {
+      changes_.push_back({reported_path, old_entry ? PathChangeKind::kRemoved : PathChangeKind::kAdded});
+    } else if (IsModified(*old_entry, *new_entry)) {
+      changes_.push_back({reported_path, PathChangeKind::kModified});
+    }
+    if (!is_directory) return;
+    pending_directories_.push_back(
+        {reported_path, old_entry ? old_entry->inode : InodeId(), new_entry ? new_entry->inode : InodeId()});
+  }
+
+  bool IsModified(const Attributes& old_entry, const Attributes& new_entry) const {
+    if (S_ISDIR(old_entry.mode)) {
+      return old_entry.mode != new_entry.mode || old_entry.user_id != new_entry.user_id ||
+             old_entry.group_id != new_entry.group_id;
+    }
+    return old_reader_.view().volume != new_reader_.view().volume || old_entry.inode != new_entry.inode ||
+           old_entry.content_version != new_entry.content_version;
+  }
+
+  ViewReader old_reader_;
+  ViewReader new_reader_;
+  std::vector<DirectoryPair> pending_directories_;
+  std::vector<PathChange> changes_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<PathChange>>> CompareTrees(ServerPool& pool, std::string root_name,
+                                                   std::optional<View> old_view, std::optional<View> new_view) {
+  if (old_view == new_view) co_return std::vector<PathChange>();
+  TreeComparison comparison(pool, old_view.value_or(View()), new_view.value_or(View()));
+  co_return co_await comparison.Run(std::move(root_name));
+}
+
+}  // namespace rowan
