@@ -73,9 +73,6 @@ void SiteStorage::FillNodeReport(NodeReport& report) {
   const ObjectLogUsage usage = payload_->log().GetUsage();
   report.capacity_bytes = usage.capacity_bytes;
   report.used_bytes = usage.live_bytes;
-  if (!payload_->HasSpaceFor(kMaxObjectBytes)) {
-    report.problems.push_back("The site is full, and reads further payload from the stores; add disk space.");
-  }
   if (const Status status = CheckMaps(); !status.ok()) {
     report.problems.push_back(fmt::format("The site cannot read its maps ({}); check its disk.", status));
   }
