@@ -1,0 +1,52 @@
+"""`rowan release diff` and `rowan snapshot diff`."""
+
+
+def get_changes(cluster, *arguments):
+    return [(entry["change"], entry["path"]) for entry in cluster.run_json(*arguments)]
+
+
+def test_diff_lists_added_removed_and_modified_paths(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    root = cluster.mount("assets").path
+    (root / "textures").mkdir()
+    for name in ["unchanged", "rewritten", "replaced", "removed", "retyped"]:
+        (root / "textures" / name).write_text("old")
+    cluster.run("snapshot", "create", "assets", "before")
+    cluster.run("release", "publish", "assets")
+
+    (root / "textures/rewritten").write_text("new")
+    (root / "temporary").write_text("new")
+    (root / "temporary").rename(root / "textures/replaced")
+    (root / "textures/removed").unlink()
+    (root / "textures/retyped").unlink()
+    (root / "textures/retyped").mkdir()
+    (root / "textures/retyped/two\nlines").write_text("new")
+    expected_changes = [
+        ("removed", "assets/textures/removed"),
+        ("modified", "assets/textures/replaced"),
+        ("removed", "assets/textures/retyped"),
+        ("added", "assets/textures/retyped/"),
+        ("added", "assets/textures/retyped/two\nlines"),
+        ("modified", "assets/textures/rewritten"),
+    ]
+    assert get_changes(cluster, "snapshot", "diff", "assets", "before") == expected_changes
+    cluster.run("snapshot", "create", "assets", "after")
+    cluster.run("release", "publish", "assets")
+    assert get_changes(cluster, "snapshot", "diff", "assets", "before", "after") == expected_changes
+    assert get_changes(cluster, "release", "diff", "assets", 1, 2) == expected_changes
+    assert get_changes(cluster, "release", "diff", "assets", 2, 2) == []
+    assert len(cluster.run("release", "diff", "assets", 1, 2).stdout.splitlines()) == len(expected_changes)
+
+
+def test_diff_lists_volumes_that_join_or_leave_a_channel(cluster):
+    cluster.run("volume", "create", "props")
+    cluster.run("volume", "create", "cache", "--block", "1M")
+    cluster.run("release", "publish", "show", "props")
+    cluster.run("release", "publish", "show", "cache")
+    assert get_changes(cluster, "release", "diff", "show", 1, 2) == [("added", "cache"), ("removed", "props/")]
+
+    for arguments, expected_message in [(("release", "diff", "show", 1, 9), "has no release 9"),
+                                        (("snapshot", "diff", "props", "absent"), 'has no snapshot "absent"')]:
+        result = cluster.run(*arguments, check=False)
+        assert result.returncode != 0
+        assert expected_message in result.stderr
