@@ -26,7 +26,8 @@ ReplicaWriter::GroupRating ReplicaWriter::RateGroup(const PlacementGroup& group)
   for (const NodeId store : group.stores) {
     if (health_.IsFull(store)) {
       ++full_count;
-    } else if (health_.IsReadyForPuts(store) && FindStore(context_.cluster.topology(), store)->is_live) {
+    } else if (health_.IsResponsive(store) && !health_.IsFarBehind(store) &&
+               FindStore(context_.cluster.topology(), store)->is_live) {
       ++ready_count;
     }
   }
@@ -86,10 +87,10 @@ Task<Status> ReplicaWriter::PutInEpoch(PutObjectRequest request, StoreList store
   const auto attempt = std::make_shared<Attempt>();
   attempt->request = std::move(request);
   attempt->deadline = deadline;
-  // A store that is silent or far behind gets its copy only if the others fail; otherwise anti-entropy brings it.
+  // A store that is far behind gets its copy only if the others fail; otherwise anti-entropy brings it.
   StoreList standby_stores;
   for (const NodeId store : stores) {
-    health_.IsReadyForPuts(store) ? StartCopy(attempt, store) : standby_stores.push_back(store);
+    health_.IsFarBehind(store) ? standby_stores.push_back(store) : StartCopy(attempt, store);
   }
   while (attempt->success_count < kWriteQuorum && attempt->error.code != ErrorCode::kStaleEpoch) {
     if (attempt->success_count + attempt->pending_stores.size() >= kWriteQuorum) {

@@ -14,10 +14,6 @@ bool StoreHealth::IsResponsive(NodeId store) {
   return !records_[store].is_suspect && FindStore(context_.cluster.topology(), store) != nullptr;
 }
 
-bool StoreHealth::IsReadyForPuts(NodeId store) {
-  return IsResponsive(store) && records_[store].backlog_bytes < options_.max_backlog_bytes;
-}
-
 bool StoreHealth::IsFull(NodeId store) {
   const TimePoint full_until = records_[store].full_until;
   return full_until != TimePoint() && context_.runtime.Now() < full_until;

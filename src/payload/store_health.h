@@ -16,8 +16,7 @@ class StoreHealth {
 
   // False from a failure until a probe succeeds, and for a store that is removed.
   bool IsResponsive(NodeId store);
-  // Responsive, and not far behind with third copies.
-  bool IsReadyForPuts(NodeId store);
+  bool IsFarBehind(NodeId store) { return GetBacklogBytes(store) >= options_.max_backlog_bytes; }
   bool IsFull(NodeId store);
 
   // Interprets the error of a call.

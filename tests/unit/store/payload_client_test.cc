@@ -76,6 +76,22 @@ TEST_P(PayloadClientTest, OneFailedStoreStallsNobody) {
   ExpectAllReadable();
 }
 
+TEST_P(PayloadClientTest, ASlowStoreGetsABoundedBacklogUnlessItIsNeeded) {
+  payload_options_.max_backlog_bytes = 30000;
+  StartCluster();
+  PutObjects(1);
+  simulator_.RunFor(1s);
+  GetStore(3).Pause(false);
+  PutObjects(20);
+  GetStore(3).Resume();
+  GetStore(2).Kill();
+  PutObjects(1);
+  simulator_.RunFor(100ms);
+  EXPECT_LE(GetMetric(3, "store_puts_total"), 1 + 30000 / 6000 + 1);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(CountCopies(3), 22);
+}
+
 TEST_P(PayloadClientTest, PutFailsWithOneStore) {
   StartCluster();
   GetStore(1).Kill();
