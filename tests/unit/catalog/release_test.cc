@@ -1,4 +1,5 @@
 // Publishing, activation and retirement, on a simulated cluster.
+#include "catalog/snapshot_cut.h"
 #include "rpc/schema/shard_admin.h"
 #include "unit/catalog/test_cluster.h"
 
@@ -118,6 +119,21 @@ TEST_F(ReleaseTest, CutsAreConsistentUnderWrites) {
   EXPECT_GT(ReadCounters(ListReleases().back().release).first, 10);
 }
 
+TEST_F(ReleaseTest, CutIsConsistentWhenOneShardIsReachedLate) {
+  background_tasks.Spawn(IncrementCounters());
+  cluster.simulator().RunFor(100ms);
+  const ClusterStatus status = cluster.GetStatus();
+  const NodeId shard_leader = status.groups.at(textures.group - kCatalogGroup).status.leader;
+  ASSERT_NE(shard_leader, status.groups.front().status.leader);
+  cluster.simulator().SetLinkBlocked(cluster.GetCatalogLeaderName(), cluster.GetTopology().nodes.at(shard_leader).name,
+                                     true);
+  const RequestId id = StartPublish(MakePublishRequest());
+  cluster.simulator().RunFor(200ms);
+  cluster.simulator().UnblockAllLinks();
+  ASSERT_EQ(WaitForPublish(id).phase, PublishPhase::kActivated);
+  ExpectConsistentCuts();
+}
+
 TEST_F(ReleaseTest, RacingPublishersGetDistinctNumbers) {
   background_tasks.Spawn(IncrementCounters());
   std::vector<PublishReleaseRequest> requests(6);
@@ -164,6 +180,20 @@ TEST_F(ReleaseTest, UnfinishedFileFailsThePublishAndConsumesNoNumber) {
   ExpectSnapshotCount(0);
   texture_writer.Apply(CloseFile{inode});
   EXPECT_EQ(Publish(), 1);
+}
+
+TEST_F(ReleaseTest, SnapshotThatArrivesAfterItsAttemptWasAbandonedIsDeleted) {
+  texture_writer.Apply(MarkImport{"/"});
+  PublishReleaseRequest request = MakePublishRequest();
+  request.unfinished_file_timeout = 1s;
+  StartPublish(request);
+  const AttemptId attempt = cluster.GetStatus().groups.front().status.applied_index;
+  ASSERT_EQ(WaitForPublish(request.request_id).phase, PublishPhase::kFailed);
+  cluster.simulator().RunFor(1s);
+  const CreateSnapshotRequest delayed{models.group, models.id, MakeSnapshotName(kChannel, attempt), 1};
+  ASSERT_THAT(cluster.simulator().Run(cluster.GetShard(models.group).Call(delayed, 5s)), IsOk());
+  cluster.simulator().RunFor(20s);
+  ExpectSnapshotCount(0);
 }
 
 TEST_F(ReleaseTest, NamedSnapshotIsPublishedAndAMissingOneLeavesNothingBehind) {
