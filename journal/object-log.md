@@ -67,9 +67,12 @@ next is copied into the page cache. Overlapping the two, or direct I/O, is the r
 | Random 4 KiB reads from the page cache, 1,000 objects | 530,000/s | 1.9 µs |
 | The same over 100,000 objects, just after a restart | 134,000/s | 7.5 µs |
 
-Reopening took 0.03 to 0.14 s with up to 0.8 GiB in the log. In the runs with deletions, which lasted 4 s, no compaction
-was due and the files took 2.4 to 3 times the live data, so they say nothing about the steady state. The simulator
-checks that: 1.3 times the live data a minute after deletion, and continuous overwriting of a full log.
+Reopening took 0.03 to 0.14 s with up to 0.8 GiB in the log.
+
+Overwriting 500 MiB of 64 KiB objects at random for 25 s ran at 323 MiB/s with 1.01 bytes written per byte put, and the
+files took 5.7 times the live data: that is the allowance for recent puts, which trades free space for copying. The
+simulator checks that the files are back within 1.3 times the live data a minute later, and that a full log can be
+overwritten continuously.
 
 ## Wrong guess
 

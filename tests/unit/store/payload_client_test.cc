@@ -54,6 +54,7 @@ TEST_P(PayloadClientTest, AsksTheLocalSourceBeforeTheStores) {
 TEST_P(PayloadClientTest, ConcurrentMissesShareOneFetch) {
   StartCluster();
   PutObjects(1, kMiB);
+  simulator_.RunFor(1s);  // A store that lacks its third copy would be a second fetch.
   std::vector<Task<Result<BufferList>>> reads;
   for (uint32_t index = 0; index < 10; ++index)
     reads.push_back(client_->ReadRange({sizes_.begin()->first, index, 900000}));
