@@ -3,7 +3,7 @@
 //
 // Each block names its index and its write, and its content follows from both. Write A is superseded once a write that
 // started after A was acknowledged or read has itself been acknowledged or read. A read that starts later must not
-// return A. No correct answer is ever reported. Of other processes' writes, whose times are unknown, the checker
+// return A. It never raises a false alarm. Of other processes' writes, whose times are unknown, the checker
 // remembers only the last superseded one of each block.
 #pragma once
 

@@ -89,10 +89,10 @@ class Recorder {
     Client client{target_index, fmt::format("target-{}.{}", target_index, client_index % options_.threads_per_target)};
     while (!stop.stop_requested()) {
       // Log-uniform from one word, with about a tenth at the maximum.
-      const double word_count = std::exp2(std::uniform_real_distribution(0.0, 19.0)(client.random));
+      const double word_count = std::exp2(19 * DrawFraction(client.random));
       const uint64_t length = std::min(static_cast<uint64_t>(word_count) * kPatternWordBytes, kMaxCallBytes);
       const uint64_t word_index = DrawUniform(client.random, 0, (options_.region_bytes - length) / kPatternWordBytes);
-      const bool is_write = std::bernoulli_distribution(kWriteProbability)(client.random);
+      const bool is_write = DrawFraction(client.random) < kWriteProbability;
       RunCall(client, is_write ? CallKind::kWrite : CallKind::kRead, word_index * kPatternWordBytes, length);
     }
   }

@@ -78,9 +78,12 @@ Task<> LoadGenerator::Run(TimePoint start_time) {
 
 Task<> LoadGenerator::GenerateArrivals(TimePoint start_time) {
   const double share = static_cast<double>(sessions_.size()) / options_.session_count;
-  std::exponential_distribution<double> gap_nanoseconds(options_.arrival_rate * share * 1e-9);
+  const double mean_gap_nanoseconds = 1e9 / (options_.arrival_rate * share);
+  const auto draw_gap = [&] {
+    return Duration(std::llround(-std::log(1 - DrawFraction(random_)) * mean_gap_nanoseconds));
+  };
   TimePoint now = runtime_.Now();
-  for (TimePoint time = start_time; (time += Duration(std::llround(gap_nanoseconds(random_)))) < end_time_;) {
+  for (TimePoint time = start_time + draw_gap(); time < end_time_; time += draw_gap()) {
     while (now < time || (operations_.size() >= kMaxInFlightCount && now < end_time_)) {
       co_await runtime_.Sleep(now < time ? time - runtime_.Now() : kBackpressureDelay);
       now = runtime_.Now();
@@ -101,7 +104,7 @@ Task<> LoadGenerator::RunOperation(TimePoint arrival_time) {
   LoadSession& session = sessions_[DrawUniform(random_, 0, sessions_.size() - 1)];
   const uint64_t block_index =
       context_.ranks.DrawRank(random_) * kRankMultiplier % GetLoadBlockCount(options_.volume_bytes);
-  const bool is_write = std::bernoulli_distribution(1 / (1 + options_.reads_per_write))(random_);
+  const bool is_write = DrawFraction(random_) * (1 + options_.reads_per_write) < 1;
   const bool is_verified = context_.failures.Record(
       co_await (is_write ? WriteBlock(session, block_index) : ReadBlock(session, block_index)));
 

@@ -10,6 +10,9 @@ namespace rowan {
 
 using RandomGenerator = std::mt19937_64;
 
+// Uniform in [0, 1). The real distributions of libstdc++ compute two long double logarithms for each value.
+inline double DrawFraction(RandomGenerator& random) { return (random() >> 11) * 0x1p-53; }
+
 class ZipfDistribution {
  public:
   // Requires count > 0.
@@ -20,7 +23,7 @@ class ZipfDistribution {
 
   // In [0, count); rank 0 is the most frequent.
   size_t DrawRank(RandomGenerator& random) const {
-    const double weight = std::uniform_real_distribution(0.0, cumulative_weights_.back())(random);
+    const double weight = DrawFraction(random) * cumulative_weights_.back();
     return std::ranges::lower_bound(cumulative_weights_, weight) - cumulative_weights_.begin();
   }
 
