@@ -59,8 +59,8 @@ void ExtentEditor::UnmapRange(uint64_t begin, uint64_t end) {
     volume_.store().Put(volume_.MakeKey(VolumeTable::kRemovalQueue, header.removal_queue_end++),
                         EncodeToString(file_.id()));
   }
+  // Deleting the first chunks has already advanced the versions that invalidate cached ranges.
   file_.removals.push_back(removal);
-  file_.map_version = file_.unmap_version = header.version;
 }
 
 bool ExtentEditor::DeleteChunks(ChunkRemoval& removal) {
