@@ -48,6 +48,6 @@ add_layer(bench DEPENDS client LIBRARIES nlohmann_json::nlohmann_json PkgConfig:
 add_layer(cli DEPENDS bench fuse nbd node LIBRARIES CLI11::CLI11)
 
 add_executable(rowan src/main.cc)
-target_link_libraries(rowan PRIVATE rowan_cli)
+target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)
 
 add_subdirectory(tests EXCLUDE_FROM_ALL)

@@ -54,7 +54,7 @@ Status AdminSession::DescribeCatalogOutage(const Status& error) const {
   }
   if (silent_servers.empty()) return MakeError(ErrorCode::kUnavailable, "the catalog is unavailable: {}", error);
   const bool is_down = silent_servers.size() == connection_->config.catalog.size();
-  return MakeError(ErrorCode::kUnavailable, "{}: no answer from {}; start or reconnect them (last error: {})",
+  return MakeError(ErrorCode::kUnavailable, "{}: no answer from {}; start or reconnect them ({})",
                    is_down ? "the cluster is down or unreachable" : "the catalog has no quorum",
                    fmt::join(silent_servers, ", "), error);
 }

@@ -70,7 +70,7 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
                                                                      .allows_failover = !arguments.refuses_failover,
                                                                      .io_timeout = arguments.io_timeout}));
     SetLogLevel(LogLevel::kInfo);
-    return connection->runtime->Run(service.serve(*connection->runtime, *pool, on_ready));
+    return connection->runtime->Run(service.serve(*connection, *pool, on_ready));
   };
   const auto announce = [&](pid_t process_id) {
     PrintResult(options,

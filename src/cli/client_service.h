@@ -27,7 +27,7 @@ struct ClientService {
   // The absolute path of the mount point or socket.
   std::string target_path;
   // Calls `on_ready` once it serves.
-  std::function<Task<Status>(PosixRuntime& runtime, ServerPool& pool, std::function<void()> on_ready)> serve;
+  std::function<Task<Status>(ClusterConnection& connection, ServerPool& pool, std::function<void()> on_ready)> serve;
 };
 
 // Returns once the service is ready, or with --foreground once it has stopped.

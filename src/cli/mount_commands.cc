@@ -51,10 +51,10 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   LiveMountOptions mount = arguments.mount;
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   mount.source_name = arguments.volume.ToString();
-  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
     return ServeClient<VolumeClient>(
         pool, GetVolumeClientOptions(arguments.volume, mount.is_read_only),
-        [&, on_ready](VolumeClient& client) { return ServeLiveMount(runtime, client, mount, on_ready); });
+        [&, on_ready](VolumeClient& client) { return ServeLiveMount(*connection.runtime, client, mount, on_ready); });
   };
   return RunClientService(options, arguments.service,
                           {NodeKind::kGateway, mount.source_name, mount.mount_point, serve});
@@ -85,9 +85,9 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   if (client_options.is_exclusive && !client_options.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
   }
-  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
     return ServeClient<VolumeClient>(pool, client_options, [&, on_ready](VolumeClient& client) {
-      return ServeNbd(runtime, client, server, on_ready);
+      return ServeNbd(*connection.runtime, client, server, on_ready);
     });
   };
   return RunClientService(options, arguments.service,
@@ -110,10 +110,12 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
   ReleaseMountOptions mount = arguments.mount;
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
-  const ReleaseClientOptions client_options{.channel = mount.source_name, .state_path = "channel-" + mount.source_name};
-  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
+    const ReleaseClientOptions client_options{.channel = mount.source_name,
+                                              .state_path = "channel-" + mount.source_name,
+                                              .cluster_id = connection.config.cluster_id};
     return ServeClient<ReleaseClient>(pool, client_options, [&, on_ready](ReleaseClient& client) {
-      return ServeReleaseMount(runtime, client, pool, mount, on_ready);
+      return ServeReleaseMount(*connection.runtime, client, pool, mount, on_ready);
     });
   };
   return RunClientService(options, arguments.service, {NodeKind::kSite, mount.source_name, mount.mount_point, serve});

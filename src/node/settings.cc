@@ -27,6 +27,7 @@ void DivideCache(uint64_t cache_bytes, NodeConfig& node) {
   node.gateway.map_cache_bytes = cache_bytes / 4;
   node.gateway.payload.cache_bytes = cache_bytes - node.gateway.map_cache_bytes;
   node.site.payload.cache_bytes = cache_bytes / 2;
+  node.site.map.cache_bytes = cache_bytes / 4;
   // The meta options apply per Raft group. A cell has one shard per member by default, and the first has the catalog.
   const uint64_t shard_count = std::max<uint64_t>(node.meta.catalog.shards_per_cell, node.catalog_members.size());
   const uint64_t group_bytes = cache_bytes / (shard_count + 1);
@@ -59,13 +60,18 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   NodeConfig& node = config.node;
   table.ReadWith("log_level", [&](const std::string& name) { return ParseLogLevel(name, config.log_level); });
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
+  table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);
+  table.Read("meta.straggler_timeout", node.meta.catalog.straggler_timeout);
   table.Read("meta.election_timeout", node.meta.raft.election_timeout);
   if (node.meta.raft.election_timeout < 2 * node.meta.raft.heartbeat_interval) {
     table.Fail(fmt::format("meta.election_timeout must be at least {:g} s",
                            ConvertToSeconds(2 * node.meta.raft.heartbeat_interval)));
   }
   table.ReadSize("store.capacity", node.store.capacity_bytes);
+  table.Read("store.scrub_interval", node.store.scrub_interval);
+  table.ReadSize("store.scrub_rate", node.store.scrub_bytes_per_second);
   table.ReadSize("site.capacity", node.site.capacity_bytes);
+  table.ReadSize("site.staging_rate", node.site.staging_bytes_per_second);
 
   uint32_t machine_node_count = 1;
   table.Read(kMachineNodeCountKey, machine_node_count);

@@ -147,7 +147,10 @@ Task<> ClientChannel::MaintainConnection() {
       continue;
     }
     ++runtime_.metrics().GetValue("rpc_connect_failures_total");
-    connect_error_ = MakeError(ErrorCode::kUnavailable, "cannot connect to {}: {}", address_, connection.status());
+    const std::string reason = connection.status().ToString();
+    const bool names_address = reason.find(address_) != std::string::npos;
+    connect_error_ = {ErrorCode::kUnavailable,
+                      names_address ? reason : fmt::format("cannot connect to {}: {}", address_, reason)};
     FailQueuedCalls(connect_error_);
     reconnect_time_ = runtime_.Now() + reconnect_delay / 2 + runtime_.GetRandomDuration(reconnect_delay / 2);
     reconnect_delay = std::min(2 * reconnect_delay, options_.max_reconnect_delay);

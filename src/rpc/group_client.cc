@@ -38,10 +38,11 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
       Result<Buffer> response =
           co_await rpc_client_.CallEncoded(address, method, request, deadline - runtime.Now(), kSilenceTimeout);
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
-      error = response.status();
-      is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
+      // An attempt that the deadline cut short says less about the cause than the one before it.
+      if (attempt == 0 || runtime.Now() < deadline) error = response.status();
+      is_outcome_unknown |= response.code() == ErrorCode::kOutcomeUnknown;
       if (has_lost_attempt != nullptr) *has_lost_attempt = is_outcome_unknown;
-      HandleFailure(address, error);
+      HandleFailure(address, response.status());
     }
     // The first retry usually follows a redirect, and needs no delay.
     if (attempt > 0) co_await backoff.Wait();

@@ -15,7 +15,7 @@ from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_pro
                                wait_until)
 
 MAX_PAGES_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
-CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|SIG[A-Z]+ received", re.IGNORECASE)
 
 
 def supports_whole_io() -> bool:
@@ -166,7 +166,7 @@ class Cluster:
         return {path.parent.name: path.read_text(errors="replace").splitlines() for path in paths if path.exists()}
 
     def find_crashes(self) -> list[str]:
-        """Returns the log lines that report a failed check or a sanitizer finding."""
+        """Returns the log lines that report a failed check, a fatal signal or a sanitizer finding."""
         logs = self.read_logs()
         return [f"{name}: {line}" for name, lines in logs.items() for line in lines if CRASH_PATTERN.search(line)]
 
