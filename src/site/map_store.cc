@@ -70,7 +70,7 @@ Status MapStore::Load(uint64_t payload_index_id) {
   header_ = DecodeValue<Header>(store_.Get(kHeaderKey));
   ROWAN_RETURN_IF_ERROR(status());
   if (header_.format_version == 0) {
-    header_ = {kFormatVersion, runtime_.GetRandom() | 1, payload_index_id};
+    header_ = {kFormatVersion, payload_index_id};
     store_.Put(kHeaderKey, EncodeToString(header_));
   }
   if (header_.format_version != kFormatVersion) {

@@ -38,7 +38,7 @@ class MapStore {
   SnapshotReplica& replica() { return *replica_; }
   // Check it before a result that was computed from this store leaves the process.
   const Status& status() const { return store_.status(); }
-  uint64_t replica_id() const { return header_.replica_id; }
+  uint64_t replica_id() const { return replica_id_; }
   uint64_t payload_index_id() const { return header_.payload_index_id; }
 
   // Makes all earlier updates durable.
@@ -66,7 +66,6 @@ class MapStore {
  private:
   struct Header {
     uint32_t format_version = 0;
-    uint64_t replica_id = 0;
     uint64_t payload_index_id = 0;
   };
 
@@ -84,6 +83,7 @@ class MapStore {
   std::unique_ptr<KeyValueStore> backing_store_;
   WriteBehindStore store_;
   std::unique_ptr<SnapshotReplica> replica_;
+  const uint64_t replica_id_ = runtime_.GetRandom() | 1;
   Header header_;
   std::map<ReleaseKey, Release> staged_releases_;
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;

@@ -133,9 +133,10 @@ struct SiteServer::State {
     }
   }
 
-  Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity&, ReadDifferenceRequest request) {
+  Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity&, ReadPeerDifferenceRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
-    Result<DifferencePage> page = maps->replica().ReadDifference(request);
+    if (request.replica_id != maps->replica_id()) co_return MakeError(ErrorCode::kStale, "it has reopened its maps");
+    Result<DifferencePage> page = maps->replica().ReadDifference(request.difference);
     ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
     co_return page;
   }

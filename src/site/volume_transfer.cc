@@ -108,15 +108,15 @@ Task<Status> VolumeTransfer::PullMap(Address peer, CursorSource source) {
     request.cursor = partial->cursor;
   }
 
-  Result<DifferencePage> page = co_await ReadPage(peer, request);
+  Result<DifferencePage> page = co_await ReadPage(peer, source, request);
   while (page.ok() && !page->next_cursor.empty()) {
     // The source produces the next page while this one is applied.
     request.cursor = page->next_cursor;
     std::optional<Result<DifferencePage>> next_page;
     TaskGroup prefetch;
-    prefetch.Spawn(internal::StoreResult(ReadPage(peer, request), next_page));
+    prefetch.Spawn(internal::StoreResult(ReadPage(peer, source, request), next_page));
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
-    co_await context_.node.runtime.Yield();
+    co_await context_.node.runtime.Yield();  // Lets the connection write the request.
     ROWAN_CO_RETURN_IF_ERROR(ApplyPage(*page, source));
     co_await prefetch.Join();
     ROWAN_CHECK(next_page.has_value());
@@ -129,9 +129,11 @@ Task<Status> VolumeTransfer::PullMap(Address peer, CursorSource source) {
   co_return {};
 }
 
-Task<Result<DifferencePage>> VolumeTransfer::ReadPage(Address peer, ReadDifferenceRequest request) {
+Task<Result<DifferencePage>> VolumeTransfer::ReadPage(const Address& peer, CursorSource source,
+                                                      const ReadDifferenceRequest& request) {
   if (peer.empty()) return context_.node.cluster.GetGroupClient(request.group).Call(request, kShardTimeout);
-  return context_.node.rpc_client.Call(peer, request, kPeerTimeout, context_.options.peer_silence_timeout);
+  return context_.node.rpc_client.Call(peer, ReadPeerDifferenceRequest{source.replica_id, request}, kPeerTimeout,
+                                       context_.options.peer_silence_timeout);
 }
 
 Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source) {

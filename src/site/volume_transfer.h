@@ -46,7 +46,7 @@ class VolumeTransfer {
   Version ChooseBase();
   // From the shard if `peer` is empty.
   Task<Status> PullMap(Address peer, CursorSource source);
-  Task<Result<DifferencePage>> ReadPage(Address peer, ReadDifferenceRequest request);
+  Task<Result<DifferencePage>> ReadPage(const Address& peer, CursorSource source, const ReadDifferenceRequest& request);
   Status ApplyPage(const DifferencePage& page, CursorSource source);
 
   Task<Status> PullObjects();

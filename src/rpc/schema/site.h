@@ -1,10 +1,11 @@
-// What hosts and peer sites ask of a site, besides QueryRequest, ReadRequest and ReadDifferenceRequest. All of it is
+// What hosts and peer sites ask of a site, besides QueryRequest and ReadRequest. All of it is
 // safe to retry. kUnavailable means that another site may be able to answer.
 #pragma once
 
 #include <string>
 
 #include "rpc/schema/release_site.h"
+#include "rpc/schema/shard_admin.h"
 
 namespace rowan {
 
@@ -48,7 +49,7 @@ enum class MapState : uint8_t {
 
 struct WaitForMapResponse {
   MapState state = MapState::kMissing;
-  // Changes when the site discards its maps, which invalidates its difference cursors.
+  // Changes whenever the site opens its maps: a crash may have made it stage them again, which invalidates cursors.
   uint64_t replica_id = 0;
 };
 
@@ -59,6 +60,15 @@ struct WaitForMapRequest {
 
   View view;
   Duration max_wait{};
+};
+
+// kStale unless the site's maps still have `replica_id`, at which alone the cursor is valid.
+struct ReadPeerDifferenceRequest {
+  static constexpr Method kMethod{612, "ReadPeerDifference", Role::kServer};
+  using Response = DifferencePage;
+
+  uint64_t replica_id = 0;
+  ReadDifferenceRequest difference;
 };
 
 // Returns encoded blocks that cover at least the first `length` bytes of `object`, or kNotFound. If the site has yet to
