@@ -1,0 +1,123 @@
+"""Block volumes through real NBD clients."""
+
+import json
+import random
+import socket
+import stat
+import struct
+import subprocess
+
+import pytest
+
+MIB = 1 << 20
+SIZE = 48 * MIB
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster("--sites", 0)
+    cluster.run("volume", "create", "disk", "--block", SIZE)
+    return cluster
+
+
+@pytest.fixture
+def servers(cluster):
+    return [cluster.serve_nbd("disk", "--gateway", f"gateway-{index}") for index in range(2)]
+
+
+def run(*command, check=True):
+    return subprocess.run([str(word) for word in command], check=check, timeout=600, stdout=subprocess.PIPE, text=True)
+
+
+def run_qemu_io(server, *commands, options=(), check=True):
+    return run("qemu-io", "-f", "raw", *options, *(f"-c{command}" for command in commands), server.uri, check=check)
+
+
+def connect_without_extensions(server):
+    connection = socket.socket(socket.AF_UNIX)
+    connection.connect(str(server.path))
+    assert connection.recv(18, socket.MSG_WAITALL).startswith(b"NBDMAGIC")
+    connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+    assert struct.unpack(">QH", connection.recv(10, socket.MSG_WAITALL))[0] == SIZE
+    return connection
+
+
+def send_request(connection, command, offset, length, payload=b""):
+    """Returns the error number of the simple reply."""
+    connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, command, 77, offset, length) + payload)
+    magic, error, cookie = struct.unpack(">IIQ", connection.recv(16, socket.MSG_WAITALL))
+    assert (magic, cookie) == (0x67446698, 77)
+    return error
+
+
+def test_export_is_private_and_advertises_its_features(servers):
+    assert stat.S_IMODE(servers[0].path.stat().st_mode) == 0o600
+    [export] = json.loads(run("nbdinfo", "--json", "--list", servers[0].uri).stdout)["exports"]
+    assert (export["export-name"], export["export-size"], export["contexts"]) == ("disk", SIZE, ["base:allocation"])
+    assert all(export[f"can_{feature}"] for feature in ("flush", "fua", "trim", "zero", "multi_conn"))
+
+
+def test_copied_image_is_identical_through_the_other_gateway(servers, tmp_path):
+    image = tmp_path / "image"
+    image.write_bytes(random.Random(1).randbytes(SIZE))
+    run("nbdcopy", "--connections=4", f"--request-size={32 * MIB}", image, servers[0].uri)
+    run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, servers[1].uri)
+    image.write_bytes(random.Random(2).randbytes(MIB) + bytes(SIZE - MIB))
+    run("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, servers[1].uri)
+    run("nbdcopy", f"--request-size={32 * MIB}", servers[0].uri, tmp_path / "copy")
+    run("cmp", image, tmp_path / "copy")
+
+
+def test_fio_verifies_through_the_other_gateway(servers):
+    job = ["fio", "--name=job", "--ioengine=nbd", "--size=16m", "--rw=randwrite", "--bsrange=512-128k", "--iodepth=64",
+           "--verify=crc32c", "--verify_state_save=0"]
+    run(*job, f"--uri={servers[0].uri}")
+    run(*job, f"--uri={servers[1].uri}", "--verify_only")
+
+
+def test_trim_and_write_zeroes_make_holes(servers):
+    run_qemu_io(servers[0], "write -f -P 7 1M 5M", "discard 2M 1M", "write -z 4M 1M", "flush")
+    run_qemu_io(servers[1], "read -P 7 1M 1M", "read -P 0 2M 1M", "read -P 0 4M 1M")
+    extents = json.loads(run("nbdinfo", "--map", "--json", servers[1].uri).stdout)
+    assert [(extent["offset"], extent["length"]) for extent in extents if extent["type"] == 0] == [
+        (MIB, MIB), (3 * MIB, MIB), (5 * MIB, MIB)]
+
+
+def test_snapshot_export_is_frozen_and_read_only(cluster, servers):
+    run_qemu_io(servers[0], "write -P 1 0 4k")
+    cluster.run("snapshot", "create", "disk", "monday")
+    run_qemu_io(servers[0], "write -P 2 0 4k")
+    snapshot = cluster.serve_nbd("disk@monday")
+    run_qemu_io(snapshot, "read -P 1 0 4k", options=["-r"])
+    with connect_without_extensions(snapshot) as connection:
+        assert send_request(connection, 1, 0, 1, b"x") == 1
+
+
+def test_exclusive_export_fences_the_previous_writer(cluster, servers):
+    successor = cluster.serve_nbd("disk", "--exclusive")
+    run_qemu_io(successor, "write -P 2 0 4k")
+    assert run_qemu_io(servers[0], "write -P 1 0 4k", check=False).returncode != 0
+    run_qemu_io(successor, "read -P 2 0 4k")
+
+
+def test_invalid_requests_fail_alone_and_garbage_closes_one_connection(servers):
+    with connect_without_extensions(servers[0]) as connection, connect_without_extensions(servers[0]) as broken:
+        broken.sendall(bytes(28))
+        assert broken.recv(1) == b""
+        assert send_request(connection, 1, SIZE - 1, 2, b"ab") == 28
+        assert send_request(connection, 1, 0, 33 * MIB, bytes(33 * MIB)) == 22
+        assert send_request(connection, 99, 0, 0) == 22
+        assert send_request(connection, 1, SIZE - 3, 3, b"abc") == 0
+        assert send_request(connection, 0, SIZE - 4, 4) == 0
+        assert connection.recv(4, socket.MSG_WAITALL) == b"\0abc"
+
+
+def test_socket_in_use_is_refused_and_a_stale_one_is_replaced(cluster, servers):
+    refused = cluster.run("nbd", "disk", "--socket", servers[0].path, "--state-directory", cluster.root / "state",
+                          check=False)
+    assert refused.returncode != 0 and "is in use" in refused.stderr
+    servers[0].stop(9)
+    servers[0].start()
+    run_qemu_io(servers[0], "read -P 0 0 4k")
+    servers[0].stop()
+    assert not servers[0].path.exists()
