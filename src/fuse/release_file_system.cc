@@ -29,11 +29,19 @@ Attributes MakeAttributes(uint32_t mode, WallTime time, uint64_t size = 0) {
 
 Attributes MakeDirectoryAttributes(WallTime time) { return MakeAttributes(S_IFDIR | 0555, time); }
 
+// The kernel never caches the ACL of a mount's root, and would ask for it in every path walk of a user other than the
+// owner, unless the group bits are 0. The group is one that has no members.
+Attributes MakeRootAttributes(WallTime time) {
+  Attributes attributes = MakeAttributes(S_IFDIR | 0505, time);
+  attributes.group_id = UINT32_MAX - 1;
+  return attributes;
+}
+
 }  // namespace
 
 ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites)
     : ImmutableFileSystem(session), client_(client), sites_(sites), mount_time_(runtime().GetWallTime()) {
-  SetRoot(MakeDirectoryAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
+  SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
 }
 
@@ -199,7 +207,7 @@ Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
   co_await session().InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
   co_await runtime().Sleep(kForgetDelay);
   if (!IsKnownToKernel(number)) co_return;
-  // It is in use. Until it is looked up again, the kernel shows it as deleted to getcwd and in /proc.
+  // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.
   const std::string path = fmt::format("{}/{}", session().options().mount_point, FormatLinkTarget(number));
   co_await session().runtime().RunBlocking([path] { access(path.c_str(), F_OK); });
 }

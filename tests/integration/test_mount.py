@@ -193,12 +193,11 @@ def test_racing_creates_and_appends_lose_nothing(mounts):
     assert all(sorted((mounts[0] / f"log-{index}").read_text()) == list("0123") for index in range(20))
 
 
-def test_unlinked_file_stays_readable_while_open(cluster, mounts):
+def test_unlinked_file_stays_readable_while_open(mounts):
     (mounts[0] / "file").write_bytes(b"content")
     with open(mounts[1] / "file", "rb", 0) as file:
         (mounts[0] / "file").unlink()
         time.sleep(14)  # Two session renewals, after which an inode that nobody holds is reclaimed.
-        cluster.run("gc")
         assert (file.read(), os.fstat(file.fileno()).st_nlink) == (b"content", 0)
 
 
