@@ -90,6 +90,11 @@ Result<VolumeInfo> AdminHandlers::AnswerQuery(const LookUpVolumeRequest& request
   return MakeError(ErrorCode::kStale, "volume {} was deleted", request.volume);
 }
 
+Result<std::optional<GroupId>> AdminHandlers::AnswerQuery(const LocateVolumeRequest& request) const {
+  const auto found = replica_.state().volumes.find(request.volume);
+  return found == replica_.state().volumes.end() ? std::nullopt : std::optional(found->second.info.group);
+}
+
 Result<std::vector<VolumeOverview>> AdminHandlers::AnswerQuery(const ListVolumesRequest& request) const {
   std::vector<VolumeOverview> volumes;
   for (const auto& [id, record] : replica_.state().volumes) {
@@ -155,8 +160,8 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_queries = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
   };
-  register_queries.operator()<GetTopologyRequest, GetClusterStatusRequest, LookUpVolumeRequest, ListVolumesRequest,
-                              ListChannelsRequest>();
+  register_queries.operator()<GetTopologyRequest, GetClusterStatusRequest, LookUpVolumeRequest, LocateVolumeRequest,
+                              ListVolumesRequest, ListChannelsRequest>();
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };

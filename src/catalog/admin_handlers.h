@@ -35,6 +35,7 @@ class AdminHandlers {
   Result<Topology> AnswerQuery(const GetTopologyRequest& request) const;
   Result<ClusterStatus> AnswerQuery(const GetClusterStatusRequest& request) const;
   Result<VolumeInfo> AnswerQuery(const LookUpVolumeRequest& request) const;
+  Result<std::optional<GroupId>> AnswerQuery(const LocateVolumeRequest& request) const;
   Result<std::vector<VolumeOverview>> AnswerQuery(const ListVolumesRequest& request) const;
   Result<std::vector<ChannelOverview>> AnswerQuery(const ListChannelsRequest& request) const;
 

@@ -8,7 +8,6 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxProblemsPerNode = 16;
-constexpr Duration kPropagationTimeout = 2s;
 // Checking on every heartbeat instead would take time quadratic in the node count.
 constexpr Duration kPropagationCheckInterval = 20ms;
 
@@ -71,7 +70,7 @@ const GroupStatus* NodeMonitor::FindLeaderStatus(const GroupInfo& group) const {
 
 Task<> NodeMonitor::WaitForTopologyPropagation() {
   const LogIndex version = replica_.state().topology.version;
-  const TimePoint deadline = replica_.runtime().Now() + kPropagationTimeout;
+  const TimePoint deadline = replica_.runtime().Now() + kTopologyPropagationTimeout;
   const auto is_behind = [&](const auto& entry) {
     const NodeHeartbeat* heartbeat = FindHeartbeat(entry.first);
     return entry.second.is_live && (heartbeat == nullptr || heartbeat->topology_version < version);

@@ -49,6 +49,8 @@ struct ClusterView::State {
 
   Topology topology;
   bool is_topology_confirmed = false;
+  // Until when the topology counts as recent: the catalog reports a grant as done after waiting this long for a node.
+  TimePoint topology_expiry_time;
   WaitQueue topology_changed;
   GrantTable grants;
   size_t enforced_revocation_count = 0;
@@ -145,6 +147,7 @@ Task<> ClusterView::State::RunHeartbeats() {
 
 Task<Status> ClusterView::State::SendHeartbeat() {
   HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
+  const TimePoint send_time = runtime.Now();
   if (fill_report) fill_report(request.report);
   request.report.node = self.id;
   request.report.disk = disk_id;
@@ -164,6 +167,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
     is_heartbeat_requested = true;
   }
   is_topology_confirmed |= status.ok();
+  if (status.ok()) topology_expiry_time = send_time + kTopologyPropagationTimeout;
   if (topology.version != request.topology_version || request.needs_confirmation) topology_changed.NotifyAll();
   co_return status;
 }
@@ -240,9 +244,12 @@ Task<Result<VolumeInfo>> ClusterView::FindVolumeByName(std::string name) {
 Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name,
                                 Access access) const {
   if (peer.role != Role::kClient) return {};
-  if (!state_->topology.version) return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self().name);
   const Grant* grant = state_->grants.FindGrant(peer.name, scope, target_name);
   if (grant != nullptr && (grant->is_writable || access == Access::kRead)) return {};
+  if (state_->runtime.Now() >= state_->topology_expiry_time) {
+    return MakeError(ErrorCode::kUnavailable, "{} knows no such grant for client {:?}, and cannot reach the catalog",
+                     self().name, peer.name);
+  }
   return MakeError(ErrorCode::kPermissionDenied, "client {:?} has no {} grant for {} {:?}", peer.name,
                    access == Access::kRead ? "read" : "write", scope == GrantScope::kVolume ? "volume" : "channel",
                    target_name);

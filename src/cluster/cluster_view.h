@@ -59,7 +59,8 @@ class ClusterView {
   // After kVolumeMoved.
   void ForgetVolume(VolumeId volume);
 
-  // Servers and administrators pass; a client needs a grant. Cheap enough for every request.
+  // Servers and administrators pass; a client needs a grant. Cheap enough for every request. Without recent contact
+  // with the catalog a missing grant is kUnavailable, so that the client tries another server.
   Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
   bool IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const;
 

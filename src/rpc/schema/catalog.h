@@ -9,6 +9,9 @@
 
 namespace rowan {
 
+// How long the catalog waits for the live nodes to acknowledge an administrator's change of the topology.
+inline constexpr Duration kTopologyPropagationTimeout = 2s;
+
 // The difference between two consecutive versions of the topology. Each element replaces the one with the same id.
 struct TopologyChange {
   LogIndex version;

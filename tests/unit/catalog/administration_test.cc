@@ -212,7 +212,9 @@ TEST(Volumes, DeletedVolumeIsRestorableUntilItIsPurged) {
   ASSERT_THAT(cluster.Call(DeleteVolumeRequest{.name = "old"}), IsOk());
   cluster.simulator().RunFor(4min);
   EXPECT_THAT(cluster.Query(volume, Version(), GetAttributesQuery{kRootInode}), IsOk());
+  EXPECT_EQ(*cluster.Call(LocateVolumeRequest{volume.id}), volume.group);
   cluster.simulator().RunFor(3min);
+  EXPECT_EQ(*cluster.Call(LocateVolumeRequest{volume.id}), std::nullopt);
   EXPECT_EQ(cluster.Query(volume, Version(), GetAttributesQuery{kRootInode}).code(), ErrorCode::kStale);
   EXPECT_THAT(cluster.Call(RestoreVolumeRequest{.name = "old"}), IsError(ErrorCode::kNotFound, "old"));
   EXPECT_TRUE(cluster.GetTopology().deleted_volumes.empty());

@@ -111,6 +111,17 @@ TEST_F(ClusterViewTest, ConcurrentMissesShareOneLookup) {
   EXPECT_EQ(view_->FindCachedVolume(VolumeId(9)), nullptr);
 }
 
+TEST_F(ClusterViewTest, MissingGrantIsFinalOnlyWhileTheCatalogAnswers) {
+  const auto check_access = [&](const std::string& client_name) {
+    return view_->CheckAccess({client_name, Role::kClient}, GrantScope::kVolume, "shots", Access::kRead).code;
+  };
+  EXPECT_EQ(check_access("new-host"), ErrorCode::kPermissionDenied);
+  catalog_host_.Kill();
+  simulator_.RunFor(kTopologyPropagationTimeout);
+  EXPECT_EQ(check_access("new-host"), ErrorCode::kUnavailable);
+  EXPECT_EQ(check_access("host"), ErrorCode::kOk);
+}
+
 TEST_F(ClusterViewTest, NamedGrantOverridesTheWildcard) {
   const PeerIdentity peer{"host", Role::kClient};
   EXPECT_TRUE(view_->CheckAccess(peer, GrantScope::kVolume, "shots", Access::kWrite).ok());
