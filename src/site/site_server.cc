@@ -22,10 +22,10 @@ struct SiteServer::State {
     return context.cluster.CheckAccess(peer, GrantScope::kChannel, channel, Access::kRead);
   }
 
-  Result<Release> FindStagedRelease(const ReleaseKey& key) {
+  Result<const Release*> FindStagedRelease(const ReleaseKey& key) {
     ROWAN_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
     if (const auto found = maps->staged_releases().find(key); found != maps->staged_releases().end()) {
-      return found->second;
+      return &found->second;
     }
     ++refusal_count;
     return MakeError(ErrorCode::kUnavailable, "{} has not staged release {} of channel {:?}",
@@ -54,8 +54,8 @@ struct SiteServer::State {
     if (std::ranges::count(state.active_releases, key.number) == 0) {
       co_return MakeError(ErrorCode::kNotFound, "channel {:?} has no release {}", key.channel, key.number);
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(Release release, FindStagedRelease(key));
-    co_return GetReleaseResponse{std::move(state), std::move(release)};
+    ROWAN_CO_ASSIGN_OR_RETURN(const Release* release, FindStagedRelease(key));
+    co_return GetReleaseResponse{std::move(state), *release};
   }
 
   Task<Result<ChannelState>> HandleReportHost(const PeerIdentity& peer, ReportHostRequest request) {
