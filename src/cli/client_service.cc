@@ -37,6 +37,15 @@ Result<std::string> GetDefaultStateDirectory(ClusterId cluster_id, const std::fi
                      ComputeChecksum(canonical_path));
 }
 
+Result<std::unique_ptr<ClusterConnection>> CreateConnection(const ClientConfig& config,
+                                                            const std::string& state_directory,
+                                                            const std::string& target_path) {
+  auto connection = RetryWhileBusy([&] { return ClusterConnection::Create(config, state_directory); });
+  if (connection.code() != ErrorCode::kBusy) return connection;
+  return MakeError(ErrorCode::kBusy, "another process already serves {:?}, or uses the state directory {:?}",
+                   target_path, state_directory);
+}
+
 }  // namespace
 
 void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
@@ -63,8 +72,7 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
   const Service serve = [&](const std::function<void()>& on_ready) -> Status {
     SetLogLevel(LogLevel::kOff);  // A failed start prints one line: its error.
     ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(pid_path); }));
-    ROWAN_ASSIGN_OR_RETURN(const auto connection,
-                           RetryWhileBusy([&] { return ClusterConnection::Create(config, state_directory); }));
+    ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config, state_directory, service.target_path));
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool({.kind = service.server_kind,
                                                                      .preferred_server = arguments.preferred_server,
                                                                      .allows_failover = !arguments.refuses_failover,

@@ -1,5 +1,6 @@
 #include "cli/cluster_directory.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -72,6 +73,11 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes) const {
   for (const std::string& entry : {GetAdminConfigPath(), path_ + "/nodes", path_ + "/tls"}) {
     if (!Exists(entry)) continue;
     return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster in {:?}: {:?} exists", path_, entry);
+  }
+  // Of two concurrent calls, only one can create this directory.
+  ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(path_, 0755));
+  if (mkdir((path_ + "/nodes").c_str(), 0755) != 0) {
+    return MakeSystemError(errno, fmt::format("cannot create a cluster in {:?}", path_));
   }
 
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, PosixRuntime::Create({}));

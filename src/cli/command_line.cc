@@ -40,6 +40,8 @@ void DeclareParameter(CLI::App& application, const Parameter& parameter) {
   const auto parse_values = [&parameter, name](const CLI::results_t& values) {
     for (std::string_view value : values) {
       if (value.starts_with(kLiteralPrefix)) value.remove_prefix(1);
+      // Usually an unset shell variable. As a path or a name, it must not select a default.
+      if (value.empty() && !parameter.is_repeatable) throw CLI::ValidationError(name, "the value is empty");
       if (const Status status = parameter.parse(value); !status.ok()) {
         throw CLI::ValidationError(name, status.ToString());
       }

@@ -75,7 +75,8 @@ def test_releases(cluster):
     mount_point = cluster.mount_release("assets").path
     released_texture = mount_point / "current/textures/wood"
     assert released_texture.read_text() == "version 2"
-    assert cluster.run("release", "exec", mount_point, "--release", 1, "--", "cat", released_texture).stdout == "version 1"
+    result = cluster.run("release", "exec", mount_point, "--release", 1, "--", "cat", released_texture)
+    assert result.stdout == "version 1"
     result = cluster.run("release", "exec", mount_point, "--", "sh", "-c", 'echo "$@"; exit 7', "sh", "[a,b]", "--json",
                          "", "--", check=False)
     assert (result.returncode, result.stdout) == (7, "[a,b] --json  --\n")

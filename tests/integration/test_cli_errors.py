@@ -30,6 +30,7 @@ def assert_one_line_error(result, *expected_parts):
     (["status"], "ROWAN_CONFIG"),
     (["status", "--config", "missing.toml"], "missing.toml"),
     (["serve", "missing.toml"], "missing.toml"),
+    (["cluster", "down", ""], "DIRECTORY: the value is empty"),
     (["cluster", "down", "missing"], "not a cluster directory"),
     (["cluster", "up", "new", "--meta", "2"], "3 or 5"),
     (["cluster", "up", "new", "--stores", "-1"], '"-1"'),
