@@ -14,7 +14,7 @@ struct SiteOptions {
   uint64_t staging_bytes_per_second = 256 * kMiB;
   // Payload that is being fetched or flushed at one time.
   size_t staging_window_bytes = 32 * kMiB;
-  // How long a peer may take to start on a map, or to stage one object, before the next source is tried.
+  // How long a peer may take to start on a map, or to stage its next object, before the next source is tried.
   Duration peer_wait_timeout = 3s;
   // How long peers may take to complete a map that they have started on.
   Duration peer_map_timeout = 5min;
@@ -25,6 +25,9 @@ struct SiteOptions {
   size_t checkpoint_bytes = 2 * kMiB;
 
   PayloadOptions payload;
+  // For reads that staging makes. A full window queues for longer than a host's read may take, and hedging it would
+  // double what the stores send (journal/sites.md). These reads have no cache.
+  PayloadOptions staging_reads{.timeout = 30s, .min_hedge_delay = 700ms, .max_hedge_delay = 10s};
   ObjectLogOptions object_log;  // `capacity_bytes` above replaces its own.
   MapOptions map;
   KeyValueStoreOptions map_store;

@@ -17,8 +17,8 @@ SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::u
     : metrics_(context.runtime.metrics()),
       log_(std::move(log)),
       reader_(context, options.payload),
-      store_health_(context, options.payload),
-      stores_(context, options.payload, store_health_) {
+      store_health_(context, options.staging_reads),
+      stores_(context, options.staging_reads, store_health_) {
   reader_.SetLocalSource(std::bind_front(&SitePayload::ReadBlocksForHost, this));
 }
 

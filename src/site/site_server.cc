@@ -143,10 +143,11 @@ struct SiteServer::State {
 
   Task<Result<Buffer>> HandleFetchObject(const PeerIdentity&, FetchObjectRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(ValidateObjectRange({request.object, 0, request.length}));
-    const TimePoint deadline = context.runtime.GetDeadline(std::min(request.max_wait, kMaxPeerWait));
+    const TimePoint final_deadline = context.runtime.GetDeadline(kMaxPeerWait);
     while (!storage.payload().HasPrefix(request.object, request.length)) {
       ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
       if (!maps->IsObjectPending(request.object)) break;
+      const TimePoint deadline = std::min(context.runtime.GetDeadline(request.max_wait), final_deadline);
       if (!co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
         co_return MakeError(ErrorCode::kUnavailable, "it has yet to stage object {}", request.object);
       }

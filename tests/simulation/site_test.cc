@@ -140,6 +140,16 @@ TEST_F(SiteTest, FortySitesTransferOnlyTheChangeAndTheStoresSendItTwice) {
   EXPECT_EQ(ExpectCurrentRelease("site-39", number), 0);
 }
 
+TEST_F(SiteTest, StagingDoesNotHedgeReadsFromSlowStores) {
+  StartCluster(3);
+  WriteFiles(20);
+  cluster().RunFor(5s);
+  cluster().simulator().SetNetworkLatency(100ms);
+  const uint64_t read_count = cluster().GetMetric("store_reads_total");
+  Publish();
+  EXPECT_EQ(cluster().GetMetric("store_reads_total") - read_count, 2 * 20);
+}
+
 TEST_F(SiteTest, ServesTheOldReleaseAndReportsProgressDuringAThrottledRoll) {
   StartCluster(3, ThrottleStaging);
   WriteFiles(20);

@@ -72,7 +72,7 @@ struct ReadPeerDifferenceRequest {
 };
 
 // Returns encoded blocks that cover at least the first `length` bytes of `object`, or kNotFound. If the site has yet to
-// stage the object, it waits for up to `max_wait` (at most 10 s), and then returns kUnavailable.
+// stage the object, it waits, and returns kUnavailable once it has staged nothing for `max_wait`, or after 10 s.
 struct FetchObjectRequest {
   static constexpr Method kMethod{611, "FetchObject", Role::kServer};
   using Response = Buffer;
