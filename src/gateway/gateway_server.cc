@@ -112,6 +112,13 @@ struct GatewayServer::State {
                               co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
     PackedData packed;
     if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
+      // A generation of this gateway's previous process stays current until the next attachment fences it.
+      if (!link->attachment.generation()) {
+        const Status attached = (co_await link->attachment.GetGeneration()).status();
+        if (!attached.ok() && attached.code != ErrorCode::kFenced) {
+          co_return Status{ErrorCode::kUnavailable, attached.message};
+        }
+      }
       // Under another generation the payload stays empty: the shard can only deduplicate or refuse the write.
       if (request.generation && request.generation == link->attachment.generation()) {
         ObjectPacker& packer =

@@ -93,7 +93,7 @@ Status ValidateRelocation(const LiveVolume& volume, const Relocation& relocation
 OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation) {
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
   const StoredRange& payload = operation.payload;
-  if (payload.range.length > 0) ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
+  ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
   const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
   return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size);
 }

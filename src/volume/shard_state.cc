@@ -188,7 +188,8 @@ class StoredShardState final : public ShardState {
   OperationResult ExecuteMutation(const Mutation& mutation, Generation generation, Status admission) {
     ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(mutation.volume));
     const auto* write = std::get_if<WriteData>(&mutation.operation);
-    if (admission.ok() && write != nullptr && write->payload.range.length > 0) {
+    // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
+    if (admission.ok() && write != nullptr) {
       admission = lifecycle_.CheckCommittable(generation, write->payload.range.object);
     }
     const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
