@@ -14,7 +14,7 @@ function(add_test_program name directory)
   endif()
 endfunction()
 
-foreach(layer base runtime rpc simulator cluster raft volume payload catalog store meta gateway site client node
+foreach(layer base runtime rpc simulator cluster lease raft volume payload catalog store meta gateway site client node
               fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()

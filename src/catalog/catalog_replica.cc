@@ -1,8 +1,22 @@
 #include "catalog/catalog_replica.h"
 
+#include "base/checksum.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
+namespace {
+
+LeaseKey GetChannelKey(const std::string& channel) { return LeaseKey(ComputeChecksum(channel) | 1); }
+
+// LeaseKey() unless `command` can change a channel's current release.
+LeaseKey GetChangedKey(const CatalogCommand& command) {
+  if (const auto* activation = std::get_if<ActivateReleaseCommand>(&command))
+    return GetChannelKey(activation->release.channel);
+  if (const auto* deletion = std::get_if<DeleteChannelRequest>(&command)) return GetChannelKey(deletion->channel);
+  return {};
+}
+
+}  // namespace
 
 Task<Result<RaftGroup*>> CatalogReplica::Open(RaftHost& raft_host, GroupConfig config) {
   config.id = kCatalogGroup;
@@ -15,6 +29,8 @@ Task<Result<RaftGroup*>> CatalogReplica::Open(RaftHost& raft_host, GroupConfig c
 
 void CatalogReplica::SetServingTerm(Term term) {
   serving_term_ = term;
+  // A channel changes rarely, so it is leased again at once.
+  leases_ = term ? std::make_shared<LeaseAuthority>(runtime(), LeaseOptions{.quiet_period = {}}) : nullptr;
   changed_->NotifyAll();
 }
 
@@ -36,9 +52,32 @@ Task<Status> CatalogReplica::ConfirmLeadership() {
   co_return CheckLeadership();
 }
 
+std::optional<LeaseGrant> CatalogReplica::GrantLease(LeaseHolderId holder, const std::string& channel) {
+  return leases_->Grant(holder, {GetChannelKey(channel)});
+}
+
+Task<Result<LeaseUpdate>> CatalogReplica::HandleSyncLeases(const PeerIdentity& /*peer*/,
+                                                           SyncCatalogLeasesRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(request.sync.kind == LeaseSyncKind::kRenew ? co_await ConfirmLeadership()
+                                                                      : CheckLeadership());
+  const std::shared_ptr<LeaseAuthority> leases = leases_;
+  co_return co_await leases->HandleSync(request.sync);
+}
+
+Task<Result<std::any>> CatalogReplica::ProposeInTerm(Term term, Buffer entry) {
+  if (group_->GetLeaderTerm() != term) co_return group_->MakeNotLeaderError();
+  co_return co_await group_->Propose(std::move(entry));
+}
+
 Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::string caller_name) {
+  const LeaseKey key = GetChangedKey(command);
+  if (key) ROWAN_CO_RETURN_IF_ERROR(CheckLeadership());
+  const std::shared_ptr<LeaseAuthority> leases = leases_;
   const CatalogEntry entry{std::move(command), std::move(caller_name), runtime().GetWallTime(), runtime().GetRandom()};
-  ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await group_->Propose(EncodeToBuffer(entry)));
+  Task<Result<std::any>> proposal =
+      key ? leases->RunChange([key] { return std::vector{key}; }, ProposeInTerm(serving_term_, EncodeToBuffer(entry)))
+          : group_->Propose(EncodeToBuffer(entry));
+  ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await proposal);
   if (const Status status = group_->GetStorageStatus(); !status.ok()) {
     co_return MakeError(ErrorCode::kOutcomeUnknown, "the catalog's storage has failed: {}", status);
   }

@@ -8,6 +8,7 @@
 #include "catalog/catalog_options.h"
 #include "catalog/catalog_state_machine.h"
 #include "cluster/cluster_view.h"
+#include "lease/lease_authority.h"
 #include "raft/raft_host.h"
 
 namespace rowan {
@@ -41,16 +42,23 @@ class CatalogReplica {
   // As CheckLeadership, after a quorum round: state() is then a fresh read.
   Task<Status> ConfirmLeadership();
 
-  // The command's own error is returned as the error.
+  // A lease on the current release of `channel`. Call it directly after ConfirmLeadership has succeeded.
+  std::optional<LeaseGrant> GrantLease(LeaseHolderId holder, const std::string& channel);
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncCatalogLeasesRequest request);
+
+  // The command's own error is returned as the error. One that changes a current release first ends its leases.
   Task<Result<Outcome>> Propose(CatalogCommand command, std::string caller_name = {});
   // For the leader's tasks, which end with its term: repeats the proposal until it has been applied.
   Task<Status> ProposeUntilApplied(CatalogCommand command);
 
  private:
+  Task<Result<std::any>> ProposeInTerm(Term term, Buffer entry);
+
   NodeContext context_;
   CatalogOptions options_;
   RaftGroup* group_ = nullptr;
   Term serving_term_;
+  std::shared_ptr<LeaseAuthority> leases_;  // Of `serving_term_`.
   // Shared with the state machine, which the Raft host keeps for longer than this object lives.
   std::shared_ptr<WaitQueue> changed_ = std::make_shared<WaitQueue>();
 };

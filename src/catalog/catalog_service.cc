@@ -65,6 +65,7 @@ Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig 
   server.Register(&state_->monitor, &NodeMonitor::HandleHeartbeat);
   server.Register(&state_->staging, &StagingController::HandleSyncSite);
   server.Register(&state_->retirement, &RetirementController::HandleReadChannels);
+  server.Register(&state_->replica, &CatalogReplica::HandleSyncLeases);
   state_->admin.RegisterHandlers();
   state_->tasks.Spawn(state_->FollowLeadership());
   co_return group;

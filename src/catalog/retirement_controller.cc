@@ -78,7 +78,10 @@ Task<Result<std::vector<ChannelState>>> RetirementController::HandleReadChannels
   for (HostReport& report : request.host_reports) ROWAN_CO_RETURN_IF_ERROR(RecordReport(std::move(report)));
   ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
   std::vector<ChannelState> channels;
-  for (const std::string& name : request.channels) channels.push_back(GetChannelState(replica_.state(), name));
+  for (const std::string& name : request.channels) {
+    channels.push_back(GetChannelState(replica_.state(), name));
+    channels.back().lease = replica_.GrantLease(request.lease_holder, name);
+  }
   co_return channels;
 }
 

@@ -53,6 +53,11 @@ void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
   command.AddParameter(fmt::format("--{} NAME", server), preferred_server, "The first choice (default: a random one)");
   command.AddFlag("--no-failover", refuses_failover, fmt::format("Never use another {}", server));
   command.AddParameter("--io-timeout SECONDS", io_timeout, "How long to retry before EIO (default 60; 0 is forever)");
+  command.AddFlag("--no-leases", refuses_leases,
+                  "Validate every read with the metadata quorum, and depend on no clock");
+  if (server_kind == NodeKind::kGateway) {
+    command.AddParameter("--cache-size SIZE", cache_size, "Memory for leased data and metadata (default 256M)");
+  }
   command.AddFlag("--foreground", is_foreground, "Stay in the foreground and log to standard error");
   command.AddParameter("--pid-file FILE", pid_file, "Write the serving process's id to this file");
   command.AddParameter("--state-directory DIRECTORY", state_directory,
@@ -76,7 +81,9 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool({.kind = service.server_kind,
                                                                      .preferred_server = arguments.preferred_server,
                                                                      .allows_failover = !arguments.refuses_failover,
-                                                                     .io_timeout = arguments.io_timeout}));
+                                                                     .io_timeout = arguments.io_timeout,
+                                                                     .uses_leases = !arguments.refuses_leases,
+                                                                     .cache_bytes = arguments.cache_size.bytes}));
     SetLogLevel(LogLevel::kInfo);
     return connection->runtime->Run(service.serve(*connection, *pool, on_ready));
   };

@@ -12,6 +12,8 @@ struct ClientServiceArguments {
   std::string preferred_server;
   bool refuses_failover = false;
   Duration io_timeout = ServerPoolOptions().io_timeout;
+  bool refuses_leases = false;
+  ByteSize cache_size{ServerPoolOptions().cache_bytes};
   bool is_foreground = false;
   std::string pid_file;
   std::string state_directory;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "client/client_leases.h"
 #include "rpc/schema/site.h"
 #include "runtime/batcher.h"
 #include "runtime/record_file.h"
@@ -53,7 +54,10 @@ class SiteReleaseClient final : public ReleaseClient {
     co_return {};
   }
 
-  Task<Result<ReleaseNumber>> ResolveCurrent() override { return resolutions_.Submit({}); }
+  Task<Result<ReleaseNumber>> ResolveCurrent() override {
+    if (leased_release_ == floor_ && leases_.CanAnswer(leases_.BeginRead(), ticket_)) co_return floor_;
+    co_return co_await resolutions_.Submit({});
+  }
 
   Task<Result<Release>> GetRelease(ReleaseNumber number) override {
     ROWAN_CO_ASSIGN_OR_RETURN(GetReleaseResponse response,
@@ -81,6 +85,7 @@ class SiteReleaseClient final : public ReleaseClient {
 
   Task<Status> Close() override {
     tasks_.Cancel();
+    co_await leases_.Close();
     co_return co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, SendReport(/*is_closing=*/true));
   }
 
@@ -121,12 +126,16 @@ class SiteReleaseClient final : public ReleaseClient {
   // Returns the current release, or ReleaseNumber() if the channel has none.
   Task<Result<ReleaseNumber>> ReadChannel(bool requires_staged_release) {
     for (ServerPool::Attempts attempts(pool_);;) {
-      const ReadChannelRequest request{options_.channel, floor_, requires_staged_release};
+      const ReadChannelRequest request{options_.channel, floor_, requires_staged_release, leases_.BeginRead()};
       Result<ChannelState> state = co_await attempts.Call(request);
       Status error = state.status();
       if (state.ok()) {
         const ReleaseNumber current = state->current;
         if (!current || current >= request.floor) {
+          if (const std::optional<LeaseTicket> ticket = leases_.Accept(state->lease); ticket && current) {
+            leased_release_ = current;
+            ticket_ = *ticket;
+          }
           ObserveState(*std::move(state));
           co_return current;
         }
@@ -191,6 +200,11 @@ class SiteReleaseClient final : public ReleaseClient {
   FloorRecord record_;
   ReleaseNumber floor_;  // Durable.
   Semaphore floor_mutex_{1};
+
+  ClientLeases leases_{pool_, VolumeId()};
+  // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.
+  ReleaseNumber leased_release_;
+  LeaseTicket ticket_;
 
   ChannelState state_;                        // The newest seen.
   std::vector<ReleaseNumber> used_releases_;  // As of the last report.

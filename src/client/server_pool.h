@@ -21,6 +21,11 @@ struct ServerPoolOptions {
   Duration io_timeout = 60s;
   // A server that sends nothing for this long, not even a reply to a ping, is passed over.
   Duration silence_timeout = 700ms;
+  // Leases rely on the rate of this host's clock. Turn them off on a virtual machine whose clock stands still while it
+  // is paused; every read then costs a quorum round (journal/leases.md).
+  bool uses_leases = true;
+  // Of each live volume. With 0, leases only spare the gateway its validation.
+  uint64_t cache_bytes = 256 * kMiB;
 };
 
 class ServerPool {
@@ -66,6 +71,8 @@ class ServerPool {
   }
 
   Runtime& runtime() const { return rpc_client_.runtime(); }
+  RpcClient& rpc_client() const { return rpc_client_; }
+  const Address& current_address() const { return current_address_; }
   const ServerPoolOptions& options() const { return options_; }
 
  private:

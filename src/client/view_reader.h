@@ -1,15 +1,19 @@
-// Reads of one View, through a ServerPool. Every operation may be cancelled by destroying its task.
+// Reads of one View, through a ServerPool or, under a lease, from this host's caches. Every operation may be cancelled
+// by destroying its task.
 #pragma once
 
-#include <string_view>
+#include <memory>
 
 #include "client/server_pool.h"
+#include "lease/lease_holder.h"
 
 namespace rowan {
 
 class ViewReader {
  public:
-  ViewReader(ServerPool& pool, View view) : pool_(pool), view_(view) {}
+  ViewReader(ServerPool& pool, View view);
+
+  ~ViewReader();
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> Ask(TypedQuery query) {
@@ -24,19 +28,27 @@ class ViewReader {
   // Walks `path` from the root without following symlinks.
   Task<Result<Attributes>> ResolvePath(std::string path);
 
+  // Call it before the process ends, so that no writer has to wait for its leases.
+  Task<> ReturnLeases();
+
   View view() const { return view_; }
   // The highest version seen. Every request carries it, and a reply below it is rejected (I7).
   Version floor() const { return floor_; }
   void RaiseFloor(Version version) { floor_ = std::max(floor_, version); }
 
  private:
+  struct LeasedState;
+
   Task<Result<Answer>> AskUntyped(Query query);
+  Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim);
+  Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   // Checks a reply's version against the floor that its request carried, and raises the floor.
   Status AcceptVersion(Version version, Version request_floor);
 
   ServerPool& pool_;
   View view_;
   Version floor_;
+  std::unique_ptr<LeasedState> leased_;  // Null for a snapshot.
 };
 
 }  // namespace rowan

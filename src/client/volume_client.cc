@@ -69,6 +69,7 @@ class SessionVolumeClient final : public VolumeClient {
 
   Task<Status> Close() override {
     tasks_.Cancel();
+    co_await reader_.ReturnLeases();
     const std::shared_ptr<Session> session = std::exchange(session_, nullptr);
     if (session == nullptr) co_return {};
     const Result<MutationResult> result =

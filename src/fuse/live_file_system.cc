@@ -97,10 +97,12 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 
+// The reply has a zero timeout, so the kernel asks again before it shows a directory's times.
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                            co_await client_.reader().Ask(LookupQuery{InodeId(directory), std::move(name)}));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await client_.reader().Ask(LookupQuery{InodeId(directory), std::move(name), /*is_for_traversal=*/true}));
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 

@@ -4,15 +4,15 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxReadAttempts = 3;
-constexpr size_t kCacheEntryOverheadBytes = 256;
+constexpr size_t kCacheEntryOverheadBytes = 320;
+constexpr size_t kMaxLeasedFileCount = 16 * 1024;
+constexpr uint64_t kStableMapAlignment = 1 * kMiB;
 
 uint64_t GetEndOffset(ByteRange range) { return range.offset + range.length; }
 
-// Whole blocks, so that nearby unaligned reads share a cached map.
-ByteRange AlignRange(ByteRange range) {
-  const uint64_t offset = range.offset / kChecksumBlockBytes * kChecksumBlockBytes;
-  const uint64_t end_offset =
-      (GetEndOffset(range) + kChecksumBlockBytes - 1) / kChecksumBlockBytes * kChecksumBlockBytes;
+ByteRange AlignRange(ByteRange range, uint64_t alignment) {
+  const uint64_t offset = range.offset / alignment * alignment;
+  const uint64_t end_offset = (GetEndOffset(range) + alignment - 1) / alignment * alignment;
   return {offset, std::min(end_offset, kMaxFileBytes) - offset};
 }
 
@@ -21,6 +21,8 @@ ByteRange AlignRange(ByteRange range) {
 FileReader::FileReader(Runtime& runtime, RangeReader& payload, size_t map_cache_bytes)
     : payload_(payload),
       maps_(map_cache_bytes),
+      leased_files_(kMaxLeasedFileCount),
+      leased_map_count_(runtime.metrics().GetValue("gateway_leased_maps_total")),
       unchanged_map_count_(runtime.metrics().GetValue("gateway_unchanged_maps_total")),
       restart_count_(runtime.metrics().GetValue("gateway_read_restarts_total")) {}
 
@@ -30,9 +32,13 @@ Task<Result<ReadResponse>> FileReader::Read(Validator& validator, ReadRequest re
                         request.range.length, request.range.offset);
   }
   request.range.length = std::min(request.range.length, kMaxFileBytes - request.range.offset);
-  const MapKey key{request.view, request.inode, AlignRange(request.range).offset};
+  const LeaseTicket* ticket = request.claim.is_in_term ? leased_files_.Find({request.view, request.inode}) : nullptr;
+  const bool is_stable = request.view.snapshot || (ticket != nullptr && validator.leases().Holds(*ticket));
+  const uint64_t alignment = is_stable ? kStableMapAlignment : kChecksumBlockBytes;
+  const ByteRange map_range = AlignRange(request.range, alignment);
+  const MapKey key{request.view, request.inode, map_range.offset, alignment};
   for (size_t attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    Result<ReadResponse> response = co_await ReadOnce(validator, request, key);
+    Result<ReadResponse> response = co_await ReadOnce(validator, request, map_range, key);
     if (response.code() != ErrorCode::kNotFound) co_return response;
     // The object was collected after an overwrite or a relocation: the whole read starts again (I6).
     maps_.Erase(key);
@@ -42,50 +48,66 @@ Task<Result<ReadResponse>> FileReader::Read(Validator& validator, ReadRequest re
                       request.range.offset);
 }
 
-Task<Result<ReadResponse>> FileReader::ReadOnce(Validator& validator, const ReadRequest& request, MapKey key) {
+Task<Result<ReadResponse>> FileReader::ReadOnce(Validator& validator, const ReadRequest& request, ByteRange map_range,
+                                                MapKey key) {
+  LeaseRelay& leases = validator.leases();
   std::shared_ptr<CachedMap> cached;
   if (const auto* found = maps_.Find(key); found && GetEndOffset((*found)->range) >= GetEndOffset(request.range)) {
     cached = *found;
   }
-  if (cached && request.view.snapshot) co_return co_await ReadThroughMap(cached, request.range);
-
-  GetExtentsQuery query{request.inode, AlignRange(request.range)};
-  std::optional<Result<ReadResponse>> speculative_response;
+  std::optional<Result<BufferList>> data;
   TaskGroup speculation;
-  if (cached) {
-    query = {request.inode, cached->range, cached->version};
-    speculation.Spawn(internal::StoreResult(ReadThroughMap(cached, request.range), speculative_response));
+  if (cached && (request.view.snapshot || leases.CanAnswer(request.claim, cached->ticket))) {
+    ++leased_map_count_;
+  } else {
+    if (cached) speculation.Spawn(internal::StoreResult(ReadThroughMap(cached, request.range), data));
+    ROWAN_CO_ASSIGN_OR_RETURN(std::shared_ptr<CachedMap> validated,
+                              co_await ValidateMap(validator, request, map_range, cached));
+    if (validated != cached) {
+      speculation.Cancel();
+      data.reset();
+      const size_t cost = kCacheEntryOverheadBytes + validated->map.extents.size() * sizeof(Extent);
+      cached = maps_.Insert(key, std::move(validated), cost);
+    }
+    if (speculation.size() > 0) co_await speculation.Join();
   }
+  if (!data) data = co_await ReadThroughMap(cached, request.range);
+  ROWAN_CO_RETURN_IF_ERROR(*data);
+  // A validated map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
+  co_return ReadResponse{std::max(cached->version, request.floor), **std::move(data),
+                         leases.PassOn(request.claim, cached->ticket)};
+}
+
+Task<Result<std::shared_ptr<FileReader::CachedMap>>> FileReader::ValidateMap(Validator& validator,
+                                                                             const ReadRequest& request,
+                                                                             ByteRange range,
+                                                                             std::shared_ptr<CachedMap> cached) {
+  const GetExtentsQuery query{request.inode, cached ? cached->range : range, cached ? cached->version : Version()};
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer validated, co_await validator.Ask({request.view, request.floor, query}));
   ROWAN_CO_RETURN_IF_ERROR(validated.answer);
   auto* map = std::get_if<ExtentMap>(&*validated.answer);
   if (map == nullptr || (map->is_unchanged && !cached)) {
     co_return MakeError(ErrorCode::kCorrupt, "shard returned no extents for inode {}", request.inode);
   }
+  const std::optional<LeaseTicket> ticket = validator.leases().Accept(validated.lease);
+  if (ticket) leased_files_.Insert({request.view, request.inode}, *ticket);
 
   if (map->is_unchanged) {
     ++unchanged_map_count_;
     const uint64_t end_offset = GetEndOffset(cached->range);
     if (std::min(map->file_size, end_offset) == std::min(cached->map.file_size, end_offset)) {
       cached->version = std::max(cached->version, validated.version);
-      if (!speculative_response) co_await speculation.Join();
-      ROWAN_CHECK(speculative_response.has_value());
-      if (speculative_response->ok()) (*speculative_response)->version = validated.version;
-      co_return *std::move(speculative_response);
+      cached->ticket = ticket;
+      co_return cached;
     }
-    map->extents = cached->map.extents;
-    map->is_unchanged = false;
+    *map = {map->file_size, false, cached->map.extents};
   }
-  speculation.Cancel();
-  const size_t cost = kCacheEntryOverheadBytes + map->extents.size() * sizeof(Extent);
-  cached = maps_.Insert(key, std::make_shared<CachedMap>(query.range, validated.version, std::move(*map)), cost);
-  co_return co_await ReadThroughMap(cached, request.range);
+  co_return std::make_shared<CachedMap>(query.range, validated.version, std::move(*map), ticket);
 }
 
-Task<Result<ReadResponse>> FileReader::ReadThroughMap(std::shared_ptr<const CachedMap> cached, ByteRange range) {
-  const Version version = cached->version;
-  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFileRange(payload_, cached->map, range));
-  co_return ReadResponse{version, std::move(data)};
+// `cached` keeps the map alive.
+Task<Result<BufferList>> FileReader::ReadThroughMap(std::shared_ptr<const CachedMap> cached, ByteRange range) {
+  co_return co_await ReadFileRange(payload_, cached->map, range);
 }
 
 }  // namespace rowan

@@ -52,7 +52,8 @@ struct GatewayServer::State {
       : context(node_context),
         options(gateway_options),
         payload(context, options.payload),
-        file_reader(context.runtime, payload, options.map_cache_bytes) {}
+        answers(options.map_cache_bytes / 4),
+        file_reader(context.runtime, payload, options.map_cache_bytes - options.map_cache_bytes / 4) {}
 
   // Checks the peer's grant, and finds the volume's shard.
   Task<Result<ShardLink*>> Route(const PeerIdentity& peer, VolumeId volume_id, Access access) {
@@ -88,8 +89,8 @@ struct GatewayServer::State {
     const VolumeId volume = request.query.view.volume;
     ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
     ++query_count;
-    ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response,
-                              ForgetIfMoved(volume, co_await link->validator.Ask(std::move(request.query))));
+    ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, ForgetIfMoved(volume, co_await link->validator.AnswerClient(
+                                                                                  answers, std::move(request))));
     if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
       usage->cluster_available_bytes = context.cluster.GetAvailableBytes();
     }
@@ -146,6 +147,11 @@ struct GatewayServer::State {
     co_return ForgetIfMoved(volume, co_await link->attachment.RenewSession(std::move(request.report)));
   }
 
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
+    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.volume, Access::kRead));
+    co_return co_await link->validator.leases().HandleSync(request.sync);
+  }
+
   NodeContext context;
   GatewayOptions options;
   uint64_t& query_count = context.runtime.metrics().GetValue("gateway_queries_total");
@@ -155,6 +161,7 @@ struct GatewayServer::State {
   uint64_t& written_bytes = context.runtime.metrics().GetValue("gateway_written_bytes_total");
   uint64_t& mutation_count = context.runtime.metrics().GetValue("gateway_metadata_mutations_total");
   PayloadClient payload;
+  AnswerCache answers;
   FileReader file_reader;
   std::map<GroupId, ShardLink> links;
 };
@@ -172,6 +179,7 @@ Task<Status> GatewayServer::Start() {
   server.Register(state_.get(), &State::HandleRead);
   server.Register(state_.get(), &State::HandleMutate);
   server.Register(state_.get(), &State::HandleRenewSession);
+  server.Register(state_.get(), &State::HandleSyncLeases);
   co_return {};
 }
 

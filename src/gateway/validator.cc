@@ -25,6 +25,11 @@ size_t EstimateAnswerCost(const Query& query) {
 Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
     : context_(context),
       group_(group),
+      leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
+      leases_(context.runtime,
+              [context, group](LeaseSync sync, Duration timeout) {
+                return context.cluster.GetGroupClient(group).Call(SyncShardLeasesRequest{group, sync}, timeout);
+              }),
       queries_(context.runtime, options, std::bind_front(&Validator::SendQueries, this)) {}
 
 Task<Result<VersionedAnswer>> Validator::Ask(ViewQuery query) {
@@ -32,9 +37,27 @@ Task<Result<VersionedAnswer>> Validator::Ask(ViewQuery query) {
   return queries_.Submit(std::move(query), cost);
 }
 
+Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryRequest request) {
+  const ViewQuery& query = request.query;
+  const AnswerCache::Entry* entry =
+      request.claim.is_in_term && !query.view.snapshot ? cache.Find(query.view.volume, query.query) : nullptr;
+  if (entry != nullptr && leases_.CanAnswer(request.claim, entry->ticket)) {
+    ++leased_answer_count_;
+    // The answer is unchanged at every version that the client can have seen.
+    co_return VersionedAnswer{std::max(entry->version, query.floor), entry->answer,
+                              leases_.PassOn(request.claim, entry->ticket)};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await Ask(query));
+  const std::optional<LeaseTicket> ticket = leases_.Accept(response.lease);
+  if (ticket && leases_.Holds(ticket))
+    cache.Insert(query.view.volume, query.query, {response.answer, response.version, *ticket});
+  response.lease = leases_.PassOn(request.claim, ticket);
+  co_return response;
+}
+
 Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::vector<ViewQuery> queries,
                                                                           Duration timeout) {
-  const ValidateRequest request{group_, std::move(queries)};
+  const ValidateRequest request{group_, std::move(queries), leases_.id()};
   Result<ValidateResponse> response = co_await context_.cluster.GetGroupClient(group_).Call(request, timeout);
   // A query has no effect, so its outcome is never in doubt.
   if (response.code() == ErrorCode::kOutcomeUnknown)

@@ -1,7 +1,11 @@
-// Answers queries about one shard's volumes, each from a validation round that began after it was asked (I5).
+// Answers queries about one shard's volumes, each from a validation round that began after it was asked, or under a
+// lease (I5).
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "lease/answer_cache.h"
+#include "lease/lease_relay.h"
+#include "rpc/schema/gateway.h"
 #include "rpc/schema/shard.h"
 #include "runtime/batcher.h"
 
@@ -16,12 +20,18 @@ class Validator {
 
   // An error in routing or at the leader is the outer error; the answer's own error has a version.
   Task<Result<VersionedAnswer>> Ask(ViewQuery query);
+  // As Ask, but under a lease if the client's claim allows, and with a lease for the client.
+  Task<Result<VersionedAnswer>> AnswerClient(AnswerCache& cache, QueryRequest request);
+
+  LeaseRelay& leases() { return leases_; }
 
  private:
   Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
 
   NodeContext context_;
   GroupId group_;
+  uint64_t& leased_answer_count_;
+  LeaseRelay leases_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "lease/lease_authority.h"
 #include "volume/shard_state.h"
 
 namespace rowan {
@@ -14,6 +15,7 @@ struct ShardOptions {
   Duration collection_interval = 1s;
   // The pause between two passes of the compactor.
   Duration compaction_interval = 10s;
+  LeaseOptions leases;
 };
 
 }  // namespace rowan

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "meta/lease_keys.h"
 
 namespace rowan {
 namespace {
@@ -44,6 +45,15 @@ Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, CommitRequest re
   co_return response;
 }
 
+template <typename Request>
+Task<Result<typename Request::Response>> ProposeInTerm(Shard& shard, Term term, const Request& request) {
+  if (shard.group().GetLeaderTerm() != term) co_return shard.group().MakeNotLeaderError();
+  if constexpr (std::is_same_v<Request, CommitRequest>) {
+    if (shard.group().IsSpaceLow()) co_return co_await ProposeWithoutGrowth(shard, request);
+  }
+  co_return co_await shard.Propose(request);
+}
+
 Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact());
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
@@ -57,7 +67,9 @@ Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>>
 }  // namespace
 
 ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options)
-    : expiry_monitor(context.runtime, shard, options),
+    : term(shard.group().GetLeaderTerm()),
+      leases(std::make_shared<LeaseAuthority>(context.runtime, options.leases)),
+      expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
       compactor(context, shard, payload, options) {}
 
@@ -68,6 +80,7 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   RpcServer& server = context_.rpc_server;
   server.Register(this, &ShardService::HandleCommit);
   server.Register(this, &ShardService::HandleValidate);
+  server.Register(this, &ShardService::HandleSyncLeases);
   server.Register(this, &ShardService::HandleRenew);
   server.Register(this, &ShardService::HandleReadDifference);
   server.Register(this, &ShardService::HandleCheckObjects);
@@ -103,14 +116,27 @@ Result<ShardService::HostedShard*> ShardService::FindLedShard(GroupId group) {
   const auto found = shards_.find(group);
   if (found == shards_.end()) return MakeError(ErrorCode::kNotLeader);
   HostedShard& hosted = found->second;
-  if (!hosted.leadership || !hosted.shard.group().GetLeaderTerm()) return hosted.shard.group().MakeNotLeaderError();
+  if (!hosted.leadership || hosted.leadership->term != hosted.shard.group().GetLeaderTerm())
+    return hosted.shard.group().MakeNotLeaderError();
   return &hosted;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ShardService::ProposeChange(HostedShard& hosted, const Request& request,
+                                                                     LeaseAuthority::KeyLister list_keys) {
+  const std::shared_ptr<LeaseAuthority> leases = hosted.leadership->leases;
+  co_return co_await leases->RunChange(std::move(list_keys),
+                                       ProposeInTerm(hosted.shard, hosted.leadership->term, request));
 }
 
 template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
   if (peer.role == Role::kAdmin) LogInfo("shard {}: {} by {:?}", request.group, Request::kMethod.name, peer.name);
+  if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
+                std::is_same_v<Request, DeleteShardVolumeRequest>) {
+    co_return co_await ProposeChange(*hosted, request, [] { return std::vector{kAllLeaseKeys}; });
+  }
   co_return co_await hosted->shard.Propose(std::move(request));
 }
 
@@ -123,9 +149,9 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
          co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
     ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
-                            co_await (shard.group().IsSpaceLow() ? ProposeWithoutGrowth(shard, std::move(request))
-                                                                 : shard.Propose(std::move(request))));
+  ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
+  const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
   response.commit_point = shard.GetCommitPoint();
   co_return response;
 }
@@ -133,11 +159,25 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
 Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& /*peer*/, ValidateRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
   co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<ValidateResponse> {
+    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
     ValidateResponse response{hosted->shard.GetCommitPoint()};
     response.answers.reserve(request.queries.size());
-    for (const ViewQuery& query : request.queries) response.answers.push_back(state.AnswerQuery(query));
+    for (const ViewQuery& query : request.queries) {
+      VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
+      answer.lease = hosted->leadership->leases->Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
+    }
     return response;
   });
+}
+
+Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  if (request.sync.kind == LeaseSyncKind::kRenew) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await hosted->shard.group().ConfirmLeadership());
+    ROWAN_CO_RETURN_IF_ERROR(FindLedShard(request.group));
+  }
+  const std::shared_ptr<LeaseAuthority> leases = hosted->leadership->leases;
+  co_return co_await leases->HandleSync(request.sync);
 }
 
 Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer*/, RenewRequest request) {

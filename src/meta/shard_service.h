@@ -21,6 +21,9 @@ class ShardService {
     Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options);
     ~Leadership();
 
+    Term term;
+    // Handlers that are still running keep it alive.
+    std::shared_ptr<LeaseAuthority> leases;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
     Compactor compactor;
@@ -38,10 +41,15 @@ class ShardService {
   // kNotLeader unless this node leads the group.
   Result<HostedShard*> FindLedShard(GroupId group);
 
+  // Proposes `request` once the leases on its keys have ended.
+  template <typename Request>
+  Task<Result<typename Request::Response>> ProposeChange(HostedShard& hosted, const Request& request,
+                                                         LeaseAuthority::KeyLister list_keys);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
   Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);
   Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);

@@ -18,6 +18,8 @@ struct BatcherOptions {
   size_t max_batch_cost = 1024;
   // From a batch's first item to its outcome. It also bounds the queue: a batch that waits longer fails.
   Duration timeout = 1500ms;
+  // The least time between the starts of two batches in one slot.
+  Duration min_interval{};
 };
 
 // `Outcome` is constructible from the Status with which a whole batch fails.
@@ -58,7 +60,8 @@ class Batcher {
     const Semaphore::Permit slot = co_await slots_.Acquire();
     if (open_batch_ == batch) open_batch_ = nullptr;
     const size_t item_count = batch->items.size();
-    if (const Duration remaining = deadline - runtime_.Now(); remaining > Duration::zero()) {
+    const TimePoint start_time = runtime_.Now();
+    if (const Duration remaining = deadline - start_time; remaining > Duration::zero()) {
       batch->outcomes = co_await sender_(std::move(batch->items), remaining);
     } else {
       batch->outcomes = MakeError(ErrorCode::kUnavailable, "request timed out in a queue");
@@ -68,6 +71,8 @@ class Batcher {
           MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
     }
     batch->completed.NotifyAll();
+    if (const Duration pause = start_time + options_.min_interval - runtime_.Now(); pause > Duration::zero())
+      co_await runtime_.Sleep(pause);
   }
 
   Runtime& runtime_;

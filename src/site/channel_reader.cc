@@ -10,9 +10,15 @@ constexpr size_t kMaxUsedReleaseCount = 1024;
 }  // namespace
 
 ChannelReader::ChannelReader(NodeContext context)
-    : context_(context), batcher_(context.runtime, {}, std::bind_front(&ChannelReader::SendBatch, this)) {}
+    : context_(context),
+      leases_(context.runtime,
+              [context](LeaseSync sync, Duration timeout) {
+                return context.cluster.GetGroupClient(kCatalogGroup).Call(SyncCatalogLeasesRequest{sync}, timeout);
+              }),
+      batcher_(context.runtime, {}, std::bind_front(&ChannelReader::SendBatch, this)) {}
 
-Task<Result<ChannelState>> ChannelReader::ReadChannel(std::string channel, std::optional<HostReport> report) {
+Task<Result<ChannelState>> ChannelReader::ReadChannel(std::string channel, std::optional<HostReport> report,
+                                                      LeaseClaim claim) {
   // One host's oversized request must not fail the batch that it would share with others.
   if (channel.size() > kMaxNameBytes) {
     co_return MakeError(ErrorCode::kNameTooLong, "channel name of {} bytes exceeds {}", channel.size(), kMaxNameBytes);
@@ -22,11 +28,13 @@ Task<Result<ChannelState>> ChannelReader::ReadChannel(std::string channel, std::
                         kMaxUsedReleaseCount);
   }
   if (report) report->host_name.resize(std::min(report->host_name.size(), kMaxNameBytes));
-  co_return co_await batcher_.Submit({std::move(channel), std::move(report)});
+  ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await batcher_.Submit({std::move(channel), std::move(report)}));
+  state.lease = leases_.PassOn(claim, leases_.Accept(state.lease));
+  co_return state;
 }
 
 Task<Result<std::vector<Result<ChannelState>>>> ChannelReader::SendBatch(std::vector<Item> items, Duration timeout) {
-  ReadChannelsRequest request;
+  ReadChannelsRequest request{.lease_holder = leases_.id()};
   std::map<std::string, size_t> indexes;
   for (Item& item : items) {
     if (indexes.try_emplace(item.channel, indexes.size()).second) request.channels.push_back(item.channel);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cluster/cluster_view.h"
+#include "lease/lease_relay.h"
 #include "rpc/schema/release_site.h"
 #include "runtime/batcher.h"
 
@@ -15,7 +16,11 @@ class ChannelReader {
   explicit ChannelReader(NodeContext context);
 
   // The catalog records `report` before it reads the channel.
-  Task<Result<ChannelState>> ReadChannel(std::string channel, std::optional<HostReport> report = std::nullopt);
+  Task<Result<ChannelState>> ReadChannel(std::string channel, std::optional<HostReport> report = std::nullopt,
+                                         LeaseClaim claim = {});
+
+  // The site only passes leases on: a host asks again just once per release.
+  LeaseRelay& leases() { return leases_; }
 
  private:
   struct Item {
@@ -26,6 +31,7 @@ class ChannelReader {
   Task<Result<std::vector<Result<ChannelState>>>> SendBatch(std::vector<Item> items, Duration timeout);
 
   NodeContext context_;
+  LeaseRelay leases_;
   Batcher<Item, Result<ChannelState>> batcher_;
 };
 

@@ -34,7 +34,8 @@ struct SiteServer::State {
 
   Task<Result<ChannelState>> HandleReadChannel(const PeerIdentity& peer, ReadChannelRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.channel));
-    ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await channels.ReadChannel(request.channel));
+    ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state,
+                              co_await channels.ReadChannel(request.channel, std::nullopt, request.claim));
     if (!state.current) co_return state;
     if (state.current < request.floor) {
       co_return MakeError(ErrorCode::kUnavailable, "channel {:?} is at release {}, below the host's floor {}",
@@ -61,6 +62,10 @@ struct SiteServer::State {
   Task<Result<ChannelState>> HandleReportHost(const PeerIdentity& peer, ReportHostRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.report.channel));
     co_return co_await channels.ReadChannel(request.report.channel, request.report);
+  }
+
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity&, SyncClientLeasesRequest request) {
+    return channels.leases().HandleSync(request.sync);
   }
 
   // Returns nullopt if no staged release contains the view.
@@ -176,6 +181,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleReadChannel);
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
+  server.Register(state_.get(), &State::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleQuery);
   server.Register(state_.get(), &State::HandleRead);
   server.Register(state_.get(), &State::HandleWaitForMap);

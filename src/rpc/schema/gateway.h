@@ -47,11 +47,13 @@ struct QueryRequest {
   using Response = VersionedAnswer;
 
   ViewQuery query;
+  LeaseClaim claim;
 };
 
 struct ReadResponse {
   Version version;
   BufferList data;  // Shorter than requested only at the end of the file.
+  std::optional<LeaseGrant> lease;
 };
 
 struct ReadRequest {
@@ -62,6 +64,7 @@ struct ReadRequest {
   Version floor;
   InodeId inode;
   ByteRange range;  // At most kMaxIoBytes long.
+  LeaseClaim claim;
 };
 
 struct MutateRequest {

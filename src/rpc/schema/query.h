@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/lease.h"
 
 namespace rowan {
 
@@ -14,6 +15,8 @@ namespace rowan {
 struct GetAttributesQuery {
   using Answer = Attributes;
   InodeId inode;
+  // Only the type, owner, permissions and has_xattrs of a directory need to be fresh.
+  bool is_for_traversal = false;
 };
 
 // An absent name is kNotFound.
@@ -21,6 +24,7 @@ struct LookupQuery {
   using Answer = Attributes;
   InodeId directory;
   std::string name;
+  bool is_for_traversal = false;  // As in GetAttributesQuery.
 };
 
 struct DirectoryEntry {
@@ -138,6 +142,7 @@ struct VersionedAnswer {
   // The version that `answer` reflects, also when it is an error such as kNotFound.
   Version version;
   Result<Answer> answer;
+  std::optional<LeaseGrant> lease;
 };
 
 }  // namespace rowan

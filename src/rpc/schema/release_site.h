@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/schema/lease.h"
 #include "rpc/schema/release.h"
 #include "rpc/schema/topology.h"
 
@@ -74,6 +75,7 @@ struct ChannelState {
   ReleaseNumber current;  // ReleaseNumber() if the channel does not exist or has no activated release.
   std::vector<ReleaseNumber> active_releases;    // Activated and not retired, in ascending order.
   std::vector<ReleaseNumber> retiring_releases;  // The subset that will be retired once no host uses it.
+  std::optional<LeaseGrant> lease;               // Covers `current` alone.
 };
 
 // Records `host_reports`, then makes a fresh read (I11) of `channels`, which it returns in the same order. A site
@@ -85,6 +87,7 @@ struct ReadChannelsRequest {
 
   std::vector<std::string> channels;
   std::vector<HostReport> host_reports;
+  LeaseHolderId lease_holder;
 };
 
 }  // namespace rowan

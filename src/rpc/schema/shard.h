@@ -59,6 +59,7 @@ struct ValidateRequest {
 
   GroupId group;
   std::vector<ViewQuery> queries;
+  LeaseHolderId lease_holder;
 };
 
 struct RenewResponse {

@@ -9,7 +9,7 @@
 
 namespace rowan {
 
-// A read of the catalog that begins after the request arrives (I11).
+// A read of the catalog that begins after the request arrives (I11). It may lease the current release.
 struct ReadChannelRequest {
   static constexpr Method kMethod{600, "ReadChannel", Role::kClient};
   using Response = ChannelState;
@@ -18,6 +18,7 @@ struct ReadChannelRequest {
   ReleaseNumber floor;  // kUnavailable if the current release is below it.
   // Set by a resolution of `current`: kUnavailable unless this site has staged the current release.
   bool requires_staged_release = false;
+  LeaseClaim claim;
 };
 
 struct GetReleaseResponse {

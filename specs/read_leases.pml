@@ -1,0 +1,149 @@
+/* Read leases of one key, from a leader through a relay to a client (src/lease).
+ *
+ * Every message may be delayed without bound or lost, and the relay has no clock that the others rely on.
+ * Invariant: while the client is within its term, whatever it or the relay caches is the committed value (I5).
+ *
+ * Each mutation symbol removes a safeguard, and must violate an assertion.
+ */
+#define TERM 2
+#define MAX_VALUE 2
+
+/* Times are the ticks that remain, so that the state space is finite. */
+byte value;
+bool is_changing;
+byte leader_term = 1, takeover_wait;
+bool leader_granted, leader_revoking;
+byte leader_count, leader_expiry, leader_deadline;
+
+byte relay_term = 1, relay_received, relay_value;
+bool relay_holds, relay_granted, relay_revoking;
+byte relay_count, relay_expiry, relay_deadline;
+
+bool client_holds;
+byte client_received, client_value, client_term;
+
+bool has_relay_grant, has_client_grant;
+byte relay_grant_term, relay_grant_count, relay_grant_value, client_grant_count, client_grant_value;
+/* 0: none, 1: on its way to the leader, 2: to the relay, 3: to the client. */
+byte renewal_stage, renewal_term, renewal_count, renewal_remaining;
+
+#define DECREMENT(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
+
+inline drop_relay_lease() {
+  relay_holds = false;
+  relay_value = 0;
+  if
+  :: relay_granted -> relay_granted = false; relay_count++; relay_revoking = true; relay_deadline = relay_expiry
+  :: else
+  fi
+}
+
+inline deliver_to_relay(term, count) {
+  if
+  :: term != relay_term || count > relay_received -> drop_relay_lease(); relay_term = term; relay_received = count
+  :: else
+  fi
+}
+
+inline deliver_to_client(count) {
+  if
+  :: count > client_received -> client_received = count; client_holds = false; client_value = 0
+  :: else
+  fi
+}
+
+active proctype system() {
+end:
+  do
+  :: atomic {
+       DECREMENT(takeover_wait); DECREMENT(leader_expiry); DECREMENT(leader_deadline);
+       DECREMENT(relay_expiry); DECREMENT(relay_deadline); DECREMENT(client_term); DECREMENT(renewal_remaining)
+     }
+  :: atomic { leader_term == 1 ->
+       leader_term = 2; leader_granted = false; leader_revoking = false; leader_count = 0; leader_expiry = 0;
+       is_changing = false;
+#ifndef MUTATION_NO_TAKEOVER_WAIT
+       takeover_wait = TERM
+#endif
+     }
+
+  /* A write: revoke, wait, commit. */
+  :: atomic { !is_changing && value < MAX_VALUE ->
+       is_changing = true;
+       if
+       :: leader_granted ->
+          leader_granted = false; leader_count++; leader_revoking = true; leader_deadline = leader_expiry
+       :: else
+       fi
+     }
+#ifdef MUTATION_NO_REVOCATION_WAIT
+  :: atomic { is_changing && takeover_wait == 0 ->
+#else
+  :: atomic { is_changing && takeover_wait == 0 && (!leader_revoking || leader_deadline == 0) ->
+#endif
+       value++; is_changing = false; leader_revoking = false
+     }
+  :: atomic { relay_term == leader_term -> deliver_to_relay(leader_term, leader_count) }
+  :: atomic { deliver_to_client(relay_count) }
+  :: atomic { relay_revoking && (client_received == relay_count || relay_deadline == 0) -> relay_revoking = false }
+#ifdef MUTATION_EARLY_ACKNOWLEDGEMENT
+  :: atomic { relay_term == leader_term && relay_received == leader_count -> leader_revoking = false }
+#else
+  :: atomic { relay_term == leader_term && relay_received == leader_count && !relay_revoking ->
+       leader_revoking = false
+     }
+#endif
+
+  /* Grants, which a revocation can overtake. */
+  :: atomic { !is_changing && !has_relay_grant && relay_term == leader_term ->
+       leader_granted = true; has_relay_grant = true;
+       relay_grant_term = leader_term; relay_grant_count = leader_count; relay_grant_value = value
+     }
+  :: atomic { has_relay_grant ->
+       if
+#ifdef MUTATION_NO_GRANT_COUNT_CHECK
+       :: relay_grant_term == relay_term ->
+#else
+       :: relay_grant_term == relay_term && relay_grant_count == relay_received ->
+#endif
+          relay_holds = true; relay_value = relay_grant_value
+       :: true
+       fi;
+       has_relay_grant = false; relay_grant_term = 0; relay_grant_count = 0; relay_grant_value = 0
+     }
+  :: atomic { relay_holds && !has_client_grant ->
+       relay_granted = true; has_client_grant = true; client_grant_count = relay_count; client_grant_value = relay_value
+     }
+  :: atomic { has_client_grant ->
+       if
+       :: client_grant_count == client_received -> client_holds = true; client_value = client_grant_value
+       :: true
+       fi;
+       has_client_grant = false; client_grant_count = 0; client_grant_value = 0
+     }
+
+  /* One renewal, which passes the current leader after the client has sent it. */
+  :: atomic { renewal_stage == 0 -> renewal_stage = 1; renewal_remaining = TERM }
+  :: atomic { renewal_stage == 1 ->
+       renewal_stage = 2; leader_expiry = TERM; renewal_term = leader_term; renewal_count = leader_count
+     }
+  :: atomic { renewal_stage == 2 ->
+       deliver_to_relay(renewal_term, renewal_count);
+       renewal_stage = 3; relay_expiry = TERM; renewal_term = 0; renewal_count = relay_count
+     }
+  :: atomic { renewal_stage == 3 ->
+       deliver_to_client(renewal_count);
+#ifdef MUTATION_TERM_FROM_REPLY
+       client_term = TERM;
+#else
+       client_term = renewal_remaining;
+#endif
+       renewal_stage = 0; renewal_count = 0; renewal_remaining = 0
+     }
+
+  :: atomic { client_term > 0 ->
+       assert(!client_holds || client_value == value);
+       assert(!relay_holds || relay_value == value)
+     }
+  od
+}

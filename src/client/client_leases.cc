@@ -1,0 +1,55 @@
+#include "client/client_leases.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kRenewalInterval = kLeaseTerm / 4;
+constexpr Duration kIdleTimeout = 60s;
+
+}  // namespace
+
+ClientLeases::ClientLeases(ServerPool& pool, VolumeId volume)
+    : pool_(pool), volume_(volume), holder_(std::bind_front(&ClientLeases::Send, this)) {}
+
+LeaseClaim ClientLeases::BeginRead() const {
+  return {holder_.id(), pool_.runtime().Now() < term_end_time_, pool_.options().cache_bytes > 0};
+}
+
+std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>& grant) {
+  if (!grant || !pool_.options().uses_leases) return std::nullopt;
+  was_used_ = true;
+  if (renewals_.size() == 0) renewals_.Spawn(RunRenewals());
+  const std::optional<LeaseTicket> ticket = holder_.Accept(grant);
+  return ticket && holder_.Holds(*ticket) ? ticket : std::nullopt;
+}
+
+bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
+  const bool is_fresh = claim.is_in_term && claim.holder == holder_.id() && holder_.Holds(ticket);
+  was_used_ |= is_fresh;
+  return is_fresh;
+}
+
+Task<> ClientLeases::Close() {
+  renewals_.Cancel();
+  term_end_time_ = TimePoint::min();
+  return holder_.Close();
+}
+
+Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {
+  if (sync.kind == LeaseSyncKind::kRenew) grantor_address_ = pool_.current_address();
+  return pool_.rpc_client().Call(grantor_address_, SyncClientLeasesRequest{volume_, sync}, timeout);
+}
+
+Task<> ClientLeases::RunRenewals() {
+  Runtime& runtime = pool_.runtime();
+  for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
+    const TimePoint send_time = runtime.Now();
+    if (std::exchange(was_used_, false)) use_time = send_time;
+    if ((co_await holder_.Renew()).ok()) term_end_time_ = send_time + kUsableLeaseTerm;
+    co_await runtime.Sleep(std::max(send_time + kRenewalInterval - runtime.Now(), Duration::zero()));
+  }
+  term_end_time_ = TimePoint::min();
+  co_await holder_.Close();
+}
+
+}  // namespace rowan

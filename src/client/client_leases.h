@@ -1,0 +1,37 @@
+// A client's leases from its current gateway or site, and their term. Renewals run only while they are of use.
+#pragma once
+
+#include "client/server_pool.h"
+#include "lease/lease_holder.h"
+
+namespace rowan {
+
+class ClientLeases {
+ public:
+  // `volume` is VolumeId() for the leases of a site.
+  ClientLeases(ServerPool& pool, VolumeId volume);
+
+  // Call it when a read begins, before any cache is consulted.
+  LeaseClaim BeginRead() const;
+  // Nothing unless the lease is held.
+  std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
+  // True if what was cached under `ticket` is a fresh answer for the read that began with `claim` (I5).
+  bool CanAnswer(LeaseClaim claim, const LeaseTicket& ticket);
+
+  Task<> Close();
+
+ private:
+  Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
+  Task<> RunRenewals();
+
+  ServerPool& pool_;
+  VolumeId volume_;
+  // The server that the holder's id belongs to.
+  Address grantor_address_;
+  TimePoint term_end_time_ = TimePoint::min();
+  bool was_used_ = false;
+  LeaseHolder holder_;
+  TaskGroup renewals_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,80 @@
+#include "client/read_cache.h"
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kBlockBytes = 256 * kKiB;
+constexpr uint64_t kMaxReadAheadBytes = 8 * kMiB;
+constexpr size_t kMaxReadAheadFetchCount = 128;
+constexpr size_t kMaxStreamCount = 1024;
+constexpr size_t kBlockOverheadBytes = 256;
+
+}  // namespace
+
+ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher)
+    : fetcher_(std::move(fetcher)), blocks_(capacity_bytes), streams_(kMaxStreamCount) {}
+
+Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket ticket, ByteRange range) {
+  const uint64_t stamp = ticket.subject_stamp;
+  if (range.offset >= file.size || range.length == 0) co_return BufferList();
+  range.length = std::min(range.length, file.size - range.offset);
+  const uint64_t first_index = range.offset / kBlockBytes;
+  const uint64_t end_offset = range.offset + range.length;
+  const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, stamp, range);
+
+  std::vector<Block> blocks;
+  uint64_t index = first_index;
+  for (; index * kBlockBytes < end_offset; ++index) {
+    if (!read_ahead_bytes && blocks_.Find({stamp, index}) == nullptr) co_return std::nullopt;
+    blocks.push_back(StartBlock(file, ticket, index));
+  }
+  const uint64_t read_ahead_end = std::min(file.size, end_offset + read_ahead_bytes.value_or(0));
+  for (; index * kBlockBytes < read_ahead_end && fetches_.size() < kMaxReadAheadFetchCount; ++index) {
+    StartBlock(file, ticket, index);
+  }
+
+  BufferList data;
+  for (const Block& block : blocks) {
+    const std::optional<Buffer> bytes = co_await block.Get();
+    if (!bytes) co_return std::nullopt;
+    data.Append(*bytes);
+  }
+  co_return data.Slice(range.offset - first_index * kBlockBytes, range.length);
+}
+
+std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uint64_t stamp, ByteRange range) {
+  if (file.size <= kBlockBytes) return 0;
+  Stream* stream = streams_.Find(stamp);
+  if (stream == nullptr) stream = &streams_.Insert(stamp, {});
+  const bool is_sequential = std::exchange(stream->next_offset, range.offset + range.length) == range.offset;
+  stream->sequential_bytes = is_sequential ? stream->sequential_bytes + range.length : 0;
+  // A single small read at the start is usually of a header.
+  if (!is_sequential || (range.offset == 0 && range.length < kBlockBytes / 4)) return std::nullopt;
+  return std::min(4 * stream->sequential_bytes, kMaxReadAheadBytes);
+}
+
+ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index) {
+  const BlockKey key{ticket.subject_stamp, index};
+  if (const Block* block = blocks_.Find(key)) return *block;
+  const uint64_t offset = index * kBlockBytes;
+  const ByteRange range{offset, std::min(kBlockBytes, file.size - offset)};
+  const Block block = blocks_.Insert(key, {}, kBlockOverheadBytes + range.length);
+  fetches_.Spawn(FetchBlock(file.inode, ticket, range, block));
+  return block;
+}
+
+Task<> ReadCache::FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block) {
+  const std::optional<BufferList> fetched = co_await fetcher_(inode, range, ticket);
+  if (!fetched || fetched->size() != range.length) {
+    blocks_.Erase({ticket.subject_stamp, range.offset / kBlockBytes});
+    block.Set(std::nullopt);
+    co_return;
+  }
+  const Buffer bytes = fetched->Flatten();
+  // A short block is copied, so that it does not pin the network chunk that it shares with other replies.
+  block.Set(bytes.size() < kBlockBytes ? Buffer::Copy(bytes.view()) : bytes);
+}
+
+}  // namespace rowan

@@ -1,0 +1,47 @@
+// File blocks that a client has read under a lease, and read-ahead. Only small files and sequential reads are cached,
+// so a random read never fetches more than it asks for.
+//
+// A block is keyed by the stamp of the inode's lease. The file cannot have changed while one stamp was held, so blocks
+// with the same stamp are of one version (I6).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "base/lru_cache.h"
+#include "lease/lease_holder.h"
+#include "rpc/schema/file_types.h"
+
+namespace rowan {
+
+class ReadCache {
+ public:
+  // Returns nothing unless the ticket's lease still lasted after the bytes were read.
+  using Fetcher = std::function<Task<std::optional<BufferList>>(InodeId, ByteRange, LeaseTicket)>;
+
+  ReadCache(size_t capacity_bytes, Fetcher fetcher);
+
+  // `file` was fresh, under `ticket`, when the read began. Nothing if the caller should read directly.
+  Task<std::optional<BufferList>> Read(Attributes file, LeaseTicket ticket, ByteRange range);
+
+ private:
+  using BlockKey = std::pair<uint64_t, uint64_t>;  // Stamp and block index.
+  using Block = Future<std::optional<Buffer>>;
+  struct Stream {
+    uint64_t next_offset = 0;
+    uint64_t sequential_bytes = 0;
+  };
+
+  // How far past `range` to read; nothing for a random read.
+  std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, uint64_t stamp, ByteRange range);
+  Block StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index);
+  Task<> FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block);
+
+  Fetcher fetcher_;
+  LruCache<BlockKey, Block> blocks_;
+  LruCache<uint64_t, Stream> streams_;
+  TaskGroup fetches_;
+};
+
+}  // namespace rowan

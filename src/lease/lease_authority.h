@@ -1,0 +1,76 @@
+// A leader's leases for one Raft term. It grants only keys that have been quiet for a while and that no unapplied entry
+// can touch, and it lets no change be appended until the key's leases, and all of earlier leaders, have ended.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <vector>
+
+#include "lease/lease_grantor.h"
+
+namespace rowan {
+
+struct LeaseOptions {
+  // How long a key must have been unchanged to be leased.
+  Duration quiet_period = 2s;
+};
+
+class LeaseAuthority {
+ public:
+  // The keys that a change affects, judging by the applied state. It is called again after each wait.
+  using KeyLister = std::function<std::vector<LeaseKey>()>;
+
+  // Create it when the term begins.
+  LeaseAuthority(Runtime& runtime, LeaseOptions options);
+
+  // For an answer that was just read from confirmed state.
+  std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);
+  Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
+
+  // Runs `proposal` once no lease on its keys is left. The proposal must fail unless this term still lasts.
+  template <typename T>
+  Task<T> RunChange(KeyLister list_keys, Task<T> proposal) {
+    const Change change(*this);
+    co_await RevokeKeys(list_keys);
+    T result = co_await proposal;
+    // The entry may still apply, at a time that nothing here will notice.
+    if (GetStatus(result).code == ErrorCode::kOutcomeUnknown) grants_leases_ = false;
+    // An entry that moved a name makes later ones, whose keys were listed before it applied, affect other keys. Marking
+    // its keys now keeps them from being leased until those entries have applied too.
+    MarkChanged(list_keys());
+    co_return result;
+  }
+
+ private:
+  // Registers a change as unapplied while it exists.
+  class Change {
+   public:
+    explicit Change(LeaseAuthority& authority) : authority_(authority), start_time_(authority.runtime_.Now()) {
+      authority_.change_start_times_.insert(start_time_);
+    }
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change() { authority_.change_start_times_.erase(authority_.change_start_times_.find(start_time_)); }
+
+   private:
+    LeaseAuthority& authority_;
+    TimePoint start_time_;
+  };
+
+  Task<> RevokeKeys(const KeyLister& list_keys);
+  void MarkChanged(const std::vector<LeaseKey>& keys);
+  TimePoint& GetChangeTime(LeaseKey key) { return change_times_[key.value() % change_times_.size()]; }
+
+  Runtime& runtime_;
+  LeaseOptions options_;
+  LeaseGrantor grantor_;
+  TimePoint predecessor_expiry_time_;
+  bool grants_leases_ = true;
+  // By key hash, so that it has a fixed size. A collision only delays a grant.
+  std::vector<TimePoint> change_times_;
+  TimePoint last_total_change_time_ = TimePoint::min();
+  absl::btree_multiset<TimePoint> change_start_times_;
+};
+
+}  // namespace rowan

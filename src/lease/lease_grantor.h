@@ -1,0 +1,70 @@
+// Who holds which lease, and the revocations on their way to the holders.
+//
+// A revocation is complete when its holder acknowledges it, or when the term that the holder had at that time ends:
+// every later renewal delivers it first.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "rpc/schema/lease.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+class LeaseGrantor {
+ public:
+  explicit LeaseGrantor(Runtime& runtime);
+
+  // Only an offer for an unknown holder, or one that holds too many keys; the latter loses all of them.
+  LeaseGrant Grant(LeaseHolderId holder, LeaseKeys keys);
+  bool HasHolder(LeaseHolderId holder) const { return holders_.contains(holder); }
+  // Starts to revoke `key`, which may be kAllLeaseKeys, from its holders.
+  void Revoke(LeaseKey key);
+  // True until every started revocation of `keys` is complete.
+  bool IsRevoking(std::span<const LeaseKey> keys);
+  // Completes after some revocation has, or when the earliest must have.
+  Task<> WaitForProgress();
+
+  // The caller has proven, since a kRenew arrived, that it may still grant.
+  Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
+
+ private:
+  struct Holder {
+    TimePoint expiry_time;
+    absl::flat_hash_set<LeaseKey> keys;
+    uint64_t revocation_count = 0;
+    std::deque<LeaseKey> undelivered_keys;  // The last of the revocations.
+    WaitQueue revoked;
+  };
+  struct PendingRevocation {
+    LeaseHolderId holder;
+    uint64_t number = 0;
+    LeaseKey key;
+    TimePoint deadline;
+  };
+
+  Result<LeaseUpdate> Renew(LeaseSync sync);
+  LeaseUpdate MakeUpdate(LeaseHolderId id, Holder& holder, uint64_t received_count);
+  void RevokeFromHolder(LeaseHolderId id, Holder& holder, LeaseKey key);
+  void DropKeys(Holder& holder);
+  void RemoveHolder(LeaseHolderId id);
+  void CompleteRevocations(const std::function<bool(const PendingRevocation&)>& is_complete);
+
+  Runtime& runtime_;
+  std::map<LeaseHolderId, Holder> holders_;
+  absl::flat_hash_map<LeaseKey, uint32_t> holder_counts_;
+  std::vector<PendingRevocation> pending_;
+  absl::flat_hash_map<LeaseKey, uint32_t> pending_counts_;
+  TimePoint next_sweep_time_;
+  WaitQueue progress_;
+  uint64_t& grant_count_;
+  uint64_t& revocation_count_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,89 @@
+#include "lease/lease_holder.h"
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+constexpr Duration kWatchTimeout = 4s;
+
+}  // namespace
+
+LeaseHolder::LeaseHolder(Sender sender, RevocationHandler on_revocation)
+    : sender_(std::move(sender)), on_revocation_(std::move(on_revocation)) {}
+
+std::optional<LeaseTicket> LeaseHolder::Accept(const std::optional<LeaseGrant>& grant) {
+  if (!grant) return std::nullopt;
+  if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_) return LeaseTicket{};
+  const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp_).first->second : 0; };
+  return LeaseTicket{grant->keys, get_stamp(grant->keys.subject), get_stamp(grant->keys.entry)};
+}
+
+bool LeaseHolder::Holds(const LeaseTicket& ticket) const {
+  const auto has_stamp = [&](LeaseKey key, uint64_t stamp) {
+    const auto found = stamps_.find(key);
+    return found != stamps_.end() && found->second == stamp;
+  };
+  return has_stamp(ticket.keys.subject, ticket.subject_stamp) &&
+         (!ticket.keys.entry || has_stamp(ticket.keys.entry, ticket.entry_stamp));
+}
+
+Task<Status> LeaseHolder::Renew() {
+  ROWAN_CO_ASSIGN_OR_RETURN(const LeaseUpdate update,
+                            co_await sender_({LeaseSyncKind::kRenew, id_, received_count_}, kLeaseTerm));
+  if (update.holder != id_) Reset(update.holder);
+  ApplyUpdate(update);
+  if (watch_.size() == 0) watch_.Spawn(Watch());
+  co_return {};
+}
+
+Task<> LeaseHolder::Close() {
+  const LeaseSync sync{LeaseSyncKind::kClose, id_};
+  if (!id_) co_return;
+  Reset(LeaseHolderId());
+  std::ignore = co_await sender_(sync, kLeaseTerm);
+}
+
+void LeaseHolder::Reset(LeaseHolderId id) {
+  watch_.Cancel();
+  stamps_.clear();
+  id_ = id;
+  received_count_ = 0;
+  // The old grantor gets no acknowledgement, and waits out its terms.
+  if (on_revocation_) acknowledgements_.Spawn(Acknowledge({}, on_revocation_({kAllLeaseKeys})));
+}
+
+void LeaseHolder::ApplyUpdate(const LeaseUpdate& update) {
+  if (update.holder != id_ || update.revocation_count <= received_count_) return;
+  const uint64_t new_count = update.revocation_count - std::exchange(received_count_, update.revocation_count);
+  std::vector<LeaseKey> keys{kAllLeaseKeys};
+  if (new_count <= update.revoked_keys.size())
+    keys.assign(update.revoked_keys.end() - static_cast<ptrdiff_t>(new_count), update.revoked_keys.end());
+  for (const LeaseKey key : keys) {
+    if (key == kAllLeaseKeys) stamps_.clear();
+    stamps_.erase(key);
+  }
+  std::optional<Task<>> revocation;
+  if (on_revocation_) revocation = on_revocation_(std::move(keys));
+  acknowledgements_.Spawn(Acknowledge({LeaseSyncKind::kAcknowledge, id_, received_count_}, std::move(revocation)));
+}
+
+Task<> LeaseHolder::Acknowledge(LeaseSync acknowledgement, std::optional<Task<>> revocation) {
+  if (revocation) {
+    const Semaphore::Permit turn = co_await acknowledgement_order_.Acquire();
+    co_await *revocation;
+  }
+  // If it is lost, the grantor waits out the term.
+  if (acknowledgement.holder) std::ignore = co_await sender_(acknowledgement, kLeaseTerm);
+}
+
+// It ends at the first error; the next renewal starts it again.
+Task<> LeaseHolder::Watch() {
+  while (true) {
+    const Result<LeaseUpdate> update = co_await sender_({LeaseSyncKind::kWatch, id_, received_count_}, kWatchTimeout);
+    if (!update.ok()) co_return;
+    ApplyUpdate(*update);
+  }
+}
+
+}  // namespace rowan

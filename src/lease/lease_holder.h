@@ -1,0 +1,62 @@
+// The leases that a relay or a client holds from one grantor, and the messages that keep them.
+//
+// A cache keeps a LeaseTicket with each entry, so a revocation never has to search a cache. A ticket that has stopped
+// being held is never held again.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+
+#include "rpc/schema/lease.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+struct LeaseTicket {
+  LeaseKeys keys;
+  // Each identifies one uninterrupted lease of the key.
+  uint64_t subject_stamp = 0;
+  uint64_t entry_stamp = 0;
+};
+
+class LeaseHolder {
+ public:
+  using Sender = std::function<Task<Result<LeaseUpdate>>(LeaseSync, Duration timeout)>;
+  // Called when keys, or kAllLeaseKeys, have been dropped. They are acknowledged when its task completes.
+  using RevocationHandler = std::function<Task<>(std::vector<LeaseKey>)>;
+
+  explicit LeaseHolder(Sender sender, RevocationHandler on_revocation = nullptr);
+
+  // LeaseHolderId() before the first renewal.
+  LeaseHolderId id() const { return id_; }
+  // The ticket of an offer, or of a grant that a revocation may have crossed, is not held.
+  std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
+  // True if no revocation has arrived. Whether a term still lasts is the client's question.
+  bool Holds(const LeaseTicket& ticket) const;
+
+  // One at a time. On success, the holder has every revocation that preceded the new term.
+  Task<Status> Renew();
+  // Gives every lease back, so that no writer has to wait for this holder's term.
+  Task<> Close();
+
+ private:
+  void ApplyUpdate(const LeaseUpdate& update);
+  void Reset(LeaseHolderId id);
+  Task<> Watch();
+  Task<> Acknowledge(LeaseSync acknowledgement, std::optional<Task<>> revocation);
+
+  Sender sender_;
+  RevocationHandler on_revocation_;
+  LeaseHolderId id_;
+  uint64_t received_count_ = 0;
+  uint64_t last_stamp_ = 0;
+  absl::flat_hash_map<LeaseKey, uint64_t> stamps_;
+  // An acknowledgement covers all earlier revocations, so they complete in order.
+  Semaphore acknowledgement_order_{1};
+  TaskGroup acknowledgements_;
+  TaskGroup watch_;
+};
+
+}  // namespace rowan

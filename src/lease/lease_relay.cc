@@ -1,0 +1,47 @@
+#include "lease/lease_relay.h"
+
+namespace rowan {
+namespace {
+
+// Bounds the leader's renewals per relay, however many clients it has.
+constexpr BatcherOptions kRenewalOptions{
+    .max_in_flight = 1, .max_batch_cost = 1 << 20, .timeout = kLeaseTerm, .min_interval = 60ms};
+
+}  // namespace
+
+LeaseRelay::LeaseRelay(Runtime& runtime, LeaseHolder::Sender send_to_leader)
+    : grantor_(runtime),
+      holder_(std::move(send_to_leader), std::bind_front(&LeaseRelay::StartRevocation, this)),
+      renewals_(runtime, kRenewalOptions, std::bind_front(&LeaseRelay::RenewFromLeader, this)) {}
+
+bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const {
+  // A term that another relay gave proves nothing about this one's leases.
+  return claim.is_in_term && Holds(ticket) && grantor_.HasHolder(claim.holder);
+}
+
+std::optional<LeaseGrant> LeaseRelay::PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {
+  if (!ticket) return std::nullopt;
+  return claim.accepts_grants && holder_.Holds(*ticket) ? grantor_.Grant(claim.holder, ticket->keys) : LeaseGrant{};
+}
+
+Task<Result<LeaseUpdate>> LeaseRelay::HandleSync(LeaseSync sync) {
+  if (sync.kind == LeaseSyncKind::kRenew) ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
+  co_return co_await grantor_.HandleSync(sync);
+}
+
+Task<Result<std::vector<Status>>> LeaseRelay::RenewFromLeader(std::vector<Empty> waiters, Duration /*timeout*/) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await holder_.Renew());
+  co_return std::vector<Status>(waiters.size());
+}
+
+// Not a coroutine: the clients' revocations are queued before any client's renewal can be answered.
+Task<> LeaseRelay::StartRevocation(std::vector<LeaseKey> keys) {
+  for (const LeaseKey key : keys) grantor_.Revoke(key);
+  return WaitUntilRevoked(std::move(keys));
+}
+
+Task<> LeaseRelay::WaitUntilRevoked(std::vector<LeaseKey> keys) {
+  while (grantor_.IsRevoking(keys)) co_await grantor_.WaitForProgress();
+}
+
+}  // namespace rowan

@@ -1,0 +1,37 @@
+// A gateway's or site's leases from one leader, passed on to its clients. The relay has no term of its own: it renews
+// only when clients do, and uses a lease only for a client that is within its term.
+#pragma once
+
+#include "lease/lease_grantor.h"
+#include "lease/lease_holder.h"
+#include "runtime/batcher.h"
+
+namespace rowan {
+
+class LeaseRelay {
+ public:
+  LeaseRelay(Runtime& runtime, LeaseHolder::Sender send_to_leader);
+
+  // For requests to the leader.
+  LeaseHolderId id() const { return holder_.id(); }
+  std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant) { return holder_.Accept(grant); }
+
+  bool Holds(const std::optional<LeaseTicket>& ticket) const { return ticket && holder_.Holds(*ticket); }
+  // True if what was cached under `ticket` is a fresh answer for the read that carries `claim`.
+  bool CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const;
+  // Grants the client what the relay still holds, and otherwise makes an offer.
+  std::optional<LeaseGrant> PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket);
+
+  Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
+
+ private:
+  Task<Result<std::vector<Status>>> RenewFromLeader(std::vector<Empty> waiters, Duration timeout);
+  Task<> StartRevocation(std::vector<LeaseKey> keys);
+  Task<> WaitUntilRevoked(std::vector<LeaseKey> keys);
+
+  LeaseGrantor grantor_;
+  LeaseHolder holder_;
+  Batcher<Empty, Status> renewals_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,96 @@
+// Read leases. A grantor promises a holder to revoke a key, or to wait out the holder's term, before the data behind
+// the key changes. Leaders grant to gateways and sites, which pass their leases on to clients.
+//
+// A term is measured by the client alone, from when it sent its renewal. A relay answers a renewal only after a renewal
+// of its own that began later, and a leader only after a quorum round that began later. So the clock of a gateway, a
+// site or a deposed leader can never make a read stale.
+#pragma once
+
+#include <vector>
+
+#include "rpc/method.h"
+
+namespace rowan {
+
+// The same on every node, because a new leader waits out the terms that its predecessor gave.
+inline constexpr Duration kLeaseTerm = 800ms;
+// What a client uses of it. Reads are fresh while no grantor's clock runs 25% faster than a client's.
+inline constexpr Duration kUsableLeaseTerm = kLeaseTerm * 4 / 5;
+
+// A hash of what is leased; a collision only causes a needless revocation.
+using LeaseKey = Id<struct LeaseKeyTag>;
+// Random, and chosen by the grantor, so that a new leader or a restarted relay knows none.
+using LeaseHolderId = Id<struct LeaseHolderIdTag>;
+
+// As a revocation, it stands for every key.
+inline constexpr LeaseKey kAllLeaseKeys{};
+
+// What an answer depends on: an inode or channel, and for a lookup also the directory entry.
+struct LeaseKeys {
+  LeaseKey subject;
+  LeaseKey entry;
+};
+
+// With no holder it is an offer: the answer could be leased, so renewals are worth their cost.
+struct LeaseGrant {
+  LeaseHolderId holder;
+  // How many revocations the holder had been sent. It accepts the grant only if it has received exactly as many.
+  uint64_t revocation_count = 0;
+  LeaseKeys keys;
+};
+
+// Sent with a client's read.
+struct LeaseClaim {
+  LeaseHolderId holder;
+  // True if the client's term had not ended when the read began: the relay may then answer under its own leases.
+  bool is_in_term = false;
+  bool accepts_grants = false;  // False for a client without a cache.
+};
+
+enum class LeaseSyncKind : uint8_t {
+  kRenew,        // Starts a new term. An unknown holder gets a new id.
+  kWatch,        // Waits a few seconds for a revocation.
+  kAcknowledge,  // The holder, and all that it granted to, have stopped using the keys received so far.
+  kClose,        // As kAcknowledge, for every key and for good.
+};
+
+struct LeaseSync {
+  LeaseSyncKind kind = LeaseSyncKind::kRenew;
+  LeaseHolderId holder;
+  uint64_t received_count = 0;
+};
+
+struct LeaseUpdate {
+  LeaseHolderId holder;
+  uint64_t revocation_count = 0;
+  // The last of those revocations, at least from LeaseSync::received_count on.
+  std::vector<LeaseKey> revoked_keys;
+};
+
+// From a gateway to a shard's leader.
+struct SyncShardLeasesRequest {
+  static constexpr Method kMethod{304, "SyncShardLeases", Role::kServer};
+  using Response = LeaseUpdate;
+
+  GroupId group;
+  LeaseSync sync;
+};
+
+// From a site to the catalog's leader.
+struct SyncCatalogLeasesRequest {
+  static constexpr Method kMethod{259, "SyncCatalogLeases", Role::kServer};
+  using Response = LeaseUpdate;
+
+  LeaseSync sync;
+};
+
+// From a client to a gateway, for a volume, or to a site.
+struct SyncClientLeasesRequest {
+  static constexpr Method kMethod{507, "SyncClientLeases", Role::kClient};
+  using Response = LeaseUpdate;
+
+  VolumeId volume;
+  LeaseSync sync;
+};
+
+}  // namespace rowan
