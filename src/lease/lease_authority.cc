@@ -9,11 +9,11 @@ constexpr size_t kChangeTimeSlotCount = 65521;  // Prime, so that every bit of a
 
 }  // namespace
 
-LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options)
+LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, bool has_predecessor)
     : runtime_(runtime),
       options_(options),
       grantor_(runtime),
-      predecessor_expiry_time_(runtime.Now() + kLeaseTerm),
+      predecessor_expiry_time_(runtime.Now() + (has_predecessor ? kLeaseTerm : Duration::zero())),
       change_times_(kChangeTimeSlotCount, TimePoint::min()) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {

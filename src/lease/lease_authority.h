@@ -22,7 +22,7 @@ class LeaseAuthority {
   using KeyLister = std::function<std::vector<LeaseKey>()>;
 
   // Create it when the term begins.
-  LeaseAuthority(Runtime& runtime, LeaseOptions options);
+  LeaseAuthority(Runtime& runtime, LeaseOptions options, bool has_predecessor = true);
 
   // For an answer that was just read from confirmed state.
   std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);

@@ -68,7 +68,7 @@ Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>>
 
 ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options)
     : term(shard.group().GetLeaderTerm()),
-      leases(std::make_shared<LeaseAuthority>(context.runtime, options.leases)),
+      leases(std::make_shared<LeaseAuthority>(context.runtime, options.leases, term != kFirstLeaderTerm)),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
       compactor(context, shard, payload, options) {}

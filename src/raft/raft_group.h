@@ -11,6 +11,9 @@
 
 namespace rowan {
 
+// Term 1 holds only the founding entry, so the leader of this term has no predecessor.
+inline constexpr Term kFirstLeaderTerm{2};
+
 class RaftGroup {
  public:
   virtual ~RaftGroup() = default;
