@@ -15,6 +15,14 @@ bool HasMember(const std::vector<GroupMember>& members, NodeId node) {
   return std::ranges::find(members, node, &GroupMember::node) != members.end();
 }
 
+// A draining node is no longer among the desired members, but a quorum may need it until the group has removed it.
+bool MayBelongToGroup(const ClusterView& cluster, const GroupInfo& group) {
+  if (HasMember(group.members, cluster.self().id)) return true;
+  const auto self = cluster.topology().nodes.find(cluster.self().id);
+  return group.has_started && self != cluster.topology().nodes.end() && self->second.state == NodeState::kDraining &&
+         self->second.cell == group.cell;
+}
+
 std::vector<Address> ListWitnesses(const Topology& topology) {
   std::vector<Address> addresses;
   for (const auto& [id, node] : topology.nodes) {
@@ -56,7 +64,7 @@ struct MetaServer::State {
       const bool is_confirmed = context.cluster.is_topology_confirmed();
       open_errors.clear();
       for (const auto& [id, info] : std::map(context.cluster.topology().groups)) {
-        if (groups.contains(id) || !HasMember(info.members, context.cluster.self().id)) continue;
+        if (groups.contains(id) || !MayBelongToGroup(context.cluster, info)) continue;
         // Only the catalog's present word that a shard has never run lets this node format itself as a voter (I15).
         if (!info.has_started && !is_confirmed) continue;
         const Status status = co_await OpenGroup({id, info.members, !info.has_started && id != kCatalogGroup});
