@@ -1,0 +1,50 @@
+# Cache coherence: validation, and leases whose term only the client measures
+
+## Problem
+
+120 gateways cache maps, and 150,000 writes per second change them. Telling every gateway about every write is 18
+million messages per second. Not telling them serves stale reads.
+
+## Validation
+
+A gateway asks the leader, in batches, whether its cached maps still hold. Writes cost no coherence traffic, and no
+clock is involved. The price is three round trips on every read (client, gateway, leader, follower). On a live mount
+the kernel may cache nothing, so each path component pays that twice: a LOOKUP and a GETATTR. The tag `baseline` works
+this way.
+
+Reasoned, not measured: a per-inode interval tree of cached maps. A flat LRU keyed by the aligned offset of the read was
+chosen instead, because a hit is one hash lookup and a neighbouring write does not invalidate it. Maps that cannot change
+(snapshots, leased inodes) are fetched per MiB.
+
+## Leases
+
+| Question | Options | Choice |
+|---|---|---|
+| Who measures the term? | Each level passes on what remains of its own term, and requests carry the sender's clock so that a server notices that its own stood still. Or only the client measures. | Only the client. The first option has no baseline for a client that it has never seen, so a gateway that wakes with a frozen clock could still answer it wrongly. In the second, a relay answers a renewal only after an upstream renewal that began later, and uses its leases only for a client that says it is within its term. Causality replaces the gateway's clock. |
+| Revoke before the append, or after the commit and before the acknowledgement? | After the commit, the changed keys are known exactly. | Before. Otherwise one reader can see the new value and a later one the old, unless all reads of the volume wait for the revocation, and a new leader would have to stop reads too. |
+| How are revocations delivered? | The leader calls the holder, or the holder long-polls. | Long polls, because clients have no server, and one protocol then serves leader to gateway, gateway to client, catalog to site and site to client. |
+| What is leased? | Whole inodes, or hashed keys. | 64-bit keys: one per inode, one per directory entry, and one for an inode's permissions alone. A cache entry keeps the stamps of its keys, so a revocation erases one table entry and searches no cache. |
+| Absent names | A key per name, or the directory's key. | The directory's. With a key per name, the lookup before every create would take a lease that the create then has to revoke. |
+| When does a client renew? | Always, or after an offer. | After the leader has marked an answer as leasable, and until 60 s without use. Otherwise 6,400 sessions on a busy volume would send 32,000 renewals per second for leases that they never get. |
+
+Revoking before the append means predicting an entry's keys. Unlink and rename change the inode behind a name, which an
+unapplied rename may still move. The first idea, to rely on the quiet period being longer than any commit, makes safety
+depend on timing. Instead a change marks its keys again when it has applied, and a key is leased only if its last mark
+precedes the start of the oldest unapplied change by the quiet period.
+
+The first read cache accepted a block only if its reply carried a grant. A hash collision with a busy key then made the
+leader refuse grants for a file that the client already held, and every read would have wasted its whole read-ahead. A
+block is now valid if the client still holds the lease, within its term, after the reply has arrived.
+
+## Costs
+
+- A holder that is paused or killed delays the first write to each of its keys, and the commits batched with it, by up
+  to 0.8 s.
+- A new leader delays writes by 0.8 s after the election. The term is that short to keep failover under 2 s. A group's
+  first leader skips the wait.
+- Freshness assumes that the client's clock does not stand still. `--no-leases` removes the assumption.
+
+## Model
+
+`specs/read_leases.pml` has 668,117 states and no violation. It fails without the revocation wait, the takeover wait or
+the count check on grants, with a term that starts at the reply, and with a relay that acknowledges before its clients.

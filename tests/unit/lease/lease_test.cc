@@ -1,0 +1,148 @@
+// An authority, a relay and a client's holder, connected by calls that the tests can cut.
+#include <gtest/gtest.h>
+
+#include "lease/lease_authority.h"
+#include "lease/lease_relay.h"
+#include "simulator/simulator.h"
+
+namespace rowan {
+namespace {
+
+constexpr LeaseKey kKey{11};
+constexpr LeaseKey kOtherKey{13};
+constexpr Duration kQuietPeriod = LeaseOptions().quiet_period;
+
+class LeaseTest : public testing::Test {
+ public:
+  void SetUp() override {
+    simulator_.RunFor(kLeaseTerm);
+    Renew();
+  }
+
+  Task<Result<LeaseUpdate>> SendToRelay(LeaseSync sync, Duration) {
+    co_await runtime_.Sleep(1ms);
+    Result<LeaseUpdate> update = is_client_cut_off_ ? Result<LeaseUpdate>() : co_await relay_.HandleSync(sync);
+    co_return is_client_cut_off_ ? Result<LeaseUpdate>() : update;
+  }
+
+  Task<Result<LeaseUpdate>> SendToAuthority(LeaseSync sync, Duration) {
+    co_await runtime_.Sleep(1ms);
+    const std::shared_ptr<LeaseAuthority> authority = authority_;
+    co_return co_await authority->HandleSync(sync);
+  }
+
+  void Renew() { ASSERT_TRUE(simulator_.Run(client_.Renew()).ok()); }
+
+  LeaseTicket AcquireLease(LeaseKey key) {
+    const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {key}));
+    return client_.Accept(relay_.PassOn({client_.id(), true, true}, relay_ticket)).value_or(LeaseTicket{});
+  }
+
+  Task<Status> ChangeKey(LeaseKey key, Duration apply_time = {}, Status result = {}) {
+    return authority_->RunChange([key] { return std::vector{key}; }, Apply(apply_time, std::move(result)));
+  }
+
+  Task<Status> Apply(Duration apply_time, Status result) {
+    append_time_ = runtime_.Now();
+    co_await runtime_.Sleep(apply_time);
+    co_return result;
+  }
+
+  // The virtual time for which a change of `key` is held back.
+  Duration MeasureChangeDelay(LeaseKey key) {
+    const TimePoint start_time = runtime_.Now();
+    EXPECT_TRUE(simulator_.Run(ChangeKey(key)).ok());
+    return append_time_ - start_time;
+  }
+
+  Simulator simulator_{1};
+  Runtime& runtime_ = simulator_.runtime();
+  bool is_client_cut_off_ = false;
+  TimePoint append_time_;
+  std::shared_ptr<LeaseAuthority> authority_ = std::make_shared<LeaseAuthority>(runtime_, LeaseOptions{});
+  LeaseRelay relay_{runtime_, std::bind_front(&LeaseTest::SendToAuthority, this)};
+  LeaseHolder client_{std::bind_front(&LeaseTest::SendToRelay, this)};
+};
+
+TEST_F(LeaseTest, ChangeRevokesItsKeyAlone) {
+  const LeaseTicket ticket = AcquireLease(kKey);
+  const LeaseTicket other_ticket = AcquireLease(kOtherKey);
+  ASSERT_TRUE(client_.Holds(ticket));
+  EXPECT_LT(MeasureChangeDelay(kKey), 10ms);
+  EXPECT_FALSE(client_.Holds(ticket));
+  EXPECT_TRUE(client_.Holds(other_ticket));
+}
+
+TEST_F(LeaseTest, ChangeWaitsOutTheTermOfAnUnreachableClient) {
+  const LeaseTicket ticket = AcquireLease(kKey);
+  is_client_cut_off_ = true;
+  EXPECT_EQ(MeasureChangeDelay(kOtherKey), 0ms);
+  const Duration delay = MeasureChangeDelay(kKey);
+  EXPECT_GT(delay, kUsableLeaseTerm);
+  EXPECT_LE(delay, kLeaseTerm);
+  is_client_cut_off_ = false;
+  Renew();
+  EXPECT_FALSE(client_.Holds(ticket));
+}
+
+TEST_F(LeaseTest, SecondChangeWaitsForTheRevocationOfTheFirst) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  is_client_cut_off_ = true;
+  EXPECT_FALSE(simulator_.Run(RunWithTimeout(runtime_, 10ms, ChangeKey(kKey))).ok());
+  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseTerm);
+}
+
+TEST_F(LeaseTest, ClosedHolderDelaysNothing) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  ASSERT_TRUE(simulator_.RunUntilComplete(client_.Close()));
+  is_client_cut_off_ = true;
+  EXPECT_LT(MeasureChangeDelay(kKey), 10ms);
+}
+
+TEST_F(LeaseTest, KeyIsLeasedAgainOnlyWhenQuiet) {
+  const LeaseTicket old_ticket = AcquireLease(kKey);
+  MeasureChangeDelay(kKey);
+  EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
+  simulator_.RunFor(kQuietPeriod + 1ms);
+  EXPECT_TRUE(client_.Holds(AcquireLease(kKey)));
+  EXPECT_FALSE(client_.Holds(old_ticket));
+}
+
+TEST_F(LeaseTest, KeyOfAnUnappliedEntryIsNotLeased) {
+  std::optional<Status> result;
+  TaskGroup change;
+  change.Spawn(internal::StoreResult(ChangeKey(kKey, 1h), result));
+  simulator_.RunFor(2 * kQuietPeriod);
+  EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
+  EXPECT_TRUE(client_.Holds(AcquireLease(kOtherKey)));
+}
+
+TEST_F(LeaseTest, NothingIsLeasedAfterAnUnknownOutcome) {
+  EXPECT_FALSE(simulator_.Run(ChangeKey(kKey, {}, MakeError(ErrorCode::kOutcomeUnknown))).ok());
+  simulator_.RunFor(2 * kQuietPeriod);
+  EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
+}
+
+TEST_F(LeaseTest, GrantThatARevocationOvertookIsRefused) {
+  const std::optional<LeaseGrant> grant = authority_->Grant(relay_.id(), {kKey});
+  MeasureChangeDelay(kKey);
+  EXPECT_FALSE(relay_.Holds(relay_.Accept(grant)));
+}
+
+TEST_F(LeaseTest, NewLeaderWaitsOutEarlierLeasesAndEndsThem) {
+  const LeaseTicket ticket = AcquireLease(kKey);
+  authority_ = std::make_shared<LeaseAuthority>(runtime_, LeaseOptions{});
+  EXPECT_EQ(MeasureChangeDelay(kKey), kLeaseTerm);
+  Renew();
+  EXPECT_FALSE(client_.Holds(ticket));
+}
+
+TEST_F(LeaseTest, RelayAnswersOnlyWithinATermThatItGave) {
+  const auto ticket = relay_.Accept(authority_->Grant(relay_.id(), {kKey}));
+  EXPECT_TRUE(relay_.CanAnswer({client_.id(), /*is_in_term=*/true}, ticket));
+  EXPECT_FALSE(relay_.CanAnswer({client_.id(), /*is_in_term=*/false}, ticket));
+  EXPECT_FALSE(relay_.CanAnswer({client_.id() + 2, /*is_in_term=*/true}, ticket));
+}
+
+}  // namespace
+}  // namespace rowan
