@@ -1,0 +1,105 @@
+# FUSE mounts and the NBD server
+
+All times were taken on one 32-core machine with a load average of 30 to 50 from other work, before leases existed.
+Request counts are exact (`strace` on `/dev/fuse`); times are only indications.
+
+## One thread
+
+A FUSE request to an idle core costs 115 µs here, so a hop between a libfuse worker and the event loop would cost as
+much as the request. The session therefore reads a non-blocking `/dev/fuse` on the event loop and starts handlers only
+once the device is empty, so that concurrent requests share RPC frames. libfuse's thread pool was not measured.
+
+libfuse 3.14 cannot express `max_pages` above 256, `max_write` above 1 MiB, `FUSE_DIRECT_IO_ALLOW_MMAP`,
+`FUSE_ABORT_ERROR` or `FOPEN_PARALLEL_DIRECT_WRITES`. The `writev` callback edits those replies, and the session reads
+into its own buffer, because libfuse's holds only 1 MiB.
+
+## Who checks permissions
+
+With zero timeouts, `default_permissions` costs a GETATTR per path component, and a GETXATTR for the ACL when the caller
+is not the owner. Requests on a live mount for `x/y/f`, in directories owned by root:
+
+| Call | Root, measured | Other user, measured | Checks in the daemon, counted by hand |
+|---|---|---|---|
+| stat | 7 | 10 | 4 |
+| absent name | 6 | 9 | 3 |
+| open, read, close | 11 | 15 | 7 |
+| create, 2 writes, fsync, close, rename | 29 | 41 | 16 |
+
+Checks in the daemon would roughly halve the requests, and were still rejected: the kernel opens FIFOs and connects to
+sockets without any request, so their modes would go unenforced, and FUSE passes neither capabilities nor supplementary
+groups. They remain the largest known gain for path walks, and are safe for a mount that only its owner can use.
+
+Also rejected, by reasoning:
+
+- Answering the GETATTR or GETXATTR from the same thread's preceding reply. It cannot be told from a later `fstat` or
+  `fgetxattr`, which would then be stale.
+- READDIRPLUS. With zero timeouts the kernel looks every name up again.
+- `FOPEN_NOFLUSH` for readers. FLUSH is the only notice that a process's `fcntl` locks have ended. It needs no server.
+- A list of recently looked-up inodes for I14. It was written and then removed: the client already reports one renewal
+  interval late, which covers the time from lookup to open.
+
+OPEN needs no server either, unless it truncates. FSYNC is answered with ENOSYS without write-back. A `direct_io` write
+sends no GETXATTR for `security.capability` (measured: two writes, two requests), but then the kernel does not clear
+setuid bits, so the mount does it in a second commit before `write` returns.
+
+pjdfstest passes as root on a live mount: 238 files, 8,798 checks.
+
+## Interrupts
+
+The kernel sends INTERRUPT for any signal. EINTR for each would fail programs with timers during every failover, and a
+restarted append or mkdir could apply twice. Ignoring them would make a process unkillable during an outage. So the
+session reads the caller's pending signals from `/proc/PID/status` (`interrupt_policy.h`). It polls, because no second
+INTERRUPT follows a later SIGKILL.
+
+## Write-back
+
+Sending each write by itself would let small sequential writes commit out of order and show holes. They merge instead,
+behind the one in flight. `dd` with 4 KiB blocks: 0.5 MB/s without write-back, 100 MB/s with it. With 1 MiB blocks: 71
+and 125 MB/s. One run each.
+
+## Release mounts
+
+OPEN and OPENDIR are answered with ENOSYS, so a warm access sends no request at all. Microseconds per call as root,
+three alternating runs:
+
+| Path | stat | absent name | open, read, close |
+|---|---|---|---|
+| ext4 | 1.59 to 1.67 | 1.03 to 1.18 | 3.84 to 4.34 |
+| `releases/N` | 2.35 to 2.75 | 1.77 to 1.93 | 6.20 to 6.34 |
+| `current`, pinned | 25 to 49 | 20 to 28 | 24 to 29 |
+| `current` | 300 to 583 | 242 to 592 | 586 to 1,238 |
+
+That is 1.4x to 1.9x of ext4 against a target of 1.5x, with no request left to remove: the rest is the kernel's own FUSE
+path walk. `current` costs a round trip to a site until it has a lease.
+
+Wrong guess: that the same holds for every user. Others took 23 µs, because the kernel never caches the ACL of a mount's
+root and asked for it in every walk. It skips that check when the group bits are 0, hence the root's mode 0505.
+`ls -l` still sends one GETXATTR per file, for `security.selinux`, which the kernel never caches.
+
+Without OPEN there are no open counts. But an open file pins its dentry and every ancestor, so a release is in use
+exactly while the kernel cannot drop `releases/N`. The mount invalidates that entry for a retiring release and watches
+for FORGET. This also drops the idle cache of a job that still uses the release, so it backs off to 30 s, and skips
+releases that `release exec` has pinned.
+
+Without OPENDIR the kernel caches every listing, including that of `releases`. A zero attribute timeout on it would cost
+a GETATTR in every walk, so its pages are invalidated before the reply that completes each listing.
+
+## Pinning a process tree
+
+Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| Environment variable | Lost with `env -i`; `/proc/PID/environ` needs ptrace access |
+| Session or process group | Lost with `setsid` |
+| Mount namespace | Needs root, or a user namespace, which breaks setuid programs and shows other owners as nobody |
+| cgroup | Needs delegation, and the farm's scheduler owns the hierarchy |
+| Child subreaper, found by walking parent ids | Descendants lose the pin if the subreaper is killed with SIGKILL |
+
+The walk runs only while a pin exists, and once per thread.
+
+## NBD
+
+Negotiation and transmission are pure functions of bytes, so they are fuzzed without sockets. Each structured reply is
+one chunk: hole chunks would save copying only on a local socket, and copying tools ask for BLOCK_STATUS anyway. Memory
+is bounded per connection, not per server, so that a client that stops reading cannot stall the others.
