@@ -73,7 +73,8 @@ That is 1.4x to 1.9x of ext4 against a target of 1.5x, with no request left to r
 path walk. `current` costs a round trip to a site until it has a lease.
 
 Wrong guess: that the same holds for every user. Others took 23 µs, because the kernel never caches the ACL of a mount's
-root and asked for it in every walk. It skips that check when the group bits are 0, hence the root's mode 0505.
+root and asked for it in every walk. It skips that check when the group bits are 0, hence the root's mode 0505: a stat
+by another user then takes 1.7 to 2.2 µs, against 1.3 to 1.6 on ext4.
 `ls -l` still sends one GETXATTR per file, for `security.selinux`, which the kernel never caches.
 
 Without OPEN there are no open counts. But an open file pins its dentry and every ancestor, so a release is in use

@@ -17,12 +17,12 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import stop_process, wait_until
 from harness.cluster import supports_whole_io
 
 MIB = 1 << 20
 RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="switches users")
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
 @pytest.fixture
@@ -363,3 +363,12 @@ def test_umount_ends_the_process_and_sigterm_unmounts(cluster):
     assert (client.path / "file").read_text() == "saved"
     os.kill(client.get_pid(), signal.SIGTERM)
     wait_until(lambda: str(client.path) not in open("/proc/mounts").read(), "the mount is gone")
+
+
+@requires_root
+def test_mount_of_a_killed_process_is_replaced(cluster):
+    client = cluster.mount("shots")
+    (client.path / "file").write_text("saved")
+    stop_process(client.get_pid())
+    client.start()
+    assert (client.path / "file").read_text() == "saved"
