@@ -6,11 +6,11 @@
  *   spin -run placement_change.pml             passes
  *   spin -DSWITCH -run placement_change.pml    fails, for each of these switches:
  *
- *   NO_SEAL          a store acknowledges puts of an epoch that it has sealed
- *   NO_RECHECK       it checks the epoch before the write only
- *   NO_CONFIRMATION  a restarted store trusts the topology on its disk
- *   NO_CATCH_UP      a wiped store counts as a source at once
- *   NO_HANDOVER      a former member drops the object without asking who has it
+ *   MUTATION_NO_SEAL          a store acknowledges puts of an epoch that it has sealed
+ *   MUTATION_NO_RECHECK       it checks the epoch before the write only
+ *   MUTATION_NO_CONFIRMATION  a restarted store trusts the topology on its disk
+ *   MUTATION_NO_CATCH_UP      a wiped store counts as a source at once
+ *   MUTATION_NO_HANDOVER      a former member drops the object without asking who has it
  */
 
 #define IS_PREVIOUS(store) (store < 3)
@@ -39,25 +39,25 @@ bool has_wiped_during_put;
 #define MUST_FILL(store) (IS_CURRENT(store) && known_epoch[store] == 2 && (filled & BIT(store)) == 0)
 #define READABLE_STORES (is_finished -> CURRENT_STORES : 15)
 
-#ifdef NO_SEAL
+#ifdef MUTATION_NO_SEAL
 #define ACCEPTS_PUT(store) true
 #else
 #define ACCEPTS_PUT(store) (known_epoch[store] == 1)
 #endif
 
-#ifdef NO_RECHECK
+#ifdef MUTATION_NO_RECHECK
 #define ACKNOWLEDGES_PUT(store) true
 #else
 #define ACKNOWLEDGES_PUT(store) ACCEPTS_PUT(store)
 #endif
 
-#ifdef NO_CONFIRMATION
+#ifdef MUTATION_NO_CONFIRMATION
 #define EPOCH_AFTER_RESTART 1
 #else
 #define EPOCH_AFTER_RESTART 0
 #endif
 
-#ifdef NO_HANDOVER
+#ifdef MUTATION_NO_HANDOVER
 #define CAN_DROP true
 #else
 #define CAN_DROP (COUNT(holders & CURRENT_STORES) >= 2)
@@ -98,7 +98,7 @@ end:
        has_wiped_during_put = !IS_ACKNOWLEDGED && (acknowledgements & BIT(self)) != 0;
        holders = holders & ~BIT(self);
        filled = filled & ~BIT(self);
-#ifndef NO_CATCH_UP
+#ifndef MUTATION_NO_CATCH_UP
        incomplete = BIT(self);
 #endif
        Restart() }

@@ -110,8 +110,13 @@ def check_model(model: Path, mutation: str | None) -> Outcome:
 
 def list_model_jobs() -> list[Job]:
     """A model's mutations are its preprocessor symbols that start with MUTATION_."""
-    return [partial(check_model, model, mutation) for model in sorted(REPOSITORY.glob("specs/*.pml"))
-            for mutation in [None, *sorted(set(re.findall(r"\bMUTATION_\w+", model.read_text())))]]
+    jobs: list[Job] = []
+    for model in sorted(REPOSITORY.glob("specs/*.pml")):
+        mutations = sorted(set(re.findall(r"MUTATION_\w+", model.read_text())))
+        if not mutations:
+            raise SystemExit(f"{model} has no MUTATION_ symbol, so nothing shows that its assertions can fail")
+        jobs += [partial(check_model, model, mutation) for mutation in [None, *mutations]]
+    return jobs
 
 
 def run_jobs(jobs: list[Job], job_count: int) -> Outcome:

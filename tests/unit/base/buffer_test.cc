@@ -23,8 +23,8 @@ TEST(BufferTest, MovedFromBuffersAreEmpty) {
   BufferList source_list(std::move(source));
   const BufferList target_list = std::move(source_list);
   EXPECT_EQ(target_list.size(), 3);
-  EXPECT_TRUE(source.empty());
-  EXPECT_TRUE(source_list.empty());
+  EXPECT_TRUE(source.empty());       // NOLINT(bugprone-use-after-move)
+  EXPECT_TRUE(source_list.empty());  // NOLINT(bugprone-use-after-move)
 }
 
 TEST(BufferDeathTest, SliceOutOfBoundsAborts) { EXPECT_DEATH(Buffer::Copy("abc").Slice(2, SIZE_MAX), "check failed"); }
