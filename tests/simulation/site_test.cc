@@ -239,6 +239,8 @@ TEST_F(SiteTest, SiteWithoutTheCatalogServesItsReleasesButResolvesNothing) {
 
   EXPECT_THAT(ResolveAt("site-2"), HasCode(ErrorCode::kUnavailable));
   EXPECT_EQ(*Run(other_reader.channel().ResolveCurrent()), number);
+  // The site has not heard of the grant of a new host either.
+  EXPECT_EQ(*Run(AddReader("site-2", /*allows_failover=*/true).channel().ResolveCurrent()), number);
   // Its plan omits the new release, which must not be mistaken for a retirement.
   EXPECT_THAT(QueryAt("site-2", GetView(other_reader, number)), HasCode(ErrorCode::kUnavailable));
   ExpectContent(pinned_reader, old_view, old_content);

@@ -100,8 +100,7 @@ struct DifferencePage {
 };
 
 // Pages through what turns `base_snapshot` (Version() for an empty volume) into `target_snapshot`, in time proportional
-// to the change. kStale if either is missing. Sites answer it too, ignoring `group`; a cursor is valid only at its
-// source.
+// to the change. kStale if either is missing. A cursor is valid only at its source.
 struct ReadDifferenceRequest {
   static constexpr Method kMethod{317, "ReadDifference", Role::kServer};
   using Response = DifferencePage;
