@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 namespace rowan {
 namespace {
@@ -139,7 +140,13 @@ Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRep
 }
 
 Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryReply reply) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ReleaseNumber> numbers, co_await client_.ListReleases());
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ReleaseNumber> listed_numbers, co_await client_.ListReleases());
+  // The client knows which retiring releases this host uses only as of its last report, but a path resolves for as long
+  // as the kernel has its entry.
+  std::set<ReleaseNumber> numbers(listed_numbers.begin(), listed_numbers.end());
+  for (const auto& [number, use] : releases_) {
+    if (IsKnownToKernel(number)) numbers.insert(number);
+  }
   for (const ReleaseNumber number : numbers) {
     const uint64_t cookie = kFirstCookie + number.value();
     if (cookie <= reply.GetStartCookie()) continue;
