@@ -88,6 +88,7 @@ GroupClient& SimulatedCluster::GetGroupClient(GroupId group) {
 }
 
 void SimulatedCluster::StartNode(const std::string& name) {
+  start_statuses_.erase(name);
   GetHost(name).Start([this, name](Runtime& runtime) { return RunNode(runtime, name); });
 }
 

@@ -44,6 +44,7 @@ class SimulatedCluster {
   // The names of the nodes that have not been removed.
   std::vector<std::string> ListNodes(std::optional<NodeKind> kind = std::nullopt) const;
   std::vector<Endpoint> ListEndpoints(NodeKind kind) const;
+  const std::vector<GroupId>& shard_ids() const { return shard_ids_; }
   // Nodes and clients.
   const std::vector<std::string>& host_names() const { return host_names_; }
 

@@ -74,6 +74,19 @@ void RandomizeGateway(GatewayOptions& gateway, RandomSource& random) {
   gateway.packing.max_in_flight = random.DrawLogUniform(1, 8);
 }
 
+void RandomizeSite(SiteOptions& site, RandomSource& random) {
+  RandomizePayload(site.payload, random);
+  RandomizeObjectLog(site.object_log, random);
+  if (random.DrawBoolean(0.3)) site.capacity_bytes = random.DrawLogUniform(64 * kKiB, 16 * kMiB);
+  site.staging_bytes_per_second = random.DrawLogUniform(64 * kKiB, 256 * kMiB);
+  site.staging_window_bytes = random.DrawLogUniform(4 * kKiB, 32 * kMiB);
+  site.peer_wait_timeout = random.DrawDuration(100ms, 3s);
+  site.peer_map_timeout = random.DrawDuration(1s, 20s);
+  site.checkpoint_bytes = random.DrawLogUniform(64, 2 * kMiB);
+  site.map.cache_bytes = random.DrawLogUniform(kKiB, 4 * kMiB);
+  site.map.page_record_count = random.DrawLogUniform(2, 2048);
+}
+
 }  // namespace
 
 void ScaleTunablesDown(NodeConfig& config) {
@@ -85,6 +98,7 @@ void ScaleTunablesDown(NodeConfig& config) {
   config.store.idle_anti_entropy_interval = 10s;
   config.store.sweep_interval = 10s;
   config.store.scrub_interval = 30s;
+  config.site.object_log = config.store.log;
 }
 
 void RandomizeTunables(NodeConfig& config, RandomSource& random) {
@@ -92,7 +106,7 @@ void RandomizeTunables(NodeConfig& config, RandomSource& random) {
   RandomizeMeta(config.meta, random);
   RandomizeStore(config.store, random);
   RandomizeGateway(config.gateway, random);
-  RandomizePayload(config.site.payload, random);
+  RandomizeSite(config.site, random);
 }
 
 }  // namespace rowan

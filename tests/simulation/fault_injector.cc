@@ -1,0 +1,348 @@
+#include "simulation/fault_injector.h"
+
+#include <fmt/ranges.h>
+
+#include "base/log.h"
+#include "rpc/schema/store.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kNormalLatency = 500us;
+constexpr uint64_t kNormalDiskCapacity = 1024 * kGiB;
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RandomSource random)
+    : cluster_(cluster), load_(load), random_(random), max_fault_duration_(random_.DrawDuration(1s, 12s)) {
+  using Self = FaultInjector;
+  const double enabled_fraction = random_.DrawReal(0.2, 0.8);
+  for (const auto& [fault, weight] : std::initializer_list<std::pair<Fault, size_t>>{{&Self::CrashHost, 8},
+                                                                                     {&Self::CutPowerOfManyNodes, 1},
+                                                                                     {&Self::PauseHost, 6},
+                                                                                     {&Self::ChangeClockRate, 2},
+                                                                                     {&Self::PartitionHosts, 4},
+                                                                                     {&Self::BlockLinks, 4},
+                                                                                     {&Self::DelayNetwork, 1},
+                                                                                     {&Self::DelayDisk, 2},
+                                                                                     {&Self::FailDisk, 2},
+                                                                                     {&Self::FillDisk, 2},
+                                                                                     {&Self::WipeDisk, 2},
+                                                                                     {&Self::RollBackDisk, 3},
+                                                                                     {&Self::CorruptDisk, 3},
+                                                                                     {&Self::FenceGateway, 2},
+                                                                                     {&Self::ReplaceNode, 2},
+                                                                                     {&Self::CollectGarbage, 2},
+                                                                                     {&Self::RollBackMetaServer, 1}}) {
+    if (random_.DrawBoolean(enabled_fraction) || faults_.empty()) faults_.insert(faults_.end(), weight, fault);
+  }
+  const std::vector<std::string> meta_names = cluster.ListNodes(NodeKind::kMeta);
+  while (victims_.size() < meta_names.size() / 2) victims_.insert(random_.Choose(meta_names));
+  victims_.insert(random_.Choose(cluster.ListNodes(NodeKind::kStore)));
+}
+
+Task<> FaultInjector::Run(Duration duration) {
+  Runtime& runtime = cluster_.runtime();
+  const Duration max_interval = random_.DrawDuration(700ms, 4s);
+  for (const TimePoint end_time = runtime.Now() + duration; runtime.Now() < end_time;) {
+    co_await runtime.Sleep(random_.DrawDuration(max_interval / 50, max_interval));
+    const Fault fault = random_.Choose(faults_);
+    if (fault == &FaultInjector::RollBackMetaServer) {
+      co_await RollBackMetaServer();
+    } else {
+      (fault == &FaultInjector::ReplaceNode ? replacements_ : active_faults_).Spawn((this->*fault)());
+    }
+  }
+  co_await active_faults_.Join();
+  LogInfo("fault: all have ended");
+  do {
+    co_await runtime.Sleep(500ms);
+    WipeNodesThatCannotStart();
+  } while (replacements_.size() > 0);
+}
+
+bool FaultInjector::IsClient(const std::string& name) const {
+  return std::ranges::count(load_.ListClients(), name) > 0;
+}
+
+std::vector<std::string> FaultInjector::ListHosts(bool includes_clients) {
+  // Meta servers count twice: most protocols have their hard cases at a change of leader.
+  std::vector<std::string> names = cluster_.ListNodes();
+  std::ranges::copy(cluster_.ListNodes(NodeKind::kMeta), std::back_inserter(names));
+  if (includes_clients) std::ranges::copy(load_.ListClients(), std::back_inserter(names));
+  return names;
+}
+
+std::vector<std::string> FaultInjector::ListVictims() {
+  std::vector<std::string> names(victims_.begin(), victims_.end());
+  names.push_back(random_.Choose(cluster_.ListNodes(NodeKind::kGateway)));
+  if (const auto sites = cluster_.ListNodes(NodeKind::kSite); !sites.empty()) names.push_back(random_.Choose(sites));
+  return names;
+}
+
+std::string FaultInjector::ChooseIdleHost(std::vector<std::string> candidates) {
+  std::erase_if(candidates, [&](const std::string& name) {
+    return !cluster_.GetHost(name).is_running() || paused_hosts_.contains(name);
+  });
+  return candidates.empty() ? std::string() : random_.Choose(candidates);
+}
+
+Task<> FaultInjector::WaitForFaultDuration() {
+  return cluster_.runtime().Sleep(random_.DrawDuration(max_fault_duration_ / 100, max_fault_duration_));
+}
+
+void FaultInjector::StopHost(const std::string& name) {
+  const bool cuts_power = random_.DrawBoolean();
+  LogInfo("fault: {} {}", cuts_power ? "power loss of" : "kill", name);
+  cuts_power ? cluster_.GetHost(name).CutPower() : cluster_.GetHost(name).Kill();
+}
+
+Task<> FaultInjector::RestartHostLater(std::string name) {
+  co_await WaitForFaultDuration();
+  LogInfo("fault: start {}", name);
+  if (IsClient(name)) {
+    load_.StartClient(name);
+  } else if (cluster_.GetNode(name).state != NodeState::kRemoved) {
+    cluster_.StartNode(name);
+  }
+}
+
+Task<> FaultInjector::CrashHost() {
+  const std::string name = ChooseIdleHost(ListHosts(/*includes_clients=*/true));
+  if (name.empty()) co_return;
+  StopHost(name);
+  co_await RestartHostLater(name);
+}
+
+Task<> FaultInjector::CutPowerOfManyNodes() {
+  const double fraction = random_.DrawBoolean() ? 1 : 0.5;
+  for (const std::string& name : cluster_.ListNodes()) {
+    if (ChooseIdleHost({name}).empty() || !random_.DrawBoolean(fraction)) continue;
+    LogInfo("fault: power loss of {}", name);
+    cluster_.GetHost(name).CutPower();
+    active_faults_.Spawn(RestartHostLater(name));
+  }
+  co_return;
+}
+
+Task<> FaultInjector::PauseHost() {
+  const std::string name = ChooseIdleHost(ListHosts(/*includes_clients=*/true));
+  if (name.empty()) co_return;
+  const bool freezes_clock = !IsClient(name) && random_.DrawBoolean();
+  LogInfo("fault: pause {}, freezes_clock={}", name, freezes_clock);
+  paused_hosts_.insert(name);
+  cluster_.GetHost(name).Pause(freezes_clock);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: resume {}", name);
+  cluster_.GetHost(name).Resume();
+  paused_hosts_.erase(name);
+}
+
+Task<> FaultInjector::ChangeClockRate() {
+  for (const std::string& name : cluster_.host_names())
+    cluster_.GetHost(name).SetClockRate(random_.DrawReal(0.92, 1.09));
+  LogInfo("fault: new clock rates");
+  co_return;
+}
+
+Task<> FaultInjector::PartitionHosts() {
+  const std::vector<std::string> names = ListHosts(/*includes_clients=*/true);
+  std::set<std::string> side;
+  for (size_t count = random_.DrawLogUniform(1, names.size() / 2); count > 0; --count)
+    side.insert(random_.Choose(names));
+  LogInfo("fault: partition {}", side);
+  cluster_.SetPartitioned(side, true);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: heal {}", side);
+  cluster_.SetPartitioned(side, false);
+}
+
+Task<> FaultInjector::BlockLinks() {
+  const std::string name = random_.Choose(ListHosts(/*includes_clients=*/true));
+  const bool is_outgoing = random_.DrawBoolean();
+  const double fraction = random_.DrawBoolean() ? 1 : 0.4;
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const std::string& peer : cluster_.host_names()) {
+    if (peer == name || !random_.DrawBoolean(fraction)) continue;
+    links.emplace_back(is_outgoing ? name : peer, is_outgoing ? peer : name);
+  }
+  LogInfo("fault: block {}", links);
+  for (const auto& [source, destination] : links) cluster_.simulator().SetLinkBlocked(source, destination, true);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: unblock the links of {}", name);
+  for (const auto& [source, destination] : links) cluster_.simulator().SetLinkBlocked(source, destination, false);
+}
+
+Task<> FaultInjector::DelayNetwork() {
+  const Duration latency = random_.DrawDuration(2ms, 400ms);
+  LogInfo("fault: network latency of {} s", ConvertToSeconds(latency));
+  cluster_.simulator().SetNetworkLatency(latency);
+  co_await WaitForFaultDuration();
+  cluster_.simulator().SetNetworkLatency(kNormalLatency);
+}
+
+Task<> FaultInjector::DelayDisk() {
+  SimulatedHost& host = cluster_.GetHost(random_.Choose(ListHosts(/*includes_clients=*/true)));
+  const Duration latency = random_.DrawDuration(5ms, 2s);
+  LogInfo("fault: disk latency of {} s on {}", ConvertToSeconds(latency), host.name());
+  host.SetDiskLatency(latency);
+  co_await WaitForFaultDuration();
+  host.SetDiskLatency(kNormalLatency);
+}
+
+Task<> FaultInjector::FailDisk() {
+  SimulatedHost& host = cluster_.GetHost(random_.Choose(ListHosts(/*includes_clients=*/false)));
+  const double probability = random_.Choose<double>({0.003, 0.03, 0.3, 1});
+  LogInfo("fault: I/O errors with probability {} on {}", probability, host.name());
+  host.SetDiskErrorProbability(probability);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: no more I/O errors on {}", host.name());
+  host.SetDiskErrorProbability(0);
+}
+
+Task<> FaultInjector::FillDisk() {
+  SimulatedHost& host = cluster_.GetHost(random_.Choose(ListHosts(/*includes_clients=*/false)));
+  const uint64_t capacity = random_.DrawLogUniform(16 * kKiB, 2 * kMiB);
+  LogInfo("fault: disk capacity of {} bytes on {}", capacity, host.name());
+  load_.context().allows_full_disks = true;
+  host.SetDiskCapacity(capacity);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: normal disk capacity on {}", host.name());
+  host.SetDiskCapacity(kNormalDiskCapacity);
+}
+
+Task<> FaultInjector::WipeDisk() {
+  const std::string name = ChooseIdleHost(ListVictims());
+  if (name.empty()) co_return;
+  StopHost(name);
+  LogInfo("fault: wipe {}", name);
+  cluster_.GetHost(name).WipeDisk();
+  co_await RestartHostLater(name);
+}
+
+// The first time on a host it saves the image, to which the later ones return.
+Task<> FaultInjector::RollBackDisk() {
+  const std::string name = ChooseIdleHost(ListVictims());
+  if (name.empty()) co_return;
+  StopHost(name);
+  if (hosts_with_images_.insert(name).second) {
+    cluster_.GetHost(name).SaveDiskImage();
+  } else if (cluster_.GetNode(name).kind != NodeKind::kMeta) {
+    LogInfo("fault: roll back {}", name);
+    cluster_.GetHost(name).RestoreDiskImage();
+  }
+  co_await RestartHostLater(name);
+}
+
+Task<> FaultInjector::RollBackMetaServer() {
+  const std::string name = *victims_.begin();
+  if (!hosts_with_images_.contains(name)) {
+    if (ChooseIdleHost({name}).empty()) co_return;
+    StopHost(name);
+    cluster_.GetHost(name).SaveDiskImage();
+    hosts_with_images_.insert(name);
+    active_faults_.Spawn(RestartHostLater(name));
+    co_return;
+  }
+  co_await active_faults_.Join();
+  if (ChooseIdleHost({name}).empty()) co_return;
+  StopHost(name);
+  LogInfo("fault: roll back {}", name);
+  cluster_.GetHost(name).RestoreDiskImage();
+  co_await RestartHostLater(name);
+  // Until the catalog has the reports of the new process, it may still call the cluster healthy.
+  co_await cluster_.runtime().Sleep(2s);
+  while (!(co_await cluster_.CheckHealth()).ok()) {
+    WipeNodesThatCannotStart();
+    co_await cluster_.runtime().Sleep(500ms);
+  }
+}
+
+Task<> FaultInjector::CorruptDisk() {
+  const std::string name = random_.Choose(ListVictims());
+  const size_t bit_count = random_.DrawLogUniform(1, 20);
+  LogInfo("fault: flip {} bits on {}", bit_count, name);
+  for (size_t index = 0; index < bit_count; ++index) cluster_.GetHost(name).CorruptDisk("");
+  if (random_.DrawBoolean() || ChooseIdleHost({name}).empty()) co_return;
+  StopHost(name);
+  co_await RestartHostLater(name);
+}
+
+void FaultInjector::WipeNodesThatCannotStart() {
+  for (const std::string& name : cluster_.ListNodes()) {
+    if (cluster_.GetStartStatus(name).code != ErrorCode::kCorrupt) continue;
+    const NodeKind kind = cluster_.GetNode(name).kind;
+    EXPECT_TRUE(victims_.contains(name) || kind == NodeKind::kGateway || kind == NodeKind::kSite)
+        << name << " cannot start: " << cluster_.GetStartStatus(name).message;
+    LogInfo("fault: wipe {}, which cannot start", name);
+    cluster_.GetHost(name).Kill();
+    cluster_.GetHost(name).WipeDisk();
+    cluster_.StartNode(name);
+  }
+}
+
+Task<> FaultInjector::FenceGateway() {
+  const std::string name = random_.Choose(cluster_.ListNodes(NodeKind::kGateway));
+  if (!fenced_gateways_.insert(name).second) co_return;
+  LogInfo("fault: fence {}", name);
+  std::ignore = co_await cluster_.SetFence(name, true);
+  co_await WaitForFaultDuration();
+  Status status;
+  do {
+    status = co_await cluster_.SetFence(name, false);
+  } while (IsRetryable(status.code));
+  EXPECT_THAT(status, IsOk());
+  LogInfo("fault: unfenced {}", name);
+  fenced_gateways_.erase(name);
+}
+
+Task<> FaultInjector::CollectGarbage() {
+  LogInfo("fault: collect garbage");
+  for (const GroupId group : cluster_.shard_ids()) {
+    std::ignore = co_await cluster_.CallShard(CollectGarbageRequest{group}, 3s);
+  }
+  std::ignore = co_await RunWithTimeout(
+      cluster_.runtime(), 3s,
+      cluster_.CallNode(random_.Choose(cluster_.ListNodes(NodeKind::kStore)), CollectStoreGarbageRequest{}));
+}
+
+Task<> FaultInjector::ReplaceNode() {
+  const NodeKind kind = cluster_.GetNode(random_.Choose(ListHosts(/*includes_clients=*/false))).kind;
+  if (!replaced_kinds_.insert(kind).second) co_return;
+  const std::string added_name = co_await cluster_.AddNode(kind);
+  LogInfo("fault: added {}", added_name);
+  co_await WaitForFaultDuration();
+  std::vector<std::string> names = cluster_.ListNodes(kind);
+  // Clients without failover may depend on these.
+  std::erase_if(names,
+                [](const std::string& name) { return name == "gateway-0" || name == "gateway-1" || name == "site-0"; });
+  co_await DrainAndRemoveNode(random_.Choose(names));
+}
+
+Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
+  LogInfo("fault: drain {}", name);
+  const DrainNodeRequest request{cluster_.MakeRequestId(), name};
+  Result<Empty> drained;
+  while (IsRetryable(drained.code())) drained = co_await cluster_.CallCatalog(request);
+  EXPECT_THAT(drained, IsOk());
+  while (!co_await IsDrained(name)) co_await cluster_.runtime().Sleep(500ms);
+  EXPECT_THAT(co_await cluster_.RemoveNode(name), IsOk());
+  LogInfo("fault: removed {}", name);
+}
+
+Task<bool> FaultInjector::IsDrained(std::string name) {
+  const Result<ClusterStatus> status = co_await cluster_.CallCatalog(GetClusterStatusRequest{});
+  if (!status.ok()) co_return false;
+  const NodeInfo& node = cluster_.GetNode(name);
+  const auto holds_placement_groups = [&](const NodeStatus& other) {
+    return other.info.id == node.id && other.placement_group_count > 0;
+  };
+  const auto may_need_node = [&](const GroupOverview& group) {
+    return node.kind == NodeKind::kMeta &&
+           (!group.status.leader || std::ranges::count(group.status.voters, node.id) > 0);
+  };
+  co_return std::ranges::none_of(status->nodes, holds_placement_groups) &&
+      std::ranges::none_of(status->groups, may_need_node);
+}
+
+}  // namespace rowan

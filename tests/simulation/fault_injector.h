@@ -1,0 +1,71 @@
+// Random, overlapping faults, within what the promises cover.
+//
+// Faults that lose no synced data hit any host, in any number. Data is lost only on the victims: a metadata minority
+// and one store, and on gateways and sites, which have nothing irreplaceable. A meta server returns with an old disk
+// only while its peers are reachable (journal/disk-rollback.md). Clock rates stay within 20% of each other, and only
+// servers' clocks freeze.
+#pragma once
+
+#include "simulation/cluster_load.h"
+
+namespace rowan {
+
+class FaultInjector {
+ public:
+  // Enables a random subset of the fault kinds, because a few faults that repeat reach states that all at once do not.
+  FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RandomSource random);
+
+  // Starts faults for `duration`, and completes when all have ended.
+  Task<> Run(Duration duration);
+
+ private:
+  using Fault = Task<> (FaultInjector::*)();
+
+  Task<> CrashHost();
+  Task<> CutPowerOfManyNodes();
+  Task<> PauseHost();
+  Task<> ChangeClockRate();
+  Task<> PartitionHosts();
+  Task<> BlockLinks();
+  Task<> DelayNetwork();
+  Task<> DelayDisk();
+  Task<> FailDisk();
+  Task<> FillDisk();
+  Task<> WipeDisk();
+  Task<> RollBackDisk();
+  Task<> CorruptDisk();
+  Task<> FenceGateway();
+  Task<> ReplaceNode();
+  Task<> CollectGarbage();
+
+  // Runs alone.
+  Task<> RollBackMetaServer();
+  Task<> DrainAndRemoveNode(std::string name);
+  Task<bool> IsDrained(std::string name);
+  // A node whose identity is corrupt refuses to start, and an operator then replaces its disk.
+  void WipeNodesThatCannotStart();
+
+  // The result is empty if all candidates are stopped or paused.
+  std::string ChooseIdleHost(std::vector<std::string> candidates);
+  std::vector<std::string> ListHosts(bool includes_clients);
+  std::vector<std::string> ListVictims();
+  bool IsClient(const std::string& name) const;
+  void StopHost(const std::string& name);
+  Task<> RestartHostLater(std::string name);
+  Task<> WaitForFaultDuration();
+
+  SimulatedCluster& cluster_;
+  ClusterLoad& load_;
+  RandomSource random_;
+  std::vector<Fault> faults_;
+  Duration max_fault_duration_;
+  std::set<std::string> victims_;
+  std::set<std::string> hosts_with_images_;
+  std::set<std::string> paused_hosts_;
+  std::set<std::string> fenced_gateways_;
+  std::set<NodeKind> replaced_kinds_;
+  TaskGroup replacements_;
+  TaskGroup active_faults_;
+};
+
+}  // namespace rowan

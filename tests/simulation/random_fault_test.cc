@@ -1,0 +1,163 @@
+// Whole clusters under random load and random faults, one for each seed.
+//
+//   ROWAN_SIMULATION_SEED=N        the first seed (default 1); without a count, only that seed, in this process
+//   ROWAN_SIMULATION_SEED_COUNT=N  how many seeds (default 300)
+//   ROWAN_SIMULATION_JOBS=N        how many processes (default: one for each core)
+//   ROWAN_SIMULATION_LOG=1         prints the faults and the log of every node
+#include <absl/strings/numbers.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <thread>
+
+#include "simulation/fault_injector.h"
+#include "simulation/tunables.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kDefaultSeedCount = 300;
+constexpr Duration kFaultDuration = 15s;
+// Ends a seed that loops without advancing virtual time.
+constexpr unsigned kMaxSeedSeconds = 1200;
+
+// Each of these must be reached by some of kDefaultSeedCount seeds.
+constexpr std::array kRareMetrics = {
+    "attachment_fences_total",
+    "catalog_abandoned_publish_attempts_total",
+    "client_expired_sessions_total",
+    "client_failovers_total",
+    "gateway_read_restarts_total",
+    "gateway_unchanged_maps_total",
+    "object_log_compacted_segments_total",
+    "object_log_index_rebuilds_total",
+    "object_log_replayed_bytes_total",
+    "payload_hedged_reads_total",
+    "raft_full_disk_errors_total",
+    "raft_leadership_transfers_total",
+    "raft_log_corruptions_total",
+    "raft_membership_changes_total",
+    "raft_quorum_losses_total",
+    "raft_snapshots_installed_total",
+    "raft_storage_errors_total",
+    "raft_store_rebuilds_total",
+    "raft_witness_recoveries_total",
+    "shard_deleted_objects_total",
+    "shard_expired_attachments_total",
+    "shard_expired_holds_total",
+    "shard_relocated_bytes_total",
+    "site_staged_peer_bytes_total",
+    "store_corrupt_objects_total",
+    "store_repaired_objects_total",
+    "store_swept_objects_total",
+    "workload_fenced_operations_total",
+    "workload_pin_reads_total",
+    "workload_publishes_total",
+    "workload_reads_total",
+    "workload_release_reads_total",
+    "workload_replaced_file_reads_total",
+    "workload_rollbacks_total",
+    "workload_snapshot_reads_total",
+    "workload_writes_total",
+};
+
+// For each of kRareMetrics, the number of seeds that have reached it.
+using Coverage = std::array<std::atomic<uint64_t>, kRareMetrics.size()>;
+
+std::optional<uint64_t> GetEnvironmentNumber(const char* name) {
+  const char* text = std::getenv(name);
+  if (text == nullptr) return std::nullopt;
+  uint64_t value = 0;
+  EXPECT_TRUE(absl::SimpleAtoi(text, &value)) << name << " is not a number: " << text;
+  return value;
+}
+
+// Returns the hash of all events.
+uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
+  SCOPED_TRACE(fmt::format("ROWAN_SIMULATION_SEED={}", seed));
+  RandomSource random(seed);
+  SimulatedCluster cluster(
+      {.seed = seed,
+       .meta_count = random.DrawBoolean(0.7) ? 3U : 5U,
+       .store_count = random.DrawInteger(3, 6),
+       .gateway_count = random.DrawInteger(2, 3),
+       .site_count = random.DrawBoolean() ? 0 : random.DrawInteger(1, 4),
+       .configure = [source = random.Split()](NodeConfig& config) mutable { RandomizeTunables(config, source); }});
+  const size_t volume_count = random.DrawInteger(1, 2);
+  ClusterLoad load(cluster,
+                   {.seed = ~seed, .volume_count = volume_count, .volume_client_count = random.DrawInteger(3, 4)});
+  FaultInjector faults(cluster, load, random.Split());
+  if (cluster.simulator().RunUntilComplete(faults.Run(kFaultDuration), 5min)) {
+    load.Finish();
+  } else {
+    ADD_FAILURE() << "a repair or a drain does not end: " << cluster.Run(cluster.CheckHealth()).ToString();
+  }
+  for (size_t index = 0; index < kRareMetrics.size(); ++index) {
+    coverage[index] += cluster.GetMetric(kRareMetrics[index]) > 0 ? 1 : 0;
+  }
+  return cluster.simulator().GetTraceHash();
+}
+
+// Runs each seed in a child process, so that a crash also names its seed. Returns the seeds that failed.
+std::set<uint64_t> RunSeedsInChildProcesses(uint64_t first_seed, uint64_t seed_count, Coverage& shared_coverage) {
+  const uint64_t job_count =
+      GetEnvironmentNumber("ROWAN_SIMULATION_JOBS").value_or(std::thread::hardware_concurrency());
+  std::set<uint64_t> failed_seeds;
+  std::map<pid_t, uint64_t> running_seeds;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count || !running_seeds.empty();) {
+    std::fflush(stdout);
+    if (seed < first_seed + seed_count && running_seeds.size() < std::max<uint64_t>(job_count, 1)) {
+      const pid_t child = fork();
+      ROWAN_CHECK(child >= 0);
+      if (child == 0) {
+        alarm(kMaxSeedSeconds);
+        RunSeed(seed, shared_coverage);
+        std::exit(testing::Test::HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS);
+      }
+      running_seeds[child] = seed++;
+      continue;
+    }
+    int wait_status = 0;
+    const uint64_t ended_seed = running_seeds.extract(wait(&wait_status)).mapped();
+    if (wait_status == 0) continue;
+    fmt::print("seed {} failed with wait status {}\n", ended_seed, wait_status);
+    failed_seeds.insert(ended_seed);
+  }
+  return failed_seeds;
+}
+
+TEST(RandomFaultTest, KeepsEveryPromise) {
+  const std::optional<uint64_t> first_seed = GetEnvironmentNumber("ROWAN_SIMULATION_SEED");
+  const uint64_t seed_count =
+      GetEnvironmentNumber("ROWAN_SIMULATION_SEED_COUNT").value_or(first_seed ? 1 : kDefaultSeedCount);
+  void* memory = mmap(nullptr, sizeof(Coverage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  Coverage& coverage = *new (memory) Coverage();
+
+  if (seed_count == 1) {
+    RunSeed(first_seed.value_or(1), coverage);
+  } else {
+    EXPECT_THAT(RunSeedsInChildProcesses(first_seed.value_or(1), seed_count, coverage), testing::IsEmpty())
+        << "repeat one with ROWAN_SIMULATION_SEED=N ROWAN_SIMULATION_LOG=1";
+  }
+  for (size_t index = 0; index < kRareMetrics.size() && seed_count >= kDefaultSeedCount; ++index) {
+    fmt::print("{:6} of {} seeds reached {}\n", coverage[index].load(), seed_count, kRareMetrics[index]);
+    EXPECT_GT(coverage[index], 0U) << kRareMetrics[index];
+  }
+  munmap(memory, sizeof(Coverage));
+}
+
+TEST(RandomFaultTest, RepeatsASeedExactly) {
+  Coverage coverage{};
+  std::set<uint64_t> hashes;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const uint64_t hash = RunSeed(seed, coverage);
+    EXPECT_EQ(RunSeed(seed, coverage), hash) << "seed " << seed;
+    EXPECT_TRUE(hashes.insert(hash).second) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace rowan
