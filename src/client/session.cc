@@ -15,12 +15,42 @@ Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) 
 Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data) {
   const uint64_t sequence = next_sequence_++;
   unfinished_sequences_.insert(sequence);
-  const absl::Cleanup finish = [&] { unfinished_sequences_.erase(sequence); };
-  MutateRequest request{.mutation = {.volume = reader_.view().volume,
-                                     .session = id_,
-                                     .sequence = sequence,
-                                     .operation = std::move(operation)},
-                        .data = std::move(data)};
+  bool is_outcome_known = false;
+  const absl::Cleanup finish = [&] {
+    unfinished_sequences_.erase(sequence);
+    if (!is_outcome_known) abandoned_sequences_.insert(sequence);
+  };
+  Result<MutationResult> result = co_await MutateWithRetries({.mutation = {.volume = reader_.view().volume,
+                                                                           .session = id_,
+                                                                           .sequence = sequence,
+                                                                           .operation = std::move(operation)},
+                                                              .data = std::move(data)});
+  is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
+  co_return result;
+}
+
+Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request) {
+  Mutation& mutation = request.mutation;
+  mutation.floor = reader_.floor();
+  mutation.lowest_unfinished_sequence = *unfinished_sequences_.begin();
+  abandoned_sequences_.erase(abandoned_sequences_.begin(),
+                             abandoned_sequences_.lower_bound(mutation.lowest_unfinished_sequence));
+  // The lowest sequence began before any of them was abandoned, so it need not be ordered after them.
+  mutation.abandoned_sequences.clear();
+  if (mutation.sequence > mutation.lowest_unfinished_sequence) {
+    if (abandoned_sequences_.size() > kMaxAbandonedSequences) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} abandoned mutations wait for an earlier one",
+                          abandoned_sequences_.size());
+    }
+    mutation.abandoned_sequences.assign(abandoned_sequences_.begin(), abandoned_sequences_.end());
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await attempts.Call(request));
+  for (const uint64_t sequence : mutation.abandoned_sequences) abandoned_sequences_.erase(sequence);
+  reader_.RaiseFloor(result.version);
+  co_return result;
+}
+
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest request) {
   const bool allows_failover = pool_.options().allows_failover;
   bool is_outcome_unknown = false;
   bool has_retried_stamp = false;
@@ -32,13 +62,8 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
     Status error = generation.status();
     if (generation.ok()) {
       request.generation = *generation;
-      request.mutation.floor = reader_.floor();
-      request.mutation.lowest_unfinished_sequence = *unfinished_sequences_.begin();
-      Result<MutationResult> result = co_await attempts.Call(request);
-      if (result.ok()) {
-        reader_.RaiseFloor(result->version);
-        co_return result;
-      }
+      Result<MutationResult> result = co_await SendAttempt(attempts, request);
+      if (result.ok()) co_return result;
       error = result.status();
       is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
       if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved)

@@ -22,12 +22,16 @@ class Session {
 
  private:
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest request);
+  Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);
 
   ServerPool& pool_;
   ViewReader& reader_;
   SessionId id_;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> unfinished_sequences_;
+  // Those above the lowest unfinished one that may still apply, until the shard has acknowledged their refusal (I4).
+  absl::btree_set<uint64_t> abandoned_sequences_;
   std::map<Address, Generation> generations_;
 };
 

@@ -26,6 +26,9 @@ Access GetRequiredAccess(const Operation& operation) {
 
 // Keeps one client's oversized request from failing the batch that it would share with others.
 Status CheckMutationSize(const MutateRequest& request) {
+  if (const size_t count = request.mutation.abandoned_sequences.size(); count > kMaxAbandonedSequences) {
+    return MakeError(ErrorCode::kTooLarge, "{} abandoned sequences exceed {}", count, kMaxAbandonedSequences);
+  }
   if (std::holds_alternative<WriteData>(request.mutation.operation)) {
     if (!request.data.empty() && request.data.size() <= kMaxIoBytes) return {};
     return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", request.data.size(),

@@ -45,6 +45,20 @@ void ForgetFinishedResults(LiveVolume& volume, Cached<Session>& session, uint64_
   volume.map.cache().MarkDirty(session);
 }
 
+Status RefuseAbandonedSequences(LiveVolume& volume, Cached<Session>& session, const std::vector<uint64_t>& sequences) {
+  if (sequences.empty()) return {};
+  if (session->results.size() + sequences.size() > 2 * kMaxUnfinishedResults) {
+    return MakeError(ErrorCode::kUnavailable, "session has {} results and abandons {} more sequences",
+                     session->results.size(), sequences.size());
+  }
+  for (const uint64_t sequence : sequences) {
+    if (sequence < session->lowest_unfinished_sequence) continue;
+    session->results.try_emplace(sequence, MakeError(ErrorCode::kConflict, "sequence {} was abandoned", sequence));
+  }
+  volume.map.cache().MarkDirty(session);
+  return {};
+}
+
 Status CheckSequence(const Session& session, const Mutation& mutation) {
   if (mutation.sequence < session.lowest_unfinished_sequence) {
     return MakeError(ErrorCode::kConflict, "sequence {} of session {} is below the lowest unfinished sequence {}",
@@ -101,6 +115,7 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
   }
   ForgetFinishedResults(volume, session, mutation.lowest_unfinished_sequence);
+  ROWAN_RETURN_IF_ERROR(RefuseAbandonedSequences(volume, session, mutation.abandoned_sequences));
   if (const auto found = session->results.find(mutation.sequence); found != session->results.end())
     return found->second;
   ROWAN_RETURN_IF_ERROR(CheckSequence(session.value, mutation));

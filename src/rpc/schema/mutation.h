@@ -147,7 +147,11 @@ struct Mutation {
   // The client has finished or abandoned every lower sequence: the state machine forgets and refuses them.
   uint64_t lowest_unfinished_sequence = 0;
   Operation operation;
+  // Higher sequences that the client has abandoned: the state machine refuses them too, unless they have applied.
+  std::vector<uint64_t> abandoned_sequences;
 };
+
+inline constexpr size_t kMaxAbandonedSequences = 4096;
 
 struct MutationResult {
   Version version;
