@@ -100,6 +100,7 @@ struct ObjectLog::State {
     if (is_recovering || !index.status().ok()) ROWAN_CO_RETURN_IF_ERROR(co_await Recover());
     co_await compactor.RefreshCapacity();
     const Result<bool> has_compacted = co_await compactor.RunStep(is_urgent);
+    if (is_urgent && has_compacted.ok() && !*has_compacted) ++exhausted_compaction_count;
     writer.batch_completed().NotifyAll();
     if (index.is_dirty() &&
         (is_urgent || IsCheckpointDue() || runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
@@ -156,7 +157,13 @@ struct ObjectLog::State {
     }
     const uint64_t size = kRecordHeaderBytes + blocks.size();
     Status admission = CheckAdmission(size, kind);
+    const uint64_t initial_exhausted_count = exhausted_compaction_count;
     for (const TimePoint deadline = runtime.Now() + kAdmissionTimeout; admission.code == ErrorCode::kWouldBlock;) {
+      // Padding, and garbage that is too sparse to compact, can fill the log while its live bytes are below the limit.
+      if (exhausted_compaction_count > initial_exhausted_count && writer.queued_bytes() == 0) {
+        co_return MakeError(ErrorCode::kNoSpace, "no space for {} bytes: the segments have {}", size,
+                            segments.total_bytes());
+      }
       if (!co_await WaitUntil(runtime, writer.batch_completed(), deadline)) {
         co_return MakeError(ErrorCode::kUnavailable, "the disk of {:?} is overloaded", directory);
       }
@@ -209,6 +216,8 @@ struct ObjectLog::State {
   bool is_recovering = true;
   bool is_put_blocked = false;
   bool is_maintenance_requested = false;
+  // Counts the urgent compactions that found nothing to reclaim.
+  uint64_t exhausted_compaction_count = 0;
   uint64_t bytes_since_checkpoint = 0;
   TimePoint last_checkpoint_time;
   WaitQueue maintenance_requested;
