@@ -126,7 +126,7 @@ Task<> ClusterLoad::RunVolumeWorker(SimulatedClient& client, LoadedVolume& volum
   while (!context_.is_stopping) {
     Workload& workload = *volume.workloads[context_.random().Choose(kWorkloadMix)];
     co_await (context_.random().DrawBoolean(write_probability_) ? workload.RunWrite(client) : workload.RunRead(client));
-    co_await WaitForNextOperation(client, 200ms);
+    co_await WaitForNextOperation(client, 300ms);
   }
 }
 
@@ -146,6 +146,7 @@ Task<> ClusterLoad::AlternatePhases() {
 }
 
 void ClusterLoad::RequireProgress() {
+  write_probability_ = 0.5;
   std::map<std::pair<std::string, std::string>, uint64_t> initial_counts;
   for (const auto& [name, plan] : clients_) {
     for (const std::string& metric : plan.volume

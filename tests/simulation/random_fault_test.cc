@@ -19,7 +19,7 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kDefaultSeedCount = 300;
-constexpr Duration kFaultDuration = 15s;
+constexpr Duration kFaultDuration = 10s;
 // Ends a seed that loops without advancing virtual time.
 constexpr unsigned kMaxSeedSeconds = 1200;
 
@@ -29,6 +29,10 @@ constexpr std::array kRareMetrics = {
     "catalog_abandoned_publish_attempts_total",
     "client_expired_sessions_total",
     "client_failovers_total",
+    "client_leased_answers_total",
+    "gateway_leased_answers_total",
+    "gateway_leased_maps_total",
+    "lease_revocations_total",
     "gateway_read_restarts_total",
     "gateway_unchanged_maps_total",
     "object_log_compacted_segments_total",

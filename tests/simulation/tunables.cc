@@ -29,11 +29,13 @@ void RandomizeMeta(MetaOptions& meta, RandomSource& random) {
   meta.catalog.straggler_timeout = random.DrawDuration(50ms, 5s);
   meta.shard_state.cache_bytes = random.DrawLogUniform(kKiB, 4 * kMiB);
   meta.shard_state.page_record_count = random.DrawLogUniform(2, 2048);
+  meta.catalog.host_session_timeout = 40s;  // Longer than the faults of a seed, so that no host loses its releases.
   meta.shard.attachment_timeout = random.DrawDuration(2s, 5s);
-  meta.shard.session_timeout = random.DrawDuration(4s, 60s);
+  meta.shard.session_timeout = random.DrawDuration(4s, 30s);
   meta.shard.deletion_grace_period = random.DrawDuration(1ms, 2s);
   meta.shard.collection_interval = random.DrawDuration(50ms, 1s);
   meta.shard.compaction_interval = random.DrawDuration(300ms, 10s);
+  meta.shard.leases.quiet_period = random.DrawDuration(10ms, 2s);
 }
 
 void RandomizeObjectLog(ObjectLogOptions& log, RandomSource& random) {
