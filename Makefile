@@ -19,7 +19,7 @@ all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan
 
 configure:
-	@tools/install_packages.sh tools/packages.txt
+	@tools/install_packages.sh tools/packages.txt $(wildcard tools/packages-$(shell uname -m).txt)
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 	  -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DROWAN_SANITIZERS=$(SANITIZERS_$(BUILD_TYPE))
 

@@ -7,6 +7,8 @@ find_package(OpenSSL REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
+# Only on x86-64. Without it, TLS uses OpenSSL's own cipher.
+find_library(ipsec_mb_library IPSec_MB)
 
 pkg_check_modules(fuse REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)

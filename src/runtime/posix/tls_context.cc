@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/log.h"
+#include "runtime/posix/aes_gcm_provider.h"
 #include "runtime/posix/openssl_support.h"
 
 namespace rowan {
@@ -30,7 +31,7 @@ Status DescribeLoadError(std::string_view description, const std::string& path) 
 }
 
 Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, LoadAesGcmProvider(), TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1 ||
