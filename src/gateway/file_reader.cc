@@ -7,6 +7,8 @@ constexpr size_t kMaxReadAttempts = 3;
 constexpr size_t kCacheEntryOverheadBytes = 320;
 constexpr size_t kMaxLeasedFileCount = 16 * 1024;
 constexpr uint64_t kStableMapAlignment = 1 * kMiB;
+// Up to this length the shard lists the extents as cheaply as it validates them, so a cached map only costs.
+constexpr uint64_t kMaxUncachedMapLength = 64 * kKiB;
 
 uint64_t GetEndOffset(ByteRange range) { return range.offset + range.length; }
 
@@ -38,7 +40,9 @@ Task<Result<ReadResponse>> FileReader::Read(Validator& validator, ReadRequest re
   const ByteRange map_range = AlignRange(request.range, alignment);
   const MapKey key{request.view, request.inode, map_range.offset, alignment};
   for (size_t attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    Result<ReadResponse> response = co_await ReadOnce(validator, request, map_range, key);
+    Result<ReadResponse> response = co_await (!is_stable && request.range.length <= kMaxUncachedMapLength
+                                                  ? ReadWithoutCache(validator, request)
+                                                  : ReadOnce(validator, request, map_range, key));
     if (response.code() != ErrorCode::kNotFound) co_return response;
     // The object was collected after an overwrite or a relocation: the whole read starts again (I6).
     maps_.Erase(key);
@@ -46,6 +50,14 @@ Task<Result<ReadResponse>> FileReader::Read(Validator& validator, ReadRequest re
   }
   co_return MakeError(ErrorCode::kUnavailable, "no store has the payload of inode {} at offset {}", request.inode,
                       request.range.offset);
+}
+
+Task<Result<ReadResponse>> FileReader::ReadWithoutCache(Validator& validator, const ReadRequest& request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<CachedMap> validated,
+                            co_await ValidateMap(validator, request, request.range, nullptr));
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFileRange(payload_, validated->map, request.range));
+  co_return ReadResponse{validated->version, std::move(data),
+                         validator.leases().PassOn(request.claim, validated->ticket)};
 }
 
 Task<Result<ReadResponse>> FileReader::ReadOnce(Validator& validator, const ReadRequest& request, ByteRange map_range,
@@ -60,7 +72,7 @@ Task<Result<ReadResponse>> FileReader::ReadOnce(Validator& validator, const Read
   if (cached && (request.view.snapshot || leases.CanAnswer(request.claim, cached->ticket))) {
     ++leased_map_count_;
   } else {
-    if (cached) speculation.Spawn(internal::StoreResult(ReadThroughMap(cached, request.range), data));
+    if (cached) speculation.Spawn(internal::StoreResult(ReadFileRange(payload_, cached->map, request.range), data));
     ROWAN_CO_ASSIGN_OR_RETURN(std::shared_ptr<CachedMap> validated,
                               co_await ValidateMap(validator, request, map_range, cached));
     if (validated != cached) {
@@ -71,7 +83,7 @@ Task<Result<ReadResponse>> FileReader::ReadOnce(Validator& validator, const Read
     }
     if (speculation.size() > 0) co_await speculation.Join();
   }
-  if (!data) data = co_await ReadThroughMap(cached, request.range);
+  if (!data) data = co_await ReadFileRange(payload_, cached->map, request.range);
   ROWAN_CO_RETURN_IF_ERROR(*data);
   // A validated map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
   co_return ReadResponse{std::max(cached->version, request.floor), **std::move(data),
@@ -103,11 +115,6 @@ Task<Result<std::shared_ptr<FileReader::CachedMap>>> FileReader::ValidateMap(Val
     *map = {map->file_size, false, cached->map.extents};
   }
   co_return std::make_shared<CachedMap>(query.range, validated.version, std::move(*map), ticket);
-}
-
-// `cached` keeps the map alive.
-Task<Result<BufferList>> FileReader::ReadThroughMap(std::shared_ptr<const CachedMap> cached, ByteRange range) {
-  co_return co_await ReadFileRange(payload_, cached->map, range);
 }
 
 }  // namespace rowan

@@ -1,6 +1,7 @@
 // The gateway's read path. A cached map is only a guess that lets the payload fetch overlap validation: bytes are
 // returned only under a map that was validated after the read arrived (I5), and all come from that one map (I6).
-// A leased map needs no validation, nor does a snapshot's; such maps are fetched in larger pieces.
+// A leased map needs no validation, nor does a snapshot's; such maps are fetched in larger pieces. Other maps of short
+// reads are not cached.
 #pragma once
 
 #include <memory>
@@ -29,13 +30,13 @@ class FileReader {
   // The last two are the offset and the alignment of the range.
   using MapKey = std::tuple<View, InodeId, uint64_t, uint64_t>;
 
-  // kNotFound if an object of the map is gone.
+  // Both return kNotFound if an object of the map is gone.
+  Task<Result<ReadResponse>> ReadWithoutCache(Validator& validator, const ReadRequest& request);
   Task<Result<ReadResponse>> ReadOnce(Validator& validator, const ReadRequest& request, ByteRange map_range,
                                       MapKey key);
   // Returns `cached` itself if it is still current.
   Task<Result<std::shared_ptr<CachedMap>>> ValidateMap(Validator& validator, const ReadRequest& request,
                                                        ByteRange range, std::shared_ptr<CachedMap> cached);
-  Task<Result<BufferList>> ReadThroughMap(std::shared_ptr<const CachedMap> cached, ByteRange range);
 
   RangeReader& payload_;
   LruCache<MapKey, std::shared_ptr<CachedMap>> maps_;
