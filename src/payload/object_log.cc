@@ -175,7 +175,8 @@ struct ObjectLog::State {
     const uint64_t step = options.checkpoint_bytes / 16 + 1;
     if (bytes_since_checkpoint % step + size >= step) RequestMaintenance();
     bytes_since_checkpoint += size;
-    const Status status = co_await writer.Append(object, std::move(blocks), std::nullopt).Take();
+    const Status status =
+        co_await writer.Append(object, std::move(blocks), std::nullopt, kind == PutKind::kStandby).Take();
     if (status.ok()) co_return status;
     RequestMaintenance();
     ROWAN_CO_RETURN_IF_ERROR(GetStatus());

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "payload/block_checksums.h"
 #include "rpc/schema/topology.h"
 
 namespace rowan {
@@ -36,6 +37,11 @@ inline StoreList ListHolders(const PlacementGroup& group) {
     if (!ContainsStore(group.previous_stores, store)) holders.push_back(store);
   }
   return holders;
+}
+
+// The index of the store that all clients read `object` from, so that it takes only one page cache.
+inline size_t GetPreferredStoreIndex(const ObjectId& object, size_t store_count) {
+  return HashObjectId(object) % store_count;
 }
 
 }  // namespace rowan

@@ -21,12 +21,12 @@ ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options,
       health_(health),
       hedge_count_(context.runtime.metrics().GetValue("payload_hedged_reads_total")) {}
 
-// All clients prefer the same store for an object, so that it takes only one page cache.
 StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId& object) {
   StoreList holders = ListHolders(group);
   const size_t filled_count = group.previous_stores.empty() ? holders.size() : group.previous_stores.size();
   if (filled_count > 0) {
-    std::rotate(holders.begin(), holders.begin() + HashObjectId(object) % filled_count, holders.begin() + filled_count);
+    std::rotate(holders.begin(), holders.begin() + GetPreferredStoreIndex(object, filled_count),
+                holders.begin() + filled_count);
   }
   StoreList ordered;
   StoreList suspects;

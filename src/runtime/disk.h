@@ -13,6 +13,8 @@
 
 namespace rowan {
 
+inline constexpr size_t kPageBytes = 4096;
+
 enum class Durability : uint8_t { kBuffered, kSynced };
 
 // Operations may overlap; those on overlapping ranges are unordered.
@@ -24,6 +26,11 @@ class File {
   virtual Task<Result<Buffer>> Read(uint64_t offset, size_t length) = 0;
   // With kSynced, this write and all completed ones are durable on success. Returns kNoSpace on a full disk.
   virtual Task<Status> Write(uint64_t offset, BufferList data, Durability durability) = 0;
+  // As Write, for whole pages that will not be read soon: it bypasses the page cache if the file system can. No other
+  // write to the file may be in progress or unsynced.
+  virtual Task<Status> WriteUncached(uint64_t offset, BufferList data, Durability durability) {
+    return Write(offset, std::move(data), durability);
+  }
   // Makes completed writes durable. After a failure their state is unknown, and a retry proves nothing.
   virtual Task<Status> Sync() = 0;
   virtual Task<Status> Truncate(uint64_t size) = 0;

@@ -82,7 +82,10 @@ class StoreService {
       epoch_status = CheckEpoch(request);
     }
     ROWAN_CO_RETURN_IF_ERROR(epoch_status);
-    ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), PutKind::kNew));
+    const auto& stores = context_.FindGroup(request.object.placement_group)->stores;
+    const bool is_preferred = stores[GetPreferredStoreIndex(request.object, stores.size())] == context_.GetSelf();
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks),
+                                                             is_preferred ? PutKind::kNew : PutKind::kStandby));
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
     ++put_count_;

@@ -10,7 +10,7 @@ namespace {
 constexpr double kNewObjectFraction = 0.93;
 constexpr double kRepairFraction = 0.97;
 constexpr Duration kRecentPutHalfLife = 4s;
-constexpr size_t kMaxSpareSegments = 2;
+constexpr size_t kMinSpareSegmentLimit = 2;
 constexpr uint64_t kMinAllowedGarbage = 512 * kKiB;
 // Copying a segment must gain this fraction of it, and more than the padding of the copy.
 constexpr double kMinGainFraction = 0.02;
@@ -52,7 +52,7 @@ uint64_t LogCompactor::GetWritableBytes() const {
 }
 
 uint64_t LogCompactor::GetLiveBytesLimit(PutKind kind) const {
-  return ScaleBytes(GetWritableBytes(), kind == PutKind::kNew ? kNewObjectFraction : kRepairFraction);
+  return ScaleBytes(GetWritableBytes(), kind == PutKind::kRepair ? kRepairFraction : kNewObjectFraction);
 }
 
 bool LogCompactor::HasRoom(uint64_t size) const {
@@ -83,7 +83,7 @@ std::optional<SegmentNumber> LogCompactor::ChooseVictim(bool skips_active_segmen
 
 Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   const bool is_busy = recent_put_bytes_ >= GetSegmentBytes();
-  const bool keeps_spares = is_busy && !is_urgent && HasRoom(2 * kMaxSpareSegments * GetSegmentBytes());
+  const bool keeps_spares = is_busy && !is_urgent && HasRoom(2 * kMinSpareSegmentLimit * GetSegmentBytes());
   ROWAN_CO_ASSIGN_OR_RETURN(const bool has_released, co_await ReleaseEmptySegments(keeps_spares));
   if (has_released) co_return true;
 
@@ -117,10 +117,12 @@ Task<Result<bool>> LogCompactor::ReleaseEmptySegments(bool keeps_spares) {
   // the price is a rebuild of the index after a crash.
   const Status saved = index_.is_dirty() ? co_await index_.Checkpoint() : index_.status();
   if (!saved.ok() && saved.code != ErrorCode::kNoSpace) co_return saved;
+  // Collection frees about a second of puts at a time.
+  const size_t spare_limit = std::max<size_t>(kMinSpareSegmentLimit, recent_put_bytes_ / 3 / GetSegmentBytes());
   for (const SegmentNumber number : empty_segments) {
     const uint64_t size = segments_.segments().at(number).size;
     const bool has_usual_size = size >= GetSegmentBytes() / 2 && size <= GetSegmentBytes() + 2 * kMaxObjectBytes;
-    if (keeps_spares && has_usual_size && segments_.spares().size() < kMaxSpareSegments) {
+    if (keeps_spares && has_usual_size && segments_.spares().size() < spare_limit) {
       segments_.AddSpare(number);
       ++runtime_.metrics().GetValue("object_log_spare_segments_total");
     } else {

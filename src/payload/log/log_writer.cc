@@ -1,11 +1,13 @@
 #include "payload/log/log_writer.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace rowan {
 namespace {
 
-constexpr size_t kPageBytes = 4 * kKiB;
+uint64_t RoundUpToPage(uint64_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 }  // namespace
 
@@ -20,10 +22,11 @@ LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentS
   tasks_.Spawn(WriteBatches());
 }
 
-Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source) {
+Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
+                                 bool is_standby) {
   const LogRecord record{object, {.size = static_cast<uint32_t>(GetDecodedSize(blocks.size()))}};
   queued_bytes_ += record.location.GetRecordBytes();
-  queue_.push_back({record, std::move(blocks), source});
+  queue_.push_back({record, std::move(blocks), source, is_standby});
   record_queued_.NotifyAll();
   return queue_.back().result;
 }
@@ -63,11 +66,8 @@ std::vector<LogWriter::PendingRecord> LogWriter::TakeBatch() {
   std::vector<PendingRecord> batch;
   const uint64_t offset_limit = std::min(segment_bytes_, position_.offset + options_.max_batch_bytes);
   for (uint64_t offset = position_.offset; !queue_.empty() && (batch.empty() || offset < offset_limit);) {
-    ObjectLocation& location = batch.emplace_back(std::move(queue_.front())).record.location;
+    offset += batch.emplace_back(std::move(queue_.front())).record.location.GetRecordBytes();
     queue_.pop_front();
-    location.segment = position_.segment;
-    location.offset = static_cast<uint32_t>(offset);
-    offset += location.GetRecordBytes();
   }
   return batch;
 }
@@ -79,28 +79,58 @@ size_t LogWriter::GetPaddingSize(uint64_t end_offset, bool has_relocations) cons
   if (is_small && !has_relocations && end_offset > segments_.segments().at(position_.segment).size) {
     padded_end_offset = std::max(end_offset, std::min(end_offset + options_.zero_fill_bytes, segment_bytes_));
   }
-  return (padded_end_offset + kPageBytes - 1) / kPageBytes * kPageBytes - end_offset;
+  return RoundUpToPage(padded_end_offset) - end_offset;
 }
 
-Task<Status> LogWriter::WriteBatch(std::vector<PendingRecord>& batch) {
-  const Segment segment = segments_.segments().at(position_.segment);
-  Buffer headers = Buffer::Allocate(batch.size() * kRecordHeaderBytes);
-  BufferList data;
-  bool has_relocations = false;
-  for (size_t index = 0; index < batch.size(); ++index) {
-    Buffer header = headers.Slice(index * kRecordHeaderBytes, kRecordHeaderBytes);
-    EncodeRecordHeader(batch[index].record, segment.salt, header.mutable_span());
-    data.Append(std::move(header));
-    data.Append(std::move(batch[index].blocks));
-    has_relocations |= batch[index].source.has_value();
-  }
-  const uint64_t end_offset = position_.offset + data.size();
-  data.Append(zeros_.Slice(0, GetPaddingSize(end_offset, has_relocations)));
-  segments_.SetSize(position_.segment, std::max(segment.size, position_.offset + data.size()));
-  ++flush_count_;
-  written_bytes_ += data.size();
+// Moves the records that bypass the page cache to the front, and returns their count.
+size_t LogWriter::PartitionUncached(std::vector<PendingRecord>& batch) const {
+  uint64_t standby_bytes = 0;
+  for (const PendingRecord& pending : batch) standby_bytes += pending.is_standby ? pending.blocks.size() : 0;
+  if (standby_bytes < options_.min_uncached_write_bytes) return 0;
+  return batch.size() - std::ranges::partition(batch, &PendingRecord::is_standby).size();
+}
 
-  const Status status = co_await file_->Write(position_.offset, std::move(data), Durability::kSynced);
+// Also sets the locations of `records`, back to back from `offset`.
+BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, uint64_t offset) const {
+  const uint64_t salt = segments_.segments().at(position_.segment).salt;
+  const Buffer headers = Buffer::Allocate(records.size() * kRecordHeaderBytes);
+  BufferList data;
+  for (size_t index = 0; index < records.size(); ++index) {
+    LogRecord& record = records[index].record;
+    record.location.segment = position_.segment;
+    record.location.offset = static_cast<uint32_t>(offset + data.size());
+    Buffer header = headers.Slice(index * kRecordHeaderBytes, kRecordHeaderBytes);
+    EncodeRecordHeader(record, salt, header.mutable_span());
+    data.Append(std::move(header));
+    data.Append(std::move(records[index].blocks));
+  }
+  return data;
+}
+
+// The uncached records take whole pages of their own. A scan skips the gaps, as it does any bytes without a header.
+Task<Status> LogWriter::WriteBatch(std::vector<PendingRecord>& batch) {
+  const size_t uncached_count = PartitionUncached(batch);
+  const uint64_t uncached_offset = uncached_count > 0 ? RoundUpToPage(position_.offset) : position_.offset;
+  BufferList uncached = EncodeRecords(std::span(batch).first(uncached_count), uncached_offset);
+  uncached.Append(zeros_.Slice(0, RoundUpToPage(uncached.size()) - uncached.size()));
+  const uint64_t cached_offset = uncached_offset + uncached.size();
+  BufferList cached = EncodeRecords(std::span(batch).subspan(uncached_count), cached_offset);
+  const uint64_t end_offset = cached_offset + cached.size();
+  const bool has_relocations =
+      std::ranges::any_of(batch, [](const auto& pending) { return pending.source.has_value(); });
+  if (!cached.empty()) cached.Append(zeros_.Slice(0, GetPaddingSize(end_offset, has_relocations)));
+  segments_.SetSize(position_.segment,
+                    std::max(segments_.segments().at(position_.segment).size, cached_offset + cached.size()));
+  ++flush_count_;
+  written_bytes_ += uncached.size() + cached.size();
+
+  Status status;
+  if (!uncached.empty()) {
+    status = co_await file_->WriteUncached(uncached_offset, std::move(uncached),
+                                           cached.empty() ? Durability::kSynced : Durability::kBuffered);
+  }
+  if (status.ok() && !cached.empty())
+    status = co_await file_->Write(cached_offset, std::move(cached), Durability::kSynced);
   if (status.ok()) {
     position_.offset = end_offset;
     co_return status;

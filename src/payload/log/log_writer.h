@@ -15,7 +15,8 @@ class LogWriter {
   LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index);
 
   // With `source`, a relocation: it takes effect only if the object is still there when the copy is durable.
-  Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source);
+  Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
+                        bool is_standby = false);
   // Closes the active segment, and starts no batch while the permit lasts.
   Task<Semaphore::Permit> Suspend();
   // True for the active segment, and for one that is being created.
@@ -30,6 +31,7 @@ class LogWriter {
     LogRecord record;
     Buffer blocks;
     std::optional<ObjectLocation> source;
+    bool is_standby = false;
     Future<Status> result;
   };
 
@@ -38,6 +40,8 @@ class LogWriter {
   void CloseSegment();
   std::vector<PendingRecord> TakeBatch();
   Task<Status> WriteBatch(std::vector<PendingRecord>& batch);
+  size_t PartitionUncached(std::vector<PendingRecord>& batch) const;
+  BufferList EncodeRecords(std::span<PendingRecord> records, uint64_t offset) const;
   size_t GetPaddingSize(uint64_t end_offset, bool has_relocations) const;
   void CompleteBatch(std::span<const PendingRecord> batch, Status status);
 

@@ -1,17 +1,21 @@
 #include "runtime/posix/posix_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <atomic>
 #include <cerrno>
 #include <climits>
+#include <cstdlib>
 
 namespace rowan {
 namespace {
 
 // A longer copy would delay the loop by more than the hop to a worker costs.
 constexpr size_t kMaxInlineReadSize = 2 * kMiB;
+// Several device requests in parallel, from a buffer that the allocator reuses.
+constexpr size_t kMaxDirectWriteSize = 6 * kMiB;
 
 // The blocking calls on one descriptor, shared with the jobs that may outlive the File. Thread-safe.
 class OpenFile {
@@ -62,6 +66,24 @@ class OpenFile {
     return {};
   }
 
+  // Whatever direct I/O does not write, for any reason, is left to Write, which reports the errors.
+  Status WriteUncached(uint64_t offset, BufferList data) const {
+    const FileDescriptor direct(
+        open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+    const size_t capacity = std::min(data.size() / kPageBytes * kPageBytes, kMaxDirectWriteSize);
+    const std::unique_ptr<char, decltype(&std::free)> pages(
+        static_cast<char*>(std::aligned_alloc(kPageBytes, capacity)), std::free);
+    while (direct.is_valid() && pages != nullptr && !data.empty()) {
+      const size_t size = std::min(data.size(), capacity);
+      data.Slice(0, size).CopyTo({pages.get(), size});
+      const ssize_t count = pwrite(direct.get(), pages.get(), size, static_cast<off_t>(offset));
+      if (count <= 0) break;
+      offset += count;
+      data = data.Slice(count, data.size() - count);
+    }
+    return Write(offset, std::move(data));
+  }
+
   // Linux reports a writeback error to only one of the fdatasync calls on a descriptor. So they run one at a time and
   // an error is permanent. One call serves every request that arrived before it began.
   Status Sync() {
@@ -110,10 +132,11 @@ class PosixFile final : public File {
   }
 
   Task<Status> Write(uint64_t offset, BufferList data, Durability durability) override {
-    return workers_.writers.Run([file = file_, offset, data = std::move(data), durability]() mutable {
-      const Status written = file->Write(offset, std::move(data));
-      return written.ok() && durability == Durability::kSynced ? file->Sync() : written;
-    });
+    return RunWrite(&OpenFile::Write, offset, std::move(data), durability);
+  }
+
+  Task<Status> WriteUncached(uint64_t offset, BufferList data, Durability durability) override {
+    return RunWrite(&OpenFile::WriteUncached, offset, std::move(data), durability);
   }
 
   Task<Status> Sync() override {
@@ -127,6 +150,14 @@ class PosixFile final : public File {
   uint64_t GetSize() const override { return file_->GetAttributes().st_size; }
 
  private:
+  Task<Status> RunWrite(Status (OpenFile::*write)(uint64_t, BufferList) const, uint64_t offset, BufferList data,
+                        Durability durability) {
+    return workers_.writers.Run([file = file_, write, offset, data = std::move(data), durability]() mutable {
+      const Status written = std::invoke(write, file, offset, std::move(data));
+      return written.ok() && durability == Durability::kSynced ? file->Sync() : written;
+    });
+  }
+
   static Task<Result<Buffer>> ReadRange(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
                                         size_t length) {
     Buffer buffer = Buffer::Allocate(length);

@@ -39,6 +39,17 @@ TEST_F(DiskTest, ReadsCachedUncachedAndPartlyCachedRanges) {
   EXPECT_TRUE(RunTask(file->Read(0, SIZE_MAX))->view() == content);
 }
 
+TEST_F(DiskTest, AnUncachedWriteReplacesCachedPages) {
+  const auto file = CreateFile("file");
+  ASSERT_EQ(RunTask(file->Write(0, Buffer::AllocateZeroed(8 * kMiB), Durability::kSynced)), Status());
+  // The last two are not whole pages, which only the buffered fallback can write.
+  for (const auto& [offset, size] : {std::pair<size_t, size_t>{kPageBytes, 9 * kMiB}, {7, kMiB}, {0, 100}}) {
+    const Buffer content = Buffer::Copy(GenerateBytes(size));
+    ASSERT_EQ(RunTask(file->WriteUncached(offset, content, Durability::kSynced)), Status());
+    EXPECT_TRUE(*RunTask(file->Read(offset, size)) == content);
+  }
+}
+
 TEST_F(DiskTest, ManyUncachedReadsCompleteOrAreCancelled) {
   constexpr size_t kReadSize = 8 * kKiB;
   const Buffer content = Buffer::Copy(GenerateBytes(2000 * kReadSize));
