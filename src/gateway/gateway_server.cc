@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
+constexpr size_t kMaxCachedFileWriteBytes = 64 * kKiB;
 
 Access GetRequiredAccess(const Operation& operation) {
   const bool changes_files = std::visit(Overloaded{
@@ -71,6 +72,17 @@ struct GatewayServer::State {
     return &links.try_emplace(volume.group, context, volume.group, options).first->second;
   }
 
+  // A block volume is read by the host that wrote it. A large write to a file is read through other gateways.
+  ObjectPacker& GetPacker(ShardLink& link, VolumeId volume_id) {
+    const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id);
+    const size_t max_cached_write_bytes =
+        volume != nullptr && volume->is_block ? kMaxIoBytes : kMaxCachedFileWriteBytes;
+    return link.packers
+        .try_emplace(volume_id, context.runtime, payload, link.attachment, volume_id, max_cached_write_bytes,
+                     options.packing)
+        .first->second;
+  }
+
   template <typename T>
   Result<T> ForgetIfMoved(VolumeId volume, Result<T> result) {
     if (result.code() == ErrorCode::kVolumeMoved) context.cluster.ForgetVolume(volume);
@@ -125,10 +137,7 @@ struct GatewayServer::State {
       }
       // Under another generation the payload stays empty: the shard can only deduplicate or refuse the write.
       if (request.generation && request.generation == link->attachment.generation()) {
-        ObjectPacker& packer =
-            link->packers.try_emplace(volume, context.runtime, payload, link->attachment, volume, options.packing)
-                .first->second;
-        ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await packer.Store(std::move(request.data)));
+        ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await GetPacker(*link, volume).Store(std::move(request.data)));
       }
       write->payload = packed.payload;
     }

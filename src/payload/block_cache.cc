@@ -1,63 +1,75 @@
 #include "payload/block_cache.h"
 
+#include <algorithm>
+
 #include "payload/block_checksums.h"
 
 namespace rowan {
 
-BlockCache::Key BlockCache::MakeKey(const ObjectId& object, uint32_t end_offset) {
-  return {object.sequence, object.generation.value(), object.volume.value(), end_offset};
-}
-
-size_t BlockCache::GetCost(const Run& run) { return run.data->size() + sizeof(Run) + 2 * sizeof(Key); }
+size_t BlockCache::GetCost(const Run& run) { return run.data->size() + sizeof(Run) + 2 * sizeof(ObjectId); }
 
 std::pair<std::shared_ptr<BlockCache::Run>, bool> BlockCache::FindOrReserve(const ObjectRange& range) {
   const uint32_t begin = range.offset - range.offset % kChecksumBlockBytes;
   uint32_t end =
       std::min<uint32_t>(CountBlocks(range.offset + range.length) * kChecksumBlockBytes, begin + kMaxRunBytes);
-  const auto next = runs_.upper_bound(MakeKey(range.object, range.offset));
-  if (next != runs_.end() && next->first == MakeKey(range.object, next->first.end_offset)) {
-    Run& run = *next->second;
+  auto& runs = runs_[range.object];
+  const auto next = std::ranges::upper_bound(runs, range.offset, {}, &RunReference::end_offset);
+  // A run that ends this far on cannot overlap, which saves a cache miss on its header.
+  if (next != runs.end() && next->end_offset < end + kMaxRunBytes) {
+    Run& run = *next->run;
     if (run.range.offset <= range.offset) {
       if (!run.is_pending) Protect(run);
-      return {next->second, false};
+      return {next->run, false};
     }
     end = std::min(end, run.range.offset);
   }
   auto run = std::make_shared<Run>();
   run->range = {range.object, begin, end - begin};
-  runs_.emplace_hint(next, MakeKey(range.object, end), run);
+  runs.insert(next, {end, run});
   return {std::move(run), true};
 }
 
-void BlockCache::Complete(const std::shared_ptr<Run>& run, Result<Buffer> data) {
+void BlockCache::Complete(const std::shared_ptr<Run>& run, Result<Buffer> data, bool is_write) {
   run->data = std::move(data);
   run->is_pending = false;
   run->completed.NotifyAll();
   if (!run->data.ok()) return Erase(*run);
-  unprotected_runs_.push_back(*run);
-  size_bytes_ += GetCost(*run);
-  while (size_bytes_ > capacity_bytes_) {
-    Run& victim = unprotected_runs_.front();
-    victim.unlink();
-    size_bytes_ -= GetCost(victim);
-    Erase(victim);
+  MoveToSegment(*run,
+                !is_write && run->data->size() >= kMinStreamedRunBytes ? Segment::kStreamed : Segment::kUnprotected);
+  while (GetQueue(Segment::kStreamed).size_bytes > std::min(kMaxStreamedBytes, capacity_bytes_ / 4)) {
+    EvictOldest(Segment::kStreamed);
   }
+  // The other two segments together never exceed the capacity.
+  while (size_bytes() > capacity_bytes_) EvictOldest(Segment::kUnprotected);
+}
+
+void BlockCache::MoveToSegment(Run& run, Segment segment) {
+  if (run.is_linked()) GetQueue(run.segment).size_bytes -= GetCost(run);
+  run.unlink();
+  run.segment = segment;
+  GetQueue(segment).runs.push_back(run);
+  GetQueue(segment).size_bytes += GetCost(run);
 }
 
 void BlockCache::Protect(Run& run) {
-  run.unlink();
-  protected_runs_.push_back(run);
-  if (std::exchange(run.is_protected, true)) return;
-  protected_bytes_ += GetCost(run);
-  while (protected_bytes_ > capacity_bytes_ / 4 * 3) {
-    Run& demoted = protected_runs_.front();
-    demoted.unlink();
-    demoted.is_protected = false;
-    protected_bytes_ -= GetCost(demoted);
-    unprotected_runs_.push_back(demoted);
+  MoveToSegment(run, Segment::kProtected);
+  for (Queue& queue = GetQueue(Segment::kProtected); queue.size_bytes > capacity_bytes_ / 4 * 3;) {
+    MoveToSegment(queue.runs.front(), Segment::kUnprotected);
   }
 }
 
-void BlockCache::Erase(const Run& run) { runs_.erase(MakeKey(run.range.object, run.range.offset + run.range.length)); }
+void BlockCache::EvictOldest(Segment segment) {
+  Run& victim = GetQueue(segment).runs.front();
+  victim.unlink();
+  GetQueue(segment).size_bytes -= GetCost(victim);
+  Erase(victim);
+}
+
+void BlockCache::Erase(const Run& run) {
+  const auto object = runs_.find(run.range.object);
+  auto& runs = object->second;
+  runs.erase(std::ranges::upper_bound(runs, run.range.offset, {}, &RunReference::end_offset));
+  if (runs.empty()) runs_.erase(object);
+}
 
 }  // namespace rowan

@@ -2,10 +2,14 @@
 // concurrent misses share it, and it owns its allocation, so that it pins no network frame.
 //
 // Eviction is segmented LRU: a run is protected once it has been hit, so a scan displaces only unprotected runs.
+// Large fetched runs wait for that hit in a short queue of their own, so that a stream reuses the same memory instead
+// of faulting in the whole cache (journal/page-faults.md).
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <memory>
 
@@ -20,11 +24,16 @@ class BlockCache {
  public:
   static constexpr uint32_t kMaxRunBytes = 256 * kKiB;
 
+  static constexpr uint32_t kMinStreamedRunBytes = 128 * kKiB;
+  static constexpr size_t kMaxStreamedBytes = 64 * kMiB;
+
+  enum class Segment : uint8_t { kStreamed, kUnprotected, kProtected };
+
   struct Run : internal::ListHook {
     // Whole blocks. `data` is shorter if the object ends first.
     ObjectRange range;
     bool is_pending = true;
-    bool is_protected = false;
+    Segment segment = Segment::kUnprotected;
     Result<Buffer> data;
     WaitQueue completed;
   };
@@ -34,32 +43,33 @@ class BlockCache {
   // The run that contains the first byte of `range`, and whether it is new. A new run is pending and covers as much of
   // `range` as it can; the caller must pass it to Complete.
   std::pair<std::shared_ptr<Run>, bool> FindOrReserve(const ObjectRange& range);
-  // Wakes the run's waiters. A run that failed leaves the cache.
-  void Complete(const std::shared_ptr<Run>& run, Result<Buffer> data);
+  // Wakes the run's waiters. A run that failed leaves the cache. A write that is cached is not part of a stream.
+  void Complete(const std::shared_ptr<Run>& run, Result<Buffer> data, bool is_write = false);
 
-  size_t size_bytes() const { return size_bytes_; }
+  size_t size_bytes() const { return queues_[0].size_bytes + queues_[1].size_bytes + queues_[2].size_bytes; }
 
  private:
-  struct Key {
-    uint64_t sequence;
-    uint64_t generation;
-    uint64_t volume;
+  struct RunReference {
     uint32_t end_offset;
-    auto operator<=>(const Key&) const = default;
+    std::shared_ptr<Run> run;
+  };
+  struct Queue {
+    // Starts with the least recently used run.
+    internal::IntrusiveList<Run> runs;
+    size_t size_bytes = 0;
   };
 
-  static Key MakeKey(const ObjectId& object, uint32_t end_offset);
   static size_t GetCost(const Run& run);
+  Queue& GetQueue(Segment segment) { return queues_[static_cast<size_t>(segment)]; }
+  void MoveToSegment(Run& run, Segment segment);
   void Protect(Run& run);
+  void EvictOldest(Segment segment);
   void Erase(const Run& run);
 
   size_t capacity_bytes_;
-  size_t size_bytes_ = 0;
-  size_t protected_bytes_ = 0;
-  // Both start with the least recently used run.
-  internal::IntrusiveList<Run> unprotected_runs_;
-  internal::IntrusiveList<Run> protected_runs_;
-  absl::btree_map<Key, std::shared_ptr<Run>> runs_;
+  std::array<Queue, 3> queues_;
+  // Sorted by offset.
+  absl::flat_hash_map<ObjectId, absl::InlinedVector<RunReference, 1>> runs_;
 };
 
 }  // namespace rowan

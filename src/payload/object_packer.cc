@@ -8,11 +8,12 @@ constexpr size_t kMaxPutAttempts = 3;
 }  // namespace
 
 ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-                           BatcherOptions options)
+                           size_t max_cached_write_bytes, BatcherOptions options)
     : runtime_(runtime),
       payload_client_(payload_client),
       attachment_(attachment),
       volume_(volume),
+      max_cached_write_bytes_(max_cached_write_bytes),
       objects_(runtime, options, std::bind_front(&ObjectPacker::StoreObject, this)) {}
 
 Task<Result<PackedData>> ObjectPacker::Store(BufferList data) {
@@ -33,6 +34,7 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
     reservation = co_await PutUnderFreshId(data);
   }
   ROWAN_CO_RETURN_IF_ERROR(reservation);
+  if (data.size() <= pieces.size() * max_cached_write_bytes_) payload_client_.CacheObject(**reservation, data);
 
   std::vector<Result<PackedData>> results;
   results.reserve(pieces.size());

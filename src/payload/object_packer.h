@@ -16,8 +16,9 @@ inline constexpr BatcherOptions kDefaultPackingOptions{.max_in_flight = 8, .max_
 
 class ObjectPacker {
  public:
+  // An object is cached if its pieces have at most `max_cached_write_bytes` on average.
   ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-               BatcherOptions options = kDefaultPackingOptions);
+               size_t max_cached_write_bytes = 0, BatcherOptions options = kDefaultPackingOptions);
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);
@@ -30,6 +31,7 @@ class ObjectPacker {
   PayloadClient& payload_client_;
   Attachment& attachment_;
   VolumeId volume_;
+  size_t max_cached_write_bytes_;
   Batcher<BufferList, Result<PackedData>> objects_;
 };
 

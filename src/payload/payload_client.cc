@@ -62,18 +62,6 @@ struct PayloadClient::State {
     }
   }
 
-  void InsertObject(const ObjectId& object, const BufferList& data) {
-    for (ObjectRange range{object, 0, static_cast<uint32_t>(data.size())}; range.length > 0;) {
-      const auto [run, is_new] = cache.FindOrReserve(range);
-      if (is_new) {
-        Buffer copy = Buffer::Allocate(std::min(run->range.length, range.length));
-        data.Slice(range.offset, copy.size()).CopyTo(copy.mutable_span());
-        cache.Complete(run, std::move(copy));
-      }
-      range = SkipRun(range, *run);
-    }
-  }
-
   Task<Status> DeleteCopies(NodeId store, std::span<const ObjectId> objects) {
     while (!objects.empty() && health.IsResponsive(store)) {
       const std::span<const ObjectId> page = objects.first(std::min(objects.size(), kMaxStoreListSize));
@@ -113,9 +101,19 @@ Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data) {
     co_return MakeError(ErrorCode::kInvalidArgument, "object {} has {} bytes; expected 1 to {}", object, data.size(),
                         kMaxObjectBytes);
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await state_->writer.Put(object, EncodeBlocks(object, data)));
-  state_->InsertObject(object, data);
-  co_return Status();
+  co_return co_await state_->writer.Put(object, EncodeBlocks(object, data));
+}
+
+void PayloadClient::CacheObject(const ObjectId& object, const BufferList& data) {
+  for (ObjectRange range{object, 0, static_cast<uint32_t>(data.size())}; range.length > 0;) {
+    const auto [run, is_new] = state_->cache.FindOrReserve(range);
+    if (is_new) {
+      Buffer copy = Buffer::Allocate(std::min(run->range.length, range.length));
+      data.Slice(range.offset, copy.size()).CopyTo(copy.mutable_span());
+      state_->cache.Complete(run, std::move(copy), /*is_write=*/true);
+    }
+    range = SkipRun(range, *run);
+  }
 }
 
 Task<Result<BufferList>> PayloadClient::ReadRange(ObjectRange range) {

@@ -43,6 +43,8 @@ class PayloadClient : public RangeReader {
   // Succeeds once two stores have made the object durable (I2); the third copy continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data);
+  // Copies an object that has been put into the cache.
+  void CacheObject(const ObjectId& object, const BufferList& data);
   // Verifies checksums, hedges, and reports bad copies for repair (I9). kNotFound if every store lacks the object, and
   // kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;

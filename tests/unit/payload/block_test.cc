@@ -48,6 +48,20 @@ TEST(BlockCacheTest, AScanDoesNotEvictWhatWasHit) {
   for (uint64_t sequence = 0; sequence < 100; ++sequence) EXPECT_TRUE(AccessBlock(cache, sequence));
 }
 
+TEST(BlockCacheTest, AStreamTakesOnlyAQuarterOfTheCapacity) {
+  BlockCache cache(8 * kMiB);
+  const auto access_run = [&](uint64_t sequence) {
+    const auto [run, is_new] = cache.FindOrReserve({MakeObjectId(sequence), 0, BlockCache::kMaxRunBytes});
+    if (is_new) cache.Complete(run, Buffer::AllocateZeroed(BlockCache::kMaxRunBytes));
+    return !is_new;
+  };
+  for (uint64_t sequence = 0; sequence < 100; ++sequence) EXPECT_FALSE(access_run(sequence));
+  EXPECT_LE(cache.size_bytes(), 2 * kMiB);
+  EXPECT_TRUE(access_run(99));
+  for (uint64_t sequence = 100; sequence < 200; ++sequence) EXPECT_FALSE(access_run(sequence));
+  EXPECT_TRUE(access_run(99));
+}
+
 TEST(BlockCacheTest, DoesNotKeepAFailure) {
   BlockCache cache(kMiB);
   cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).first, MakeError(ErrorCode::kUnavailable));

@@ -29,10 +29,11 @@ TEST_P(PayloadClientTest, ReadsAnyRangeThroughASmallCache) {
   EXPECT_EQ(simulator_.Run(client_->ReadRange({MakeObjectId(99), 0, 1})).code(), ErrorCode::kNotFound);
 }
 
-TEST_P(PayloadClientTest, PutFillsTheCache) {
+TEST_P(PayloadClientTest, ReadsCachedObjectsWithoutAStore) {
   payload_options_.cache_bytes = 8 * kMiB;
   StartCluster();
   PutObjects(3, 700000);
+  for (const auto& [object, size] : sizes_) client_->CacheObject(object, MakeObjectData(object, size));
   ExpectAllReadable();
   EXPECT_EQ(CountStoreReads(), 0);
 }
