@@ -49,8 +49,9 @@ add_layer(node DEPENDS gateway meta site store LIBRARIES PkgConfig::toml)
 
 add_layer(fuse DEPENDS client LIBRARIES PkgConfig::fuse)
 add_layer(nbd DEPENDS client)
+add_layer(transfer DEPENDS client)
 add_layer(bench DEPENDS client LIBRARIES nlohmann_json::nlohmann_json PkgConfig::nbd)
-add_layer(cli DEPENDS bench fuse nbd node LIBRARIES CLI11::CLI11)
+add_layer(cli DEPENDS bench fuse nbd node transfer LIBRARIES CLI11::CLI11)
 
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)

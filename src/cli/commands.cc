@@ -12,6 +12,9 @@ Command CreateRootCommand() {
   AddSnapshotCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);
+  AddTransferCommands(root);
+  AddFsckCommand(root);
+  AddGcCommand(root);
   AddNodeCommands(root);
   AddGatewayCommands(root);
   AddAccessCommands(root);

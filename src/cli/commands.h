@@ -11,13 +11,16 @@ void AddAccessCommands(Command& root);
 void AddBenchCommands(Command& root);
 void AddClusterCommands(Command& root);
 void AddDiffCommands(Command& root);
+void AddFsckCommand(Command& root);
 void AddGatewayCommands(Command& root);
+void AddGcCommand(Command& root);
 void AddMountCommands(Command& root);
 void AddNodeCommands(Command& root);
 void AddReleaseCommands(Command& root);
 void AddServeCommand(Command& root);
 void AddSnapshotCommands(Command& root);
 void AddStatusCommand(Command& root);
+void AddTransferCommands(Command& root);
 void AddVolumeCommands(Command& root);
 
 }  // namespace rowan

@@ -21,16 +21,6 @@ constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
 
 }  // namespace
 
-timespec ConvertToTimespec(WallTime time) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {.tv_sec = seconds.count(), .tv_nsec = (time - seconds).count()};
-}
-
-WallTime ConvertToWallTime(const timespec& time) {
-  constexpr int64_t kMaxSeconds = WallTime::max() / 1s - 1;
-  return std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds)) + WallTime(time.tv_nsec);
-}
-
 struct stat ConvertToStat(const Attributes& attributes, fuse_ino_t node) {
   struct stat status{};
   status.st_ino = node;

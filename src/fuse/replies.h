@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/status.h"
+#include "base/timespec.h"
 #include "rpc/schema/query.h"
 
 namespace rowan {
@@ -15,9 +16,6 @@ namespace rowan {
 // In seconds: a century.
 inline constexpr double kUnlimitedCacheTimeout = 100 * 365.0 * 24 * 3600;
 
-timespec ConvertToTimespec(WallTime time);
-// Clamps to the range of WallTime, the years 1678 to 2262.
-WallTime ConvertToWallTime(const timespec& time);
 struct stat ConvertToStat(const Attributes& attributes, fuse_ino_t node);
 fuse_entry_param MakeEntry(const Attributes& attributes, fuse_ino_t node, double cache_timeout);
 

@@ -1,0 +1,193 @@
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/object_checker.h"
+#include "cli/output.h"
+#include "rpc/schema/catalog.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxListedFiles = 1000;
+
+struct FsckArguments {
+  std::vector<std::string> volume_names;
+  bool is_quick = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("[VOLUME]", volume_names, "The volumes to check (default: all)");
+    command.AddFlag("--quick", is_quick, "Check that the copies exist, without verifying their checksums");
+  }
+};
+
+Task<Result<bool>> UsesAnyObject(ViewReader& reader, InodeId inode, const std::set<ObjectId>& objects) {
+  for (uint64_t offset = 0;;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
+                              co_await reader.Ask(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
+    for (const ByteRange& range : data.ranges) {
+      for (uint64_t start = range.offset; start < range.offset + range.length; start += 2 * kMaxIoBytes) {
+        ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
+                                  co_await reader.Ask(GetExtentsQuery{inode, {start, 2 * kMaxIoBytes}}));
+        if (std::ranges::any_of(map.extents,
+                                [&](const Extent& item) { return objects.contains(item.source.object); })) {
+          co_return true;
+        }
+      }
+    }
+    if (data.end_offset >= data.file_size) co_return false;
+    offset = data.end_offset;
+  }
+}
+
+// Appends the paths of the files at or below `path` that use one of `objects`.
+Task<Status> FindAffectedFiles(ViewReader& reader, std::string path, Attributes attributes,
+                               const std::set<ObjectId>& objects, std::vector<std::string>& paths) {
+  if (S_ISREG(attributes.mode)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_affected, co_await UsesAnyObject(reader, attributes.inode, objects));
+    if (is_affected && paths.size() < kMaxListedFiles) paths.push_back(std::move(path));
+    co_return Status();
+  }
+  for (uint64_t cookie = 0; S_ISDIR(attributes.mode) && paths.size() < kMaxListedFiles;) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                              co_await reader.Ask(ReadDirectoryQuery{attributes.inode, cookie}));
+    std::vector<Task<Status>> file_searches;
+    std::vector<Status> results;
+    for (const DirectoryEntry& entry : page.entries) {
+      cookie = entry.cookie;
+      Task<Status> search = FindAffectedFiles(reader, path + "/" + entry.name, entry.attributes, objects, paths);
+      // One directory at a time bounds the requests in flight.
+      S_ISDIR(entry.attributes.mode) ? results.push_back(co_await search) : file_searches.push_back(std::move(search));
+    }
+    std::ranges::move(co_await RunAll(std::move(file_searches)), std::back_inserter(results));
+    for (const Status& status : results) {
+      if (!status.ok() && status.code != ErrorCode::kStale) co_return status;
+    }
+    if (page.is_last) break;
+  }
+  co_return Status();
+}
+
+Status ListAffectedFiles(AdminSession& session, const VolumeInfo& volume, const std::set<ObjectId>& objects,
+                         std::vector<std::string>& paths) {
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session.GetGatewayPool());
+  ViewReader reader(*pool, {volume.id});
+  ROWAN_ASSIGN_OR_RETURN(const Attributes root, session.runtime().Run(reader.Ask(GetAttributesQuery{kRootInode})));
+  return session.runtime().Run(
+      FindAffectedFiles(reader, volume.name + (volume.is_block ? "" : ":"), root, objects, paths));
+}
+
+Result<std::vector<VolumeInfo>> SelectVolumes(AdminSession& session, const std::vector<std::string>& names) {
+  std::vector<VolumeInfo> volumes;
+  for (const std::string& name : names) {
+    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), session.FindVolume(name));
+  }
+  if (!names.empty()) return volumes;
+  ROWAN_ASSIGN_OR_RETURN(const auto overviews, session.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  for (const VolumeOverview& overview : overviews) volumes.push_back(overview.info);
+  return volumes;
+}
+
+Json ConvertToJson(const VolumeCheckReport& report) {
+  return {{"object_count", report.object_count},
+          {"object_bytes", report.object_bytes},
+          {"lost_object_count", report.lost_object_count},
+          {"unreachable_object_count", report.unreachable_object_count},
+          {"under_replicated_object_count", report.under_replicated_object_count},
+          {"damaged_copy_count", report.damaged_copy_count}};
+}
+
+struct FsckReport {
+  VolumeCheckReport total;
+  Json volumes = Json::array();
+  Table table{{"VOLUME", "OBJECTS", "SIZE", "LOST", "UNREACHABLE", "UNDER-REPLICATED", "DAMAGED COPIES"}};
+  std::vector<std::string> affected_files;
+  std::vector<std::string> problems;
+  Status first_failure;
+
+  void AddVolume(const std::string& name, const VolumeCheckReport& report) {
+    total.object_count += report.object_count;
+    total.object_bytes += report.object_bytes;
+    total.lost_object_count += report.lost_object_count;
+    total.unreachable_object_count += report.unreachable_object_count;
+    total.under_replicated_object_count += report.under_replicated_object_count;
+    total.damaged_copy_count += report.damaged_copy_count;
+    volumes.push_back({{"name", name}});
+    volumes.back().update(ConvertToJson(report));
+    table.push_back({name, std::to_string(report.object_count), FormatSize(report.object_bytes),
+                     std::to_string(report.lost_object_count), std::to_string(report.unreachable_object_count),
+                     std::to_string(report.under_replicated_object_count), std::to_string(report.damaged_copy_count)});
+  }
+
+  Status GetVerdict() const {
+    if (total.lost_object_count > 0) {
+      return MakeError(ErrorCode::kCorrupt, "{} objects have no intact copy; restore the affected files from a backup",
+                       total.lost_object_count);
+    }
+    if (total.unreachable_object_count > 0) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "{} objects have no intact copy on the stores that answered; start the others and check again",
+                       total.unreachable_object_count);
+    }
+    return first_failure;
+  }
+
+  void Print(const GlobalOptions& options) const {
+    Json json = ConvertToJson(total);
+    json.update({{"affected_files", affected_files}, {"problems", problems}, {"volumes", volumes}});
+    std::vector<std::string> lines{FormatTable(table)};
+    for (const std::string& path : affected_files) lines.push_back(fmt::format("Lost data in {:?}", path));
+    lines.insert(lines.end(), problems.begin(), problems.end());
+    if (GetVerdict().ok()) {
+      lines.emplace_back(total.under_replicated_object_count > 0
+                             ? "No data is lost. The stores restore missing copies by themselves; see `rowan status`."
+                             : "No data is lost, and every object has all its copies.");
+    }
+    PrintResult(options, json, fmt::to_string(fmt::join(lines, "\n")));
+  }
+};
+
+void CheckVolume(AdminSession& session, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+  ProgressLine progress_line;
+  const Result<VolumeCheckReport> result = checker.CheckVolume(volume, [&](const VolumeCheckReport& partial) {
+    progress_line.Update(fmt::format("Checking {}: {} objects, {}", volume.name, partial.object_count,
+                                     FormatSize(partial.object_bytes)));
+  });
+  if (!result.ok()) {
+    // A volume may be purged during the check.
+    const auto location = session.CallCatalog(LocateVolumeRequest{volume.id});
+    if (location.ok() && !*location) return;
+    const Status failure = MakeError(result.code(), "volume {:?} was not checked: {}", volume.name, result.status());
+    report.problems.push_back(failure.message);
+    if (report.first_failure.ok()) report.first_failure = failure;
+    return;
+  }
+  report.AddVolume(volume.name, *result);
+  if (result->lost_objects.empty()) return;
+  const Status status = ListAffectedFiles(session, volume, result->lost_objects, report.affected_files);
+  if (!status.ok()) report.problems.push_back(fmt::format("cannot list the files of {:?}: {}", volume.name, status));
+}
+
+Status RunFsck(const GlobalOptions& options, const FsckArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, SelectVolumes(*session, arguments.volume_names));
+  ObjectChecker checker(*session, /*verifies_checksums=*/!arguments.is_quick);
+  FsckReport report;
+  for (const VolumeInfo& volume : volumes) CheckVolume(*session, checker, volume, report);
+  for (const auto& [name, failure] : checker.store_failures()) {
+    report.problems.push_back(fmt::format("{} did not answer: {}", name, failure));
+  }
+  std::ranges::sort(report.affected_files);
+  report.Print(options);
+  return report.GetVerdict();
+}
+
+}  // namespace
+
+void AddFsckCommand(Command& root) {
+  root.AddCommand("fsck", "Check that the stores have intact copies of all data", RunFsck);
+}
+
+}  // namespace rowan

@@ -1,0 +1,69 @@
+// Compares the objects that a volume's maps reference with the copies on the stores.
+//
+// Writes, collection and repair continue meanwhile. So an object is reported only if repeated inspections agree, its
+// placement group did not change during the last one, and its shard still references it afterwards.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cli/admin_session.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+
+struct VolumeCheckReport {
+  uint64_t object_count = 0;
+  uint64_t object_bytes = 0;
+  // Has an intact copy, but not on every store of its placement group.
+  uint64_t under_replicated_object_count = 0;
+  // No store that answered has an intact copy, but another might.
+  uint64_t unreachable_object_count = 0;
+  // Every store answered, and none has an intact copy.
+  uint64_t lost_object_count = 0;
+  // Copies that failed verification, which makes their store repair them.
+  uint64_t damaged_copy_count = 0;
+  std::set<ObjectId> lost_objects;  // At most kMaxListedObjects.
+};
+
+class ObjectChecker {
+ public:
+  static constexpr size_t kMaxListedObjects = 100'000;
+
+  ObjectChecker(AdminSession& session, bool verifies_checksums)
+      : session_(session), verifies_checksums_(verifies_checksums) {}
+
+  // Calls `on_progress` after each page of objects.
+  Result<VolumeCheckReport> CheckVolume(const VolumeInfo& volume,
+                                        const std::function<void(const VolumeCheckReport&)>& on_progress);
+
+  // By store name. Such a store is not asked again.
+  const std::map<std::string, Status>& store_failures() const { return store_failures_; }
+
+ private:
+  struct Inspection {
+    ObjectUsage usage;
+    uint32_t expected_count = 0;
+    uint32_t intact_count = 0;
+    uint32_t damaged_count = 0;
+    uint32_t unanswered_count = 0;
+
+    bool IsSuspect() const { return intact_count + unanswered_count < expected_count || intact_count == 0; }
+  };
+
+  Task<> InspectObjects(std::vector<Inspection>& inspections);
+  Task<> InspectStore(NodeInfo store, std::vector<Inspection*> inspections);
+  // Counts the inspections that need no confirmation in `report`, and removes them.
+  static void CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report);
+  Status ConfirmSuspects(GroupId shard, std::vector<Inspection> suspects, VolumeCheckReport& report);
+  Status RemoveUnreferenced(GroupId shard, std::vector<Inspection>& suspects);
+
+  AdminSession& session_;
+  bool verifies_checksums_;
+  std::map<std::string, Status> store_failures_;
+};
+
+}  // namespace rowan

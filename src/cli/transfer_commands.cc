@@ -1,0 +1,120 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/connection.h"
+#include "cli/output.h"
+#include "cli/volume_reference.h"
+#include "transfer/transfer.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kProgressInterval = 200ms;
+
+struct TransferArguments {
+  std::string location;  // VOLUME[@SNAPSHOT][:PATH]
+  TransferOptions transfer;
+  ServerPoolOptions pool;
+
+  void DeclareOptions(Command& command) {
+    command.AddFlag("--ignore-times", transfer.ignores_times,
+                    "Copy also the files whose size, modification time and other metadata match");
+    command.AddParameter("--gateway NAME", pool.preferred_server, "The gateway to try first");
+    command.AddParameter("--io-timeout SECONDS", pool.io_timeout,
+                         "How long a request keeps trying (default 60; 0 is forever)");
+  }
+};
+
+struct ImportArguments : TransferArguments {
+  void Declare(Command& command) {
+    command.AddParameter("SOURCE", transfer.local_path, "A local directory, file or disk image");
+    command.AddParameter("VOLUME", location, "VOLUME[:PATH]");
+    DeclareOptions(command);
+  }
+};
+
+struct ExportArguments : TransferArguments {
+  void Declare(Command& command) {
+    command.AddParameter("VOLUME", location, "VOLUME[@SNAPSHOT][:PATH]");
+    command.AddParameter("DESTINATION", transfer.local_path, "A local directory or file");
+    DeclareOptions(command);
+  }
+};
+
+std::string FormatProgress(const CopyProgress& progress, Duration elapsed_time) {
+  const double seconds = std::max(ConvertToSeconds(elapsed_time), 1e-3);
+  return fmt::format("{} files and {} in {:.1f} s ({:.0f} files/s, {}/s); {} files unchanged",
+                     progress.copied_file_count, FormatSize(progress.copied_bytes), seconds,
+                     static_cast<double>(progress.copied_file_count) / seconds,
+                     FormatSize(static_cast<uint64_t>(static_cast<double>(progress.copied_bytes) / seconds)),
+                     progress.unchanged_file_count);
+}
+
+Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint start_time) {
+  for (ProgressLine line;;) {
+    co_await runtime.Sleep(kProgressInterval);
+    line.Update("Copied " + FormatProgress(progress, runtime.Now() - start_time));
+  }
+}
+
+Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bool is_import) {
+  const size_t colon_index = arguments.location.find(':');
+  if (colon_index != std::string::npos) arguments.transfer.volume_path = arguments.location.substr(colon_index + 1);
+  VolumeReference reference;
+  ROWAN_RETURN_IF_ERROR(ParseValue(arguments.location.substr(0, colon_index), reference));
+  if (is_import && !reference.snapshot_name.empty()) {
+    return MakeError(ErrorCode::kReadOnly, "cannot import into snapshot {:?}: it is read-only", reference.ToString());
+  }
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto connection, ClusterConnection::Create(std::move(config)));
+  ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(arguments.pool));
+  PosixRuntime& runtime = *connection->runtime;
+  ROWAN_ASSIGN_OR_RETURN(const auto client,
+                         runtime.Run(VolumeClient::Open(*pool, {.volume_name = reference.volume_name,
+                                                                .snapshot_name = reference.snapshot_name,
+                                                                .host_name = GetHostName(),
+                                                                .is_writer = is_import})));
+  CopyProgress progress;
+  const TimePoint start_time = runtime.Now();
+  TaskGroup progress_task;
+  progress_task.Spawn(ShowProgress(runtime, progress, start_time));
+  const auto run_copy = [&]() -> Result<Version> {
+    if (!is_import) return runtime.Run(ExportTree(runtime, *client, *pool, arguments.transfer, progress));
+    ROWAN_RETURN_IF_ERROR(runtime.Run(ImportTree(runtime, *client, arguments.transfer, progress)));
+    return client->reader().floor();
+  };
+  const Result<Version> version = run_copy();
+  progress_task.Cancel();
+  // A session that cannot be closed expires, and its pin with it.
+  std::ignore = runtime.Run(client->Close());
+  ROWAN_RETURN_IF_ERROR(version);
+
+  const Duration elapsed_time = runtime.Now() - start_time;
+  PrintResult(options,
+              {{"volume", reference.volume_name},
+               {"version", version->value()},
+               {"directory_count", progress.directory_count},
+               {"copied_file_count", progress.copied_file_count},
+               {"unchanged_file_count", progress.unchanged_file_count},
+               {"copied_bytes", progress.copied_bytes},
+               {"seconds", ConvertToSeconds(elapsed_time)}},
+              fmt::format("{} {}.", is_import ? "Imported" : "Exported", FormatProgress(progress, elapsed_time)));
+  return {};
+}
+
+Status RunImport(const GlobalOptions& options, const ImportArguments& arguments) {
+  return RunTransfer(options, arguments, /*is_import=*/true);
+}
+
+Status RunExport(const GlobalOptions& options, const ExportArguments& arguments) {
+  return RunTransfer(options, arguments, /*is_import=*/false);
+}
+
+}  // namespace
+
+void AddTransferCommands(Command& root) {
+  root.AddCommand("import", "Copy local files into a volume; run it again to resume", RunImport);
+  root.AddCommand("export", "Copy one version of a volume to local files; run it again to resume", RunExport);
+}
+
+}  // namespace rowan

@@ -1,0 +1,289 @@
+#include "transfer/local_tree.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <mutex>
+
+#include "base/timespec.h"
+#include "runtime/local_files.h"
+#include "transfer/local_metadata.h"
+
+namespace rowan {
+namespace {
+
+// A hop to a worker thread costs as much as dozens of cached system calls.
+constexpr size_t kJobCost = 16 * kKiB;
+constexpr BatcherOptions kBatching{.max_in_flight = 8, .max_batch_cost = 64 * kJobCost, .timeout = 24h};
+constexpr size_t kListingBytes = 16 * kKiB;
+constexpr size_t kMaxRangesPerSearch = 1024;
+
+// Names come from the network.
+Status ValidateName(const std::string& name) {
+  if (!name.empty() && name != ".." && name.find_first_of({"/\0", 2}) == name.npos) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a valid file name", name);
+}
+
+Status CheckCall(long result, std::string_view action) {
+  return result < 0 ? MakeSystemError(errno, action) : Status();
+}
+
+Status MakeChangedError() { return MakeError(ErrorCode::kConflict, "the file changed while it was being read"); }
+
+Result<DataRanges> FindDataRanges(int descriptor, uint64_t offset, uint64_t size) {
+  DataRanges data{.file_size = size, .end_offset = offset};
+  while (data.end_offset < size && data.ranges.size() < kMaxRangesPerSearch) {
+    const off_t begin = lseek(descriptor, static_cast<off_t>(data.end_offset), SEEK_DATA);
+    if (begin < 0 && errno == ENXIO) return DataRanges{size, std::move(data.ranges), size};
+    const off_t end = begin < 0 ? begin : lseek(descriptor, begin, SEEK_HOLE);
+    ROWAN_RETURN_IF_ERROR(CheckCall(end, "cannot find holes"));
+    data.end_offset = end;
+    if (data.end_offset > size) return MakeChangedError();
+    data.ranges.push_back({static_cast<uint64_t>(begin), static_cast<uint64_t>(end - begin)});
+  }
+  return data;
+}
+
+}  // namespace
+
+class LocalTree::Inode final : public TreeInode {
+ public:
+  using SharedDescriptor = std::shared_ptr<FileDescriptor>;
+
+  Inode(LocalTree& tree, SharedDescriptor directory, std::string name, InodeMetadata metadata,
+        SharedDescriptor descriptor = nullptr)
+      : TreeInode(std::move(metadata)),
+        tree_(tree),
+        directory_(std::move(directory)),
+        name_(std::move(name)),
+        descriptor_(std::move(descriptor)) {}
+
+  Task<Result<std::vector<Entry>>> ListNextEntries() override {
+    std::vector<Entry> entries;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&] { return ReadEntries(entries); }, kBatching.max_batch_cost));
+    co_return entries;
+  }
+
+  Task<Result<Pointer>> LookUp(std::string name) override {
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
+    InodeMetadata found;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
+      ROWAN_ASSIGN_OR_RETURN(found, ReadLocalMetadata(descriptor(), name));
+      return {};
+    }));
+    co_return MakeChild(std::move(name), std::move(found));
+  }
+
+  Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
+    InodeMetadata created{.attributes = {.mode = (metadata.attributes.mode & S_IFMT) | S_IRWXU}};
+    SharedDescriptor file;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
+      ROWAN_RETURN_IF_ERROR(CheckCall(CreateChild(name, metadata, file), "cannot create"));
+      if (metadata.attributes.link_count <= 1) return {};
+      // The inode number tells whether another name is already a link to it.
+      ROWAN_ASSIGN_OR_RETURN(created, ReadLocalMetadata(descriptor(), name));
+      return {};
+    }));
+    co_return MakeChild(std::move(name), std::move(created), std::move(file));
+  }
+
+  Task<Status> Link(std::string name, LinkTarget target) override {
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
+    const std::string path = tree_.root_name_ + "/" + target.path;
+    co_return co_await RunJob([&] {
+      return CheckCall(linkat(tree_.parent_descriptor_->get(), path.c_str(), descriptor(), name.c_str(), 0),
+                       "cannot create the hard link");
+    });
+  }
+
+  Task<Status> Rename(std::string old_name, std::string new_name) override {
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(old_name));
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(new_name));
+    co_return co_await RunJob([&] {
+      return CheckCall(renameat(descriptor(), old_name.c_str(), descriptor(), new_name.c_str()), "cannot replace");
+    });
+  }
+
+  Task<Status> Remove(std::string name, bool is_directory) override {
+    ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
+    co_return co_await RunJob([&] {
+      return CheckCall(unlinkat(descriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0), "cannot replace");
+    });
+  }
+
+  Task<Result<DataRanges>> FindData(uint64_t offset) override {
+    DataRanges data;
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
+      ROWAN_ASSIGN_OR_RETURN(data, FindDataRanges(descriptor(), offset, attributes().size));
+      return {};
+    }));
+    co_return data;
+  }
+
+  Task<Result<BufferList>> Read(ByteRange range) override {
+    Buffer data = Buffer::Allocate(range.length);
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await RunJob([&] { return ReadFully(range.offset, data.mutable_span()); }, data.size()));
+    co_return BufferList(std::move(data));
+  }
+
+  Task<Status> Write(uint64_t offset, BufferList data) override {
+    written_size_ = std::max(written_size_, offset + data.size());
+    co_return co_await RunJob([&] { return WriteFully(offset, data.Flatten().view()); }, data.size());
+  }
+
+  Task<Status> Finish(const InodeMetadata& metadata) override {
+    return tree_.RunJob([this, &metadata]() -> Status {
+      if (S_ISREG(attributes().mode) && written_size_ != metadata.attributes.size) {
+        ROWAN_RETURN_IF_ERROR(
+            CheckCall(ftruncate(descriptor(), static_cast<off_t>(metadata.attributes.size)), "cannot set the size"));
+      }
+      // Closing first makes a network file system write its cached data before the times are set.
+      descriptor_ = nullptr;
+      return ApplyLocalMetadata(directory_->get(), name_, metadata);
+    });
+  }
+
+ private:
+  int descriptor() const { return descriptor_->get(); }
+
+  Pointer MakeChild(std::string name, InodeMetadata metadata, SharedDescriptor descriptor = nullptr) const {
+    return std::make_unique<Inode>(tree_, descriptor_, std::move(name), std::move(metadata), std::move(descriptor));
+  }
+
+  // Runs `function` on a worker thread, with this inode open.
+  template <typename Function>
+  Task<Status> RunJob(Function function, size_t byte_count = 0) {
+    return tree_.RunJob(
+        [this, function]() -> Status {
+          std::call_once(open_flag_, [this] { open_status_ = Open(); });
+          return open_status_.ok() ? function() : open_status_;
+        },
+        byte_count);
+  }
+
+  Status Open() {
+    if (descriptor_) return {};
+    const mode_t mode = attributes().mode;
+    if (tree_.is_writable_ && S_ISDIR(mode) && (mode & S_IRWXU) != S_IRWXU) {
+      const int result = fchmodat(directory_->get(), name_.c_str(), (mode & ALLPERMS) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
+      ROWAN_RETURN_IF_ERROR(CheckCall(result, "cannot make the directory writable"));
+    }
+    // O_NONBLOCK, in case a FIFO has replaced the file.
+    const int flags = O_RDONLY | O_NOFOLLOW | O_CLOEXEC | (S_ISDIR(mode) ? O_DIRECTORY : O_NONBLOCK);
+    const int result = openat(directory_->get(), name_.c_str(), flags);
+    ROWAN_RETURN_IF_ERROR(CheckCall(result, "cannot open"));
+    descriptor_ = std::make_shared<FileDescriptor>(result);
+    return {};
+  }
+
+  // Only the owner has access until Finish. Returns the result of the system call.
+  int CreateChild(const std::string& name, const InodeMetadata& metadata, SharedDescriptor& file) const {
+    const mode_t type = metadata.attributes.mode & S_IFMT;
+    if (type == S_IFDIR) return mkdirat(descriptor(), name.c_str(), S_IRWXU);
+    if (type == S_IFLNK) return symlinkat(metadata.symlink_target.c_str(), descriptor(), name.c_str());
+    if (type != S_IFREG) return mknodat(descriptor(), name.c_str(), type | S_IRUSR, metadata.attributes.device);
+    const int result = openat(descriptor(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (result >= 0) file = std::make_shared<FileDescriptor>(result);
+    return result;
+  }
+
+  Status ReadEntries(std::vector<Entry>& entries) const {
+    alignas(dirent64) std::array<char, kListingBytes> buffer;
+    while (entries.empty()) {
+      const ssize_t size = getdents64(descriptor(), buffer.data(), buffer.size());
+      if (size <= 0) return CheckCall(size, "cannot list");
+      for (ssize_t offset = 0; offset < size;) {
+        const auto* record = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+        offset += record->d_reclen;
+        const std::string name = record->d_name;
+        if (name == "." || name == "..") continue;
+        Result<InodeMetadata> metadata = ReadLocalMetadata(descriptor(), name);
+        if (metadata.code() == ErrorCode::kNotFound) continue;  // Removed since it was listed.
+        if (!metadata.ok()) return MakeError(metadata.code(), "entry {:?}: {}", name, metadata.status());
+        entries.push_back({name, MakeChild(name, *std::move(metadata))});
+      }
+    }
+    return {};
+  }
+
+  Status ReadFully(uint64_t offset, std::span<char> data) const {
+    while (!data.empty()) {
+      const ssize_t size = pread(descriptor(), data.data(), data.size(), static_cast<off_t>(offset));
+      if (size <= 0) return size == 0 ? MakeChangedError() : MakeSystemError(errno, "cannot read");
+      data = data.subspan(size);
+      offset += size;
+    }
+    struct stat status{};
+    ROWAN_RETURN_IF_ERROR(CheckCall(fstat(descriptor(), &status), "cannot stat"));
+    const bool is_unchanged = std::cmp_equal(status.st_size, attributes().size) &&
+                              ConvertToWallTime(status.st_mtim) == attributes().modification_time;
+    return is_unchanged ? Status() : MakeChangedError();
+  }
+
+  Status WriteFully(uint64_t offset, std::string_view data) const {
+    while (!data.empty()) {
+      const ssize_t size = pwrite(descriptor(), data.data(), data.size(), static_cast<off_t>(offset));
+      ROWAN_RETURN_IF_ERROR(CheckCall(size, "cannot write"));
+      data.remove_prefix(size);
+      offset += size;
+    }
+    return {};
+  }
+
+  LocalTree& tree_;
+  SharedDescriptor directory_;
+  std::string name_;
+  std::once_flag open_flag_;
+  Status open_status_;
+  SharedDescriptor descriptor_;
+  uint64_t written_size_ = 0;
+};
+
+LocalTree::LocalTree(PosixRuntime& runtime, bool is_writable)
+    : runtime_(runtime),
+      is_writable_(is_writable),
+      batcher_(runtime, kBatching, [this](auto jobs, Duration) { return RunBatch(std::move(jobs)); }) {}
+
+Result<std::unique_ptr<LocalTree>> LocalTree::Open(PosixRuntime& runtime, const std::string& path, bool is_writable) {
+  std::error_code error;
+  std::filesystem::path root = std::filesystem::absolute(path, error);
+  if (!error) root = MakeAbsolutePath(std::filesystem::weakly_canonical(root, error));
+  if (error) return MakeSystemError(error.value(), fmt::format("cannot resolve {:?}", path));
+  const std::string parent_path = root.parent_path();
+  if (is_writable) ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(parent_path, ACCESSPERMS));
+  const int descriptor = open(parent_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return MakeSystemError(errno, fmt::format("cannot open {:?}", parent_path));
+
+  auto tree = std::make_unique<LocalTree>(runtime, is_writable);
+  tree->parent_descriptor_ = std::make_shared<FileDescriptor>(descriptor);
+  tree->parent_directory_ = std::make_unique<Inode>(*tree, nullptr, "", InodeMetadata(), tree->parent_descriptor_);
+  tree->root_name_ = root.has_filename() ? root.filename() : ".";
+  return tree;
+}
+
+Task<Status> LocalTree::Sync() {
+  return RunJob([this] {
+    const int flags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+    FileDescriptor directory(openat(parent_descriptor_->get(), root_name_.c_str(), flags));
+    if (!directory.is_valid()) directory = FileDescriptor(openat(parent_descriptor_->get(), ".", flags));
+    return CheckCall(directory.is_valid() ? syncfs(directory.get()) : -1, "cannot flush the file system");
+  });
+}
+
+Task<Status> LocalTree::RunJob(Job job, size_t byte_count) {
+  return batcher_.Submit(std::move(job), kJobCost + byte_count);
+}
+
+Task<Result<std::vector<Status>>> LocalTree::RunBatch(std::vector<Job> jobs) {
+  std::vector<Status> results;
+  co_await runtime_.RunBlocking([&] {
+    for (const Job& job : jobs) results.push_back(job());
+  });
+  co_return results;
+}
+
+}  // namespace rowan

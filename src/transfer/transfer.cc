@@ -1,0 +1,146 @@
+#include "transfer/transfer.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/stat.h>
+
+#include "transfer/local_metadata.h"
+#include "transfer/local_tree.h"
+#include "transfer/volume_inode.h"
+
+namespace rowan {
+namespace {
+
+using PathComponents = std::vector<std::string>;
+
+bool IsDirectory(const Result<TreeInode::Pointer>& inode) { return inode.ok() && S_ISDIR((*inode)->attributes().mode); }
+
+std::string JoinPath(const PathComponents& components) { return fmt::format("/{}", fmt::join(components, "/")); }
+
+Result<PathComponents> SplitVolumePath(const VolumeInfo& volume, const std::string& path) {
+  PathComponents components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::erase(components, ".");
+  if (std::ranges::count(components, "..") > 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "path {:?} must not contain \"..\"", path);
+  }
+  if (volume.is_block && !components.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, and has no path {:?}", volume.name, path);
+  }
+  return components;
+}
+
+// If `new_directory` is not null, missing directories are created with its metadata.
+Task<Result<TreeInode::Pointer>> WalkPath(VolumeClient& client, ViewReader& reader, PathComponents components,
+                                          const InodeMetadata* new_directory = nullptr) {
+  ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer inode, co_await OpenVolumeRoot(client, reader));
+  for (const std::string& name : components) {
+    Result<TreeInode::Pointer> child = co_await inode->LookUp(name);
+    if (child.code() == ErrorCode::kNotFound && new_directory != nullptr) {
+      child = co_await inode->Create(name, *new_directory);
+      // A concurrent import may share this parent.
+      if (child.code() == ErrorCode::kAlreadyExists) child = co_await inode->LookUp(name);
+    }
+    if (!child.ok()) {
+      co_return MakeError(child.code(), "path {:?} in volume {:?}: {}", JoinPath(components), client.volume().name,
+                          child.status());
+    }
+    inode = *std::move(child);
+  }
+  co_return inode;
+}
+
+Task<Status> RunMarkedImport(VolumeClient& client, std::string path, Task<Status> copy) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await client.Mutate(MarkImport{path, /*is_finished=*/false}));
+  if (const Status status = co_await copy; !status.ok()) {
+    co_return MakeError(status.code, "{}; releases of {:?} are blocked until an import to {:?} succeeds", status,
+                        client.volume().name, path);
+  }
+  co_return (co_await client.Mutate(MarkImport{path, /*is_finished=*/true})).status();
+}
+
+Task<Status> OverwriteBlocks(VolumeClient& client, TreeInode& image, TreeInode& device, CopyProgress& progress) {
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await client.Mutate(AllocateRange{kRootInode, {0, image.attributes().size}, /*punches_hole=*/true}));
+  ROWAN_CO_RETURN_IF_ERROR(co_await CopyFileData(image, device, progress));
+  ++progress.copied_file_count;
+  co_return Status();
+}
+
+Task<Status> ImportImage(VolumeClient& client, TreeInode& image, CopyProgress& progress) {
+  const std::string& name = client.volume().name;
+  if (!S_ISREG(image.attributes().mode)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, so the source must be a regular file",
+                        name);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer device, co_await OpenVolumeRoot(client, client.reader()));
+  if (image.attributes().size > device->attributes().size) {
+    co_return MakeError(ErrorCode::kNoSpace,
+                        "the image has {} bytes, but volume {:?} has {}; use `rowan volume resize`",
+                        image.attributes().size, name, device->attributes().size);
+  }
+  co_return co_await RunMarkedImport(client, "/", OverwriteBlocks(client, image, *device, progress));
+}
+
+Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std::string& path) {
+  if (!target.ok() || IsDirectory(target)) return {};
+  return MakeError(ErrorCode::kNotDirectory, "the source is a directory, but {:?} is not", path);
+}
+
+}  // namespace
+
+Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOptions options, CopyProgress& progress) {
+  ROWAN_CO_ASSIGN_OR_RETURN(PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
+  const Result<TreeInode::Pointer> source = co_await tree->parent_directory().LookUp(tree->root_name());
+  if (!source.ok()) co_return MakeError(source.code(), "{:?}: {}", options.local_path, source.status());
+  if (client.volume().is_block) co_return co_await ImportImage(client, **source, progress);
+
+  const Result<TreeInode::Pointer> target = co_await WalkPath(client, client.reader(), path);
+  if (target.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(target);
+  if (IsDirectory(source)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckDirectoryTarget(target, JoinPath(path)));
+  } else if (IsDirectory(target) || options.volume_path.ends_with('/')) {
+    path.push_back(tree->root_name());
+  }
+  // The mark names what is copied, so that importing one file does not finish the import of its directory.
+  const std::string target_path = JoinPath(path);
+  const std::string name = path.empty() ? "." : path.back();
+  if (!path.empty()) path.pop_back();
+  const Attributes& owner = (*source)->attributes();
+  const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = owner.user_id, .group_id = owner.group_id}};
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto parent, co_await WalkPath(client, client.reader(), path, &new_directory));
+  co_return co_await RunMarkedImport(client, target_path,
+                                     CopyTree(**source, *parent, name, {options.ignores_times}, progress));
+}
+
+Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
+                                 CopyProgress& progress) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
+  View view = client.reader().view();
+  if (!view.snapshot) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult pin, co_await client.Mutate(CreatePin{}));
+    view.snapshot = pin.version;
+  }
+  ViewReader reader(pool, view);
+  const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
+  ROWAN_CO_RETURN_IF_ERROR(source);
+
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/true));
+  const Result<TreeInode::Pointer> target = co_await tree->parent_directory().LookUp(tree->root_name());
+  TreeInode* parent = &tree->parent_directory();
+  std::string name = tree->root_name();
+  // A block volume's content is not told by its modification time alone: many writes share one.
+  const CopyOptions copy_options{options.ignores_times || client.volume().is_block, AdaptMetadataToProcess};
+  if (IsDirectory(source)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckDirectoryTarget(target, options.local_path));
+  } else if (IsDirectory(target)) {
+    parent = target->get();
+    name = path.empty() ? client.volume().name : path.back();
+  } else if (target.ok() && !S_ISREG((*target)->attributes().mode)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file or directory", options.local_path);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, *parent, name, copy_options, progress));
+  ROWAN_CO_RETURN_IF_ERROR(co_await tree->Sync());
+  co_return view.snapshot;
+}
+
+}  // namespace rowan

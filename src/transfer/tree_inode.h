@@ -1,0 +1,74 @@
+// An inode of a file tree on this host or in a volume: what CopyTree reads from one and writes to the other.
+//
+// No operation follows a symlink. A task must run to completion, because a worker thread may be using its frame.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "rpc/schema/query.h"
+#include "runtime/task.h"
+
+namespace rowan {
+
+struct InodeMetadata {
+  Attributes attributes;
+  uint64_t file_system_id = 0;  // With `attributes.inode`, identifies the inode within its tree.
+  std::string symlink_target;
+  std::map<std::string, std::string> xattrs;  // Includes POSIX ACLs.
+};
+
+// Names an inode of the target tree for a hard link, after its TreeInode has been destroyed.
+struct LinkTarget {
+  InodeId inode;
+  std::string path;  // Relative to the root of the copy.
+};
+
+class TreeInode {
+ public:
+  using Pointer = std::unique_ptr<TreeInode>;
+
+  struct Entry {
+    std::string name;
+    Pointer inode;
+  };
+
+  virtual ~TreeInode() = default;
+
+  // As of the lookup or creation.
+  const InodeMetadata& metadata() const { return metadata_; }
+  const Attributes& attributes() const { return metadata_.attributes; }
+
+  // Directories.
+
+  // The next entries; none after the last.
+  virtual Task<Result<std::vector<Entry>>> ListNextEntries() = 0;
+  virtual Task<Result<Pointer>> LookUp(std::string name) = 0;
+  // An empty inode of the type in `metadata`, which Finish completes. An existing name is kAlreadyExists.
+  virtual Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) = 0;
+  virtual Task<Status> Link(std::string name, LinkTarget target) = 0;
+  virtual Task<Status> Rename(std::string old_name, std::string new_name) = 0;
+  virtual Task<Status> Remove(std::string name, bool is_directory) = 0;
+
+  // Regular files.
+
+  // The data ranges from `offset`, which is below the size, on.
+  virtual Task<Result<DataRanges>> FindData(uint64_t offset) = 0;
+  // Exactly `range`, which is within the size and at most kMaxIoBytes long.
+  virtual Task<Result<BufferList>> Read(ByteRange range) = 0;
+  virtual Task<Status> Write(uint64_t offset, BufferList data) = 0;
+
+  // Applies size, owner, xattrs, mode and times. The modification time comes last, so it marks a complete copy.
+  virtual Task<Status> Finish(const InodeMetadata& metadata) = 0;
+
+ protected:
+  explicit TreeInode(InodeMetadata metadata) : metadata_(std::move(metadata)) {}
+
+ private:
+  InodeMetadata metadata_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,262 @@
+"""`rowan import` and `rowan export`."""
+
+import hashlib
+import os
+import random
+import shutil
+import socket
+import stat
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from harness.processes import ROWAN_BINARY
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster("--sites", 1)
+    cluster.run("volume", "create", "assets")
+    return cluster
+
+
+@pytest.fixture
+def source(cluster):
+    path = cluster.root / "source"
+    path.mkdir()
+    return path
+
+
+def describe_tree(root):
+    """Returns everything that a copy must preserve, by relative path."""
+    root = os.fsencode(root)
+    paths = [root]
+    for directory, directory_names, file_names in os.walk(root):
+        paths += [os.path.join(directory, name) for name in directory_names + file_names]
+    description = {}
+    first_links = {}
+    for path in sorted(paths):
+        status = os.lstat(path)
+        relative_path = os.path.relpath(path, root)
+        content = os.readlink(path) if stat.S_ISLNK(status.st_mode) else None
+        if stat.S_ISREG(status.st_mode):
+            with open(path, "rb") as file:
+                content = hashlib.file_digest(file, "sha1").hexdigest()
+        xattrs = {name: os.getxattr(path, name, follow_symlinks=False)
+                  for name in os.listxattr(path, follow_symlinks=False)}
+        description[relative_path] = (status.st_mode, status.st_uid, status.st_gid, status.st_mtime_ns, status.st_rdev,
+                                      content, xattrs, first_links.setdefault(status.st_ino, relative_path))
+    return description
+
+
+def create_varied_tree(root):
+    generator = random.Random(1)
+    for size in (0, 1, 4096, MIB, 5 * MIB + 3):
+        (root / f"size-{size}").write_bytes(generator.randbytes(size))
+    for name in (b"\xff\xfe", b"line\nbreak", b"n" * 255, b"-", b"a:b@c"):
+        (root / os.fsdecode(name)).write_bytes(name)
+    (root / "a/b/empty").mkdir(parents=True)
+    (root / "a/b/texture").write_bytes(b"texture")
+    os.link(root / "a/b/texture", root / "link-1")
+    os.link(root / "a/b/texture", root / "a/link-2")
+    os.symlink("/nonexistent/target", root / "dangling")
+    os.symlink("a", root / "directory-symlink")
+    os.mkfifo(root / "fifo")
+    with socket.socket(socket.AF_UNIX) as unix_socket:
+        unix_socket.bind(str(root / "socket"))
+    with (root / "sparse").open("wb") as file:
+        file.seek(20 * MIB)
+        file.write(b"data")
+        file.truncate(64 * MIB)
+    os.setxattr(root / "size-1", "user.colour", b"\0\xffred")
+    os.setxattr(root / "a", "user.empty", b"")
+    subprocess.run(["setfacl", "-m", "u:1234:r", root / "size-4096"], check=True)
+    subprocess.run(["setfacl", "-d", "-m", "g:77:rwx", root / "a"], check=True)
+    if os.geteuid() == 0:
+        os.mknod(root / "device", stat.S_IFCHR | 0o640, os.makedev(1, 3))
+        os.chown(root / "size-1", 1234, 5678)
+        os.chown(root / "dangling", 11, 22, follow_symlinks=False)
+    (root / "size-1").chmod(0o6755)
+    (root / "a").chmod(0o3775)
+    os.utime(root / "size-0", ns=(1, -1_234_567_891))
+    os.utime(root / "dangling", ns=(5, 1_000_000_007), follow_symlinks=False)
+    os.utime(root / "a/b", ns=(0, 1_600_000_000_123_456_789))
+
+
+def create_many_files(root, file_count, content_size=2000):
+    for index in range(file_count):
+        directory = root / str(index % 37)
+        directory.mkdir(exist_ok=True)
+        (directory / str(index)).write_bytes(os.urandom(content_size))
+
+
+def start_rowan(cluster, *arguments):
+    return subprocess.Popen([ROWAN_BINARY, "--config", cluster.config, *arguments], stdout=subprocess.DEVNULL)
+
+
+def test_round_trip_preserves_content_and_metadata(cluster, source):
+    create_varied_tree(source)
+    cluster.run("import", source, "assets:/deep/path")
+    destination = cluster.root / "new/destination"
+    cluster.run("export", "assets:deep/path", destination)
+    assert describe_tree(destination) == describe_tree(source)
+    assert (destination / "sparse").stat().st_blocks * 512 < MIB
+    assert cluster.run_json("import", source, "assets:deep/path/")["copied_file_count"] == 0
+    assert cluster.run_json("export", "assets:deep/path", destination)["copied_file_count"] == 0
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_mount_shows_imported_tree(cluster, source, fuse):
+    create_varied_tree(source)
+    cluster.run("import", source, "assets")
+    assert describe_tree(cluster.mount("assets").path) == describe_tree(source)
+
+
+def test_second_run_copies_only_changes(cluster, source):
+    create_varied_tree(source)
+    destination = cluster.root / "destination"
+    cluster.run("import", source, "assets")
+    cluster.run("export", "assets", destination)
+    cluster.run("snapshot", "create", "assets", "before")
+    original = describe_tree(source)
+    cluster.run("import", source, "assets")
+    assert cluster.run_json("snapshot", "diff", "assets", "before") == []
+
+    (source / "a/b/texture").write_bytes(b"TEXTURE")
+    (source / "size-0").chmod(0o400)
+    (source / "fifo").unlink()
+    (source / "fifo").mkdir()
+    (source / "a/b/empty").rmdir()
+    (source / "a/b/empty").write_bytes(b"a file")
+    os.removexattr(source / "a", "user.empty")
+    assert cluster.run_json("import", source, "assets")["copied_file_count"] == 5
+    assert cluster.run_json("export", "assets", destination)["copied_file_count"] == 5
+    assert describe_tree(destination) == describe_tree(source)
+    cluster.run("export", "assets@before", cluster.root / "before")
+    assert describe_tree(cluster.root / "before") == original
+
+
+def test_ignore_times_copies_file_with_equal_size_and_time(cluster, source):
+    for content, options in ((b"old", []), (b"new", ["--ignore-times"])):
+        (source / "file").write_bytes(content)
+        os.utime(source / "file", (0, 0))
+        cluster.run("import", *options, source / "file", "assets")
+        cluster.run("export", *options, "assets:file", cluster.root)
+        assert (cluster.root / "file").read_bytes() == content
+
+
+def test_killed_import_blocks_releases_and_resumes(cluster, source):
+    create_many_files(source, 20_000)
+    process = start_rowan(cluster, "import", source, "assets")
+    wait_until(lambda: cluster.run_json("volume", "show", "assets")["used_bytes"] > MIB, "the import has written")
+    process.kill()
+    assert process.wait() != 0
+    refusal = cluster.run("release", "publish", "nightly", "assets", "--file-timeout", 0.5, check=False)
+    assert refusal.returncode == 1 and "importing" in refusal.stderr
+    result = cluster.run_json("import", source, "assets")
+    assert result["copied_file_count"] > 0
+    assert result["copied_file_count"] + result["unchanged_file_count"] == 20_000
+    cluster.run("release", "publish", "nightly", "assets")
+    cluster.run("export", "assets", cluster.root / "destination")
+    assert describe_tree(cluster.root / "destination") == describe_tree(source)
+
+
+def test_killed_export_resumes(cluster, source):
+    create_many_files(source, 10_000)
+    cluster.run("import", source, "assets")
+    destination = cluster.root / "destination"
+    process = start_rowan(cluster, "export", "assets", destination)
+    wait_until(lambda: any(destination.glob("*/*")), "the export has created a file")
+    process.kill()
+    process.wait()
+    cluster.run("export", "assets", destination)
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_import_continues_after_loss_of_gateway_and_leader(cluster, source):
+    create_many_files(source, 10_000)
+    leader = cluster.get_leader("assets")
+    process = start_rowan(cluster, "import", "--gateway", "gateway-0", source, "assets")
+    wait_until(lambda: cluster.run_json("volume", "show", "assets")["used_bytes"] > 0, "the import has written")
+    cluster.kill_nodes("gateway-0", leader)
+    assert process.wait(timeout=120) == 0
+    cluster.run("export", "assets", cluster.root / "destination")
+    assert describe_tree(cluster.root / "destination") == describe_tree(source)
+
+
+def test_export_changes_nothing_outside_destination(cluster, source):
+    (source / "directory").mkdir()
+    for name in ("directory/file", "symlinked", "hard-linked"):
+        (source / name).write_bytes(b"new")
+    cluster.run("import", source, "assets")
+    outside, destination = cluster.root / "outside", cluster.root / "destination"
+    outside.mkdir()
+    destination.mkdir()
+    (outside / "file").write_bytes(b"old")
+    (destination / "directory").symlink_to(outside)
+    (destination / "symlinked").symlink_to(outside / "file")
+    os.link(outside / "file", destination / "hard-linked")
+    expected = describe_tree(outside)
+    cluster.run("export", "assets", destination)
+    assert describe_tree(outside) == expected
+    assert describe_tree(destination) == describe_tree(source)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change user")
+def test_unprivileged_export_drops_setuid_and_updates_read_only_directory(cluster, source):
+    (source / "directory").mkdir(mode=0o555)
+    home = cluster.root / "home"
+    shutil.copytree(cluster.directory, home, ignore=shutil.ignore_patterns("nodes"))
+    shutil.copy(ROWAN_BINARY, home / "rowan")
+    subprocess.run(["chown", "-R", "1234:1234", home], check=True)
+    for content in (b"first", b"second"):
+        (source / "directory/tool").write_bytes(content)
+        (source / "directory/tool").chmod(0o6555)
+        cluster.run("import", source, "assets")
+        subprocess.run([home / "rowan", "--config", home / "admin.toml", "export", "assets", home / "output"],
+                       user=1234, group=1234, extra_groups=[], check=True, timeout=120)
+        assert (home / "output/directory/tool").read_bytes() == content
+        assert (home / "output/directory/tool").stat().st_mode == stat.S_IFREG | 0o555
+        assert (home / "output/directory").stat().st_mode == stat.S_IFDIR | 0o555
+
+
+def test_block_volume_round_trip(cluster):
+    cluster.run("volume", "create", "disk", "--block", "32M")
+    image, output = cluster.root / "image", cluster.root / "output"
+    image.write_bytes(b"\1" * 32 * MIB)
+    cluster.run("import", image, "disk")
+    with image.open("wb") as file:
+        file.seek(9 * MIB)
+        file.write(os.urandom(3 * MIB + 5))
+        file.truncate(32 * MIB)
+    cluster.run("import", image, "disk")
+    cluster.run("export", "disk", output)
+    assert output.read_bytes() == image.read_bytes()
+    assert output.stat().st_blocks * 512 < 4 * MIB
+    os.truncate(image, 33 * MIB)
+    assert "rowan volume resize" in cluster.run("import", image, "disk", check=False).stderr
+
+
+def test_errors_name_their_cause(cluster, source):
+    (source / "large").write_bytes(os.urandom(3 * MIB))
+    cluster.run("import", source, "assets")
+    cluster.run("volume", "create", "small", "--quota", "1M")
+    os.mkfifo(cluster.root / "fifo")
+    for arguments, expected in [
+        (("import", cluster.root / "absent", "assets"), "absent"),
+        (("import", source, "assets@snapshot"), "read-only"),
+        (("import", source, "assets:../x"), '".."'),
+        (("import", source, "assets:large"), "is not"),
+        (("import", source, "small"), "quota"),
+        (("export", "assets:absent", cluster.root / "output"), "/absent"),
+        (("export", "assets@absent", cluster.root / "output"), "no snapshot"),
+        (("export", "assets", source / "large"), "is not"),
+        (("export", "assets:large", cluster.root / "fifo"), "not a regular file"),
+    ]:
+        result = cluster.run(*arguments, check=False)
+        assert result.returncode == 1 and expected in result.stderr and result.stderr.count("\n") == 1, arguments
+    assert not (cluster.root / "output").exists()
+    cluster.run("release", "publish", "nightly", "assets")
