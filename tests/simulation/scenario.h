@@ -3,7 +3,9 @@
 
 #include <list>
 
+#include "rpc/schema/store.h"
 #include "simulation/simulated_client.h"
+#include "simulation/storage_audit.h"
 
 namespace rowan {
 
@@ -12,8 +14,10 @@ class ScenarioTest : public testing::Test {
   static constexpr char kVolumeName[] = "shots";
   static constexpr ByteRange kRange{4000, 9000};
 
-  // Also creates the volume `kVolumeName`.
+  // Replaces any earlier cluster, and creates the volume `kVolumeName`.
   void StartCluster(const SimulatedClusterOptions& options = {}) {
+    tasks_.Cancel();
+    clients_.clear();
     cluster_.emplace(options);
     volume_ = cluster_->CreateVolume(kVolumeName);
   }
@@ -41,6 +45,40 @@ class ScenarioTest : public testing::Test {
     return future;
   }
   SimulatedHost& GetHost(const std::string& name) { return cluster_->GetHost(name); }
+
+  // With the pattern of `write_id` in kRange.
+  InodeId CreateWrittenFile(SimulatedClient& client, const std::string& name, uint64_t write_id = 1) {
+    const InodeId file = *Run(client.CreateFile(name));
+    EXPECT_THAT(Run(client.WritePattern(file, kRange, write_id)), IsOk());
+    return file;
+  }
+  Result<uint64_t> Read(SimulatedClient& client, InodeId file, ByteRange range = kRange) {
+    return Run(ReadWriteId(client.reader(), file, range));
+  }
+
+  void CutPowerAndRestart(const std::vector<std::string>& node_names) {
+    for (const std::string& name : node_names) GetHost(name).CutPower();
+    for (const std::string& name : node_names) cluster_->StartNode(name);
+  }
+  // Blocks or unblocks what `source` sends to the nodes of `kind`.
+  void SetLinksBlocked(const std::string& source, NodeKind kind, bool is_blocked) {
+    for (const std::string& name : cluster_->ListNodes(kind)) {
+      cluster_->simulator().SetLinkBlocked(source, name, is_blocked);
+    }
+  }
+  // As `rowan gc`.
+  void CollectGarbage() {
+    for (const GroupId group : cluster_->shard_ids()) {
+      EXPECT_THAT(Run(cluster_->CallShard(CollectGarbageRequest{group})), IsOk());
+    }
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) {
+      EXPECT_THAT(Run(cluster_->CallNode(name, CollectStoreGarbageRequest{})), IsOk());
+    }
+  }
+  // Until every object of the volume has three copies, and the stores hold nothing else.
+  Status WaitForCleanStorage() {
+    return cluster_->WaitUntilOk([this] { return AuditStorage(*cluster_, {volume_}); });
+  }
 
   std::optional<SimulatedCluster> cluster_;
   VolumeInfo volume_;

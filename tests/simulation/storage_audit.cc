@@ -40,7 +40,7 @@ Task<Result<StoreStatus>> SumStoreStatuses(SimulatedCluster& cluster) {
   for (const std::string& name : cluster.ListNodes(NodeKind::kStore)) {
     ROWAN_CO_ASSIGN_OR_RETURN(const StoreStatus status, co_await cluster.CallNode(name, GetStoreStatusRequest{}));
     total.object_count += status.object_count;
-    total.live_bytes += status.live_bytes;
+    total.capacity_bytes += status.capacity_bytes;
     total.disk_bytes += status.disk_bytes;
     total.incomplete_group_count += status.incomplete_group_count;
   }
