@@ -44,7 +44,8 @@ using VolumeId = Id<struct VolumeIdTag>;  // Random; never reused, even when the
 using InodeId = Id<struct InodeIdTag>;
 using Version = Id<struct VersionTag>;  // Of one volume; increases with every commit.
 using SessionId = Id<struct SessionIdTag>;
-using Generation = Id<struct GenerationTag>;  // Of an attachment; unique across all shards and gateways.
+using PrincipalId = Id<struct PrincipalIdTag>;  // A hash of the name in a client's certificate.
+using Generation = Id<struct GenerationTag>;    // Of an attachment; unique across all shards and gateways.
 using ReleaseNumber = Id<struct ReleaseNumberTag>;
 
 using RequestId = Id<struct RequestIdTag>;  // Random; makes an administrative request safe to retry.

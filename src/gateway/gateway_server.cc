@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/checksum.h"
 #include "base/overloaded.h"
 #include "gateway/file_reader.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
 constexpr size_t kMaxCachedFileWriteBytes = 64 * kKiB;
+
+PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
 Access GetRequiredAccess(const Operation& operation) {
   const bool changes_files = std::visit(Overloaded{
@@ -123,6 +126,7 @@ struct GatewayServer::State {
 
   Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request) {
     const VolumeId volume = request.mutation.volume;
+    request.mutation.principal = GetPrincipal(peer);
     ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
     ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link,
                               co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
@@ -151,6 +155,7 @@ struct GatewayServer::State {
 
   Task<Result<Version>> HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request) {
     const VolumeId volume = request.report.volume;
+    request.report.principal = GetPrincipal(peer);
     if (request.report.held_inodes.size() > kMaxHeldInodeCount) {
       co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
                           kMaxHeldInodeCount);

@@ -28,7 +28,7 @@ Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
   RenewResponse response{shard_.GetCommitPoint()};
   for (SessionReport& report : request.session_reports) {
     const Result<VolumeSummary> summary = state.GetVolumeSummary(report.volume);
-    if (!summary.ok() || !state.HasSession(report.volume, report.session)) {
+    if (!summary.ok() || !state.HasSession(report.volume, report.session, report.principal)) {
       response.session_results.emplace_back(summary.ok() ? MakeError(ErrorCode::kSessionExpired) : summary.status());
       continue;
     }

@@ -103,13 +103,21 @@ void EndSession(LiveVolume& volume, SessionId id) {
 
 OperationResult ApplyMutation(const OperationContext& context, const Mutation& mutation, const Status& admission) {
   LiveVolume& volume = context.volume;
-  if (std::holds_alternative<OpenSession>(mutation.operation)) {
+  if (const auto* open = std::get_if<OpenSession>(&mutation.operation)) {
     ROWAN_RETURN_IF_ERROR(admission);
     ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
-    return ExecuteOperation(context, mutation.operation);
+    OpenSession operation = *open;
+    if (!IsOpenFor(LoadSession(volume, operation.predecessor), mutation.principal)) operation.predecessor = SessionId();
+    OperationResult result = ExecuteOperation(context, operation);
+    if (result.ok()) {
+      Cached<Session>& opened = LoadSession(volume, context.session);
+      opened->principal = mutation.principal;
+      volume.map.cache().Write(opened);
+    }
+    return result;
   }
   Cached<Session>& session = LoadSession(volume, mutation.session);
-  if (!session.exists()) {
+  if (!IsOpenFor(session, mutation.principal)) {
     // The result of a CloseSession is deleted with its session.
     if (std::holds_alternative<CloseSession>(mutation.operation)) return MutationResult{volume.header.version};
     return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);

@@ -17,10 +17,15 @@ struct Session {
   uint64_t lowest_unfinished_sequence = 1;
   std::map<uint64_t, OperationResult> results;  // By sequence, from `lowest_unfinished_sequence`.
   std::set<Version> pins;
+  PrincipalId principal;
 };
 
 inline Cached<Session>& LoadSession(LiveVolume& volume, SessionId id) {
   return volume.map.cache().Load<Session>(volume.MakeKey(VolumeTable::kSessions, id));
+}
+
+inline bool IsOpenFor(const Cached<Session>& session, PrincipalId principal) {
+  return session.exists() && session.value.principal == principal;
 }
 
 std::map<SessionId, Version> ListSessions(LiveVolume& volume);

@@ -115,10 +115,10 @@ class StoredShardState final : public ShardState {
     return found.ok() ? volume::ListSessions(**found) : std::map<SessionId, Version>();
   }
 
-  bool HasSession(VolumeId id, SessionId session) override {
+  bool HasSession(VolumeId id, SessionId session, PrincipalId principal) override {
     cache_.Trim();
     const Result<LiveVolume*> found = FindVolume(id);
-    return found.ok() && LoadSession(**found, session).exists();
+    return found.ok() && IsOpenFor(LoadSession(**found, session), principal);
   }
 
   bool HasReclaimableRecords() override { return !header_.deletion_cursors.empty() || FindReclaimableVolume(); }

@@ -57,7 +57,7 @@ class ShardState {
   virtual Result<VolumeSummary> GetVolumeSummary(VolumeId volume) = 0;
   // Each open session, with the version at which it was opened.
   virtual std::map<SessionId, Version> ListSessions(VolumeId volume) = 0;
-  virtual bool HasSession(VolumeId volume, SessionId session) = 0;
+  virtual bool HasSession(VolumeId volume, SessionId session, PrincipalId principal = {}) = 0;
 
   // True while ReclaimRecords has work.
   virtual bool HasReclaimableRecords() = 0;

@@ -149,6 +149,8 @@ struct Mutation {
   Operation operation;
   // Higher sequences that the client has abandoned: the state machine refuses them too, unless they have applied.
   std::vector<uint64_t> abandoned_sequences;
+  // Set by the gateway. A session exists only for the principal that opened it.
+  PrincipalId principal;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;
@@ -176,6 +178,7 @@ struct SessionReport {
   // The client has stopped using every inode that was unlinked at or before this version, except `held_inodes`.
   Version as_of_version;
   std::vector<InodeId> held_inodes;
+  PrincipalId principal;  // As in Mutation.
 };
 
 }  // namespace rowan
