@@ -113,6 +113,15 @@ MetaServer::MetaServer(NodeContext context, MetaOptions options)
 
 MetaServer::~MetaServer() = default;
 
+Task<Status> MetaServer::TransferLeaderships() {
+  std::vector<Task<Status>> transfers;
+  for (const auto& [id, group] : state_->groups) {
+    if (group->GetLeaderTerm()) transfers.push_back(group->TransferLeadership(NodeId()));
+  }
+  for (const Status& status : co_await RunAll(std::move(transfers))) ROWAN_CO_RETURN_IF_ERROR(status);
+  co_return {};
+}
+
 Task<Status> MetaServer::Start() {
   State& state = *state_;
   if (HasMember(state.options.catalog_members, state.context.cluster.self().id)) {

@@ -27,6 +27,8 @@ class MetaServer {
   ~MetaServer();
 
   Task<Status> Start();
+  // Passes every group that this node leads to another member, so that a stop needs no election.
+  Task<Status> TransferLeaderships();
 
  private:
   struct State;

@@ -2,10 +2,12 @@
 
 #include "node/directory_identity.h"
 #include "runtime/record_file.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
 
+constexpr Duration kHandOverTimeout = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
 
 ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
@@ -44,6 +46,12 @@ Task<Status> Node::Start() {
       co_return co_await server_.emplace<SiteServer>(context(), config_.site).Start();
   }
   co_return MakeError(ErrorCode::kInvalidArgument, "unknown node kind {}", static_cast<int>(config_.self.kind));
+}
+
+Task<Status> Node::HandOver() {
+  auto* meta_server = std::get_if<MetaServer>(&server_);
+  if (meta_server == nullptr) co_return {};
+  co_return co_await RunWithTimeout(runtime_, kHandOverTimeout, meta_server->TransferLeaderships());
 }
 
 Task<Status> Node::StartMetaServer() {

@@ -41,6 +41,10 @@ class Node {
   // cluster or node, or that has an unknown format version.
   Task<Status> Start();
 
+  // Call it before a planned stop. Only a meta server has something to pass on: the clients of a gateway or site fail
+  // over as soon as their connection closes.
+  Task<Status> HandOver();
+
   NodeContext context() { return {runtime_, rpc_client_, rpc_server_, cluster_view_}; }
 
  private:
