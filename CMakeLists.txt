@@ -56,4 +56,7 @@ add_layer(cli DEPENDS bench fuse nbd node transfer LIBRARIES CLI11::CLI11)
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)
 
+# The tarball has its libraries there. DT_RPATH, unlike DT_RUNPATH, also applies to their own dependencies.
+target_link_options(rowan PRIVATE "LINKER:--disable-new-dtags,-rpath,$ORIGIN/../lib/rowan")
+
 add_subdirectory(tests EXCLUDE_FROM_ALL)

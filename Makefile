@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export ROWAN_BINARY := $(abspath $(BUILD_DIRECTORY))/rowan
 
-.PHONY: all configure demo test lint format clean
+.PHONY: all configure demo package test lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -26,9 +26,13 @@ configure:
 demo: all
 	@exec $(PYTHON) tools/demo.py
 
+package: all
+	@tools/install_packages.sh tools/packages-packaging.txt
+	tools/build_packages.sh $(ROWAN_BINARY) build/packages
+
 # SUITES selects among unit, models and python.
 test: configure
-	@tools/install_packages.sh tools/packages-test.txt
+	@tools/install_packages.sh tools/packages-test.txt tools/packages-packaging.txt
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
 	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)
 

@@ -20,6 +20,7 @@ Command CreateRootCommand() {
   AddAccessCommands(root);
   AddBenchCommands(root);
   AddDiffCommands(root);
+  AddManualCommands(root);
   return root;
 }
 

@@ -14,6 +14,7 @@ void AddDiffCommands(Command& root);
 void AddFsckCommand(Command& root);
 void AddGatewayCommands(Command& root);
 void AddGcCommand(Command& root);
+void AddManualCommands(Command& root);
 void AddMountCommands(Command& root);
 void AddNodeCommands(Command& root);
 void AddReleaseCommands(Command& root);
