@@ -25,7 +25,7 @@ Status RunSetFence(const GlobalOptions& options, const FenceArguments& arguments
   }
   std::vector<Task<Result<Empty>>> calls;
   for (const GroupId shard : session->ListShards()) {
-    calls.push_back(session->CallGroup(shard, SetFenceRequest{shard, node.id, kIsFenced}));
+    calls.push_back(session->CallGroup(shard, SetFenceRequest{shard, node.id, kIsFenced, session->CreateRequestId()}));
   }
   for (const Result<Empty>& result : session->runtime().Run(RunAll(std::move(calls)))) {
     if (result.ok()) continue;

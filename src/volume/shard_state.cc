@@ -208,7 +208,7 @@ class StoredShardState final : public ShardState {
   Result<Generation> Execute(const AttachRequest& request) { return lifecycle_.Attach(request.node); }
 
   Empty Execute(const SetFenceRequest& request) {
-    lifecycle_.SetFence(request.node, request.is_fenced);
+    lifecycle_.SetFence(request.node, request.is_fenced, request.request_id);
     return {};
   }
 

@@ -46,6 +46,9 @@ Task<> FaultInjector::Run(Duration duration) {
   const Duration max_interval = random_.DrawDuration(700ms, 4s);
   for (const TimePoint end_time = runtime.Now() + duration; runtime.Now() < end_time;) {
     co_await runtime.Sleep(random_.DrawDuration(max_interval / 50, max_interval));
+    // Just after an acknowledgement, a change has the fewest copies.
+    if (random_.DrawBoolean(0.3))
+      co_await WaitUntil(runtime, load_.context().change_acknowledged, runtime.Now() + 300ms);
     const Fault fault = random_.Choose(faults_);
     if (fault == &FaultInjector::RollBackMetaServer) {
       co_await RollBackMetaServer();
@@ -285,13 +288,9 @@ Task<> FaultInjector::FenceGateway() {
   const std::string name = random_.Choose(cluster_.ListNodes(NodeKind::kGateway));
   if (!fenced_gateways_.insert(name).second) co_return;
   LogInfo("fault: fence {}", name);
-  std::ignore = co_await cluster_.SetFence(name, true);
+  EXPECT_THAT(co_await cluster_.SetFence(name, true), IsOk());
   co_await WaitForFaultDuration();
-  Status status;
-  do {
-    status = co_await cluster_.SetFence(name, false);
-  } while (IsRetryable(status.code));
-  EXPECT_THAT(status, IsOk());
+  EXPECT_THAT(co_await cluster_.SetFence(name, false), IsOk());
   LogInfo("fault: unfenced {}", name);
   fenced_gateways_.erase(name);
 }

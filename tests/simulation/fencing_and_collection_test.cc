@@ -65,6 +65,18 @@ TEST_F(FencingTest, GatewayPausedTooBrieflyForAFenceDoesNotReplayAWrite) {
   }
 }
 
+// An attempt that waited behind a partition arrives after its retry has succeeded.
+TEST_F(FencingTest, DelayedAttemptOfAnUnfenceDoesNotLiftALaterFence) {
+  StartCluster();
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0", .allows_failover = false});
+  const InodeId file = CreateWrittenFile(client, "frame");
+  const SetFenceRequest unfence{volume_.group, cluster_->GetNode("gateway-0").id, false, cluster_->MakeRequestId()};
+  ASSERT_THAT(Run(cluster_->CallShard(unfence)), IsOk());
+  ASSERT_THAT(Run(cluster_->SetFence("gateway-0", true)), IsOk());
+  ASSERT_THAT(Run(cluster_->CallShard(unfence)), IsOk());
+  EXPECT_THAT(Run(client.WritePattern(file, kRange, 2)), HasCode(ErrorCode::kFenced));
+}
+
 TEST_F(CollectionTest, KeepsAnObjectWhoseCommitIsStillOnItsWay) {
   StartCluster();
   SimulatedClient& writer = MountVolume({.preferred_server = "gateway-0", .allows_failover = false});

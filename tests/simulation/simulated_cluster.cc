@@ -148,7 +148,10 @@ Task<Result<ReleaseNumber>> SimulatedCluster::WaitForPublish(RequestId request_i
 
 Task<Status> SimulatedCluster::SetFence(std::string gateway_name, bool is_fenced) {
   for (const GroupId group : shard_ids_) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await CallShard(SetFenceRequest{group, GetNode(gateway_name).id, is_fenced}));
+    const SetFenceRequest request{group, GetNode(gateway_name).id, is_fenced, MakeRequestId()};
+    Result<Empty> result;
+    while (IsRetryable(result.code())) result = co_await CallShard(request);
+    ROWAN_CO_RETURN_IF_ERROR(result);
   }
   co_return {};
 }

@@ -79,7 +79,7 @@ class SimulatedCluster {
   RequestId MakeRequestId() { return ++last_request_id_; }
   // Follows a publish or rollback to its end, through any outage.
   Task<Result<ReleaseNumber>> WaitForPublish(RequestId request_id);
-  // Of every shard.
+  // On every shard, through any outage.
   Task<Status> SetFence(std::string gateway_name, bool is_fenced);
   // The problems that `rowan status` would list.
   Task<Status> CheckHealth();

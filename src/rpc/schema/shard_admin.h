@@ -149,6 +149,8 @@ struct SetFenceRequest {
   GroupId group;
   NodeId node;
   bool is_fenced = false;
+  // If set, a repeated request has no effect, so that a delayed attempt cannot undo a later command.
+  RequestId request_id;
 };
 
 struct GarbageReport {
