@@ -59,7 +59,9 @@ SAFEGUARDS = {
     "release-floor": [
         return_early("src/client/release_client.cc", "Task<Status> LoadFloor() {", "co_return {}"),
     ],
-    "raft-fsync": [Edit("src/raft/segmented_log.cc", "Durability::kSynced", "Durability::kBuffered")],
+    "raft-fsync": [
+        Edit("src/raft/segmented_log.cc", "data), Durability::kSynced", "data), Durability::kBuffered"),
+    ],
     "store-fsync": [Edit("src/payload/log/log_writer.cc", "Durability::kSynced", "Durability::kBuffered")],
     "lease-revocation": [
         return_early("src/lease/lease_grantor.cc", "void LeaseGrantor::Revoke(LeaseKey key) {", "return"),
@@ -105,8 +107,9 @@ class SourceCopy:
     def run_tests(self, test_filter: str, seed_count: int) -> tuple[int, str]:
         environment = {**os.environ, "ROWAN_SIMULATION_SEED_COUNT": str(seed_count),
                        "ROWAN_SIMULATION_JOBS": str(self.job_count)}
-        result = subprocess.run([self.directory / "build/release/tests/simulation_test", f"--gtest_filter={test_filter}"],
-                                env=environment, capture_output=True, errors="replace", timeout=TEST_TIMEOUT_SECONDS)
+        command = [self.directory / "build/release/tests/simulation_test", f"--gtest_filter={test_filter}"]
+        result = subprocess.run(command, env=environment, capture_output=True, errors="replace",
+                                timeout=TEST_TIMEOUT_SECONDS)
         return result.returncode, result.stdout
 
     def find_failures(self, edits: list[Edit], seed_count: int) -> Failures:

@@ -43,7 +43,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, Rando
 
 Task<> FaultInjector::Run(Duration duration) {
   Runtime& runtime = cluster_.runtime();
-  const Duration max_interval = random_.DrawDuration(700ms, 4s);
+  const Duration max_interval = random_.DrawDuration(400ms, 4s);
   for (const TimePoint end_time = runtime.Now() + duration; runtime.Now() < end_time;) {
     co_await runtime.Sleep(random_.DrawDuration(max_interval / 50, max_interval));
     // Just after an acknowledgement, a change has the fewest copies.
@@ -91,7 +91,7 @@ std::string FaultInjector::ChooseIdleHost(std::vector<std::string> candidates) {
 }
 
 Task<> FaultInjector::WaitForFaultDuration() {
-  return cluster_.runtime().Sleep(random_.DrawDuration(max_fault_duration_ / 100, max_fault_duration_));
+  return cluster_.runtime().Sleep(random_.DrawDuration(max_fault_duration_ / 40, max_fault_duration_));
 }
 
 void FaultInjector::StopHost(const std::string& name) {
