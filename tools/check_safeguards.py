@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-SOURCE_NAMES = ["CMakeLists.txt", "Makefile", "cmake", "src", "tests"]
+SOURCE_NAMES = ["CMakeLists.txt", "Makefile", "cmake", "src", "tests", "tools"]
 TEST_TIMEOUT_SECONDS = 900
 
 
@@ -62,7 +62,10 @@ SAFEGUARDS = {
     "raft-fsync": [
         Edit("src/raft/segmented_log.cc", "data), Durability::kSynced", "data), Durability::kBuffered"),
     ],
-    "store-fsync": [Edit("src/payload/log/log_writer.cc", "Durability::kSynced", "Durability::kBuffered")],
+    "store-fsync": [
+        Edit("src/payload/log/log_writer.cc", "? Durability::kSynced", "? Durability::kBuffered"),
+        Edit("src/payload/log/log_writer.cc", "(cached), Durability::kSynced", "(cached), Durability::kBuffered"),
+    ],
     "lease-revocation": [
         return_early("src/lease/lease_grantor.cc", "void LeaseGrantor::Revoke(LeaseKey key) {", "return"),
     ],
