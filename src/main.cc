@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/mount_helper.h"
 
 namespace {
 
@@ -20,5 +21,12 @@ void InstallCrashHandler(const char* program_path) {
 
 int main(int argument_count, char** arguments) {
   InstallCrashHandler(arguments[0]);
-  return rowan::RunCommandLine(rowan::CreateRootCommand(), {arguments + 1, arguments + argument_count});
+  std::vector<std::string> words(arguments + 1, arguments + argument_count);
+  if (rowan::IsMountHelperPath(arguments[0])) {
+    const auto translated = rowan::TranslateMountHelperArguments(words);
+    if (!translated.ok()) fmt::print(stderr, "rowan: {}\n", translated.status());
+    if (!translated.ok() || translated->empty()) return translated.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+    words = *translated;
+  }
+  return rowan::RunCommandLine(rowan::CreateRootCommand(), std::move(words));
 }

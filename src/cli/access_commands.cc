@@ -103,6 +103,9 @@ struct GrantArguments {
 Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(Grant grant, arguments.target.CreateGrant(arguments.client_name));
   if (grant.target_name.empty()) return MakeError(ErrorCode::kInvalidArgument, "pass --volume or --channel");
+  if (arguments.squashes_root && grant.scope != GrantScope::kVolume) {
+    return MakeError(ErrorCode::kInvalidArgument, "--root-squash applies to a volume, not to a channel");
+  }
   grant.is_writable = arguments.is_writable;
   grant.squashes_root = arguments.squashes_root;
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));

@@ -12,18 +12,23 @@ Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) 
   co_return generation;
 }
 
-Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data) {
+Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, Privilege privilege) {
   const uint64_t sequence = next_sequence_++;
   unfinished_sequences_.insert(sequence);
+  const auto* creation = std::get_if<CreateInode>(&operation);
+  const bool opens_file = creation != nullptr && creation->is_open_for_writing;
   bool is_outcome_known = false;
   const absl::Cleanup finish = [&] {
     unfinished_sequences_.erase(sequence);
-    if (!is_outcome_known) abandoned_sequences_.insert(sequence);
+    if (is_outcome_known) return;
+    abandoned_sequences_.insert(sequence);
+    if (opens_file && abandoned_creations_.size() < kMaxAbandonedSequences) abandoned_creations_.insert(sequence);
   };
   Result<MutationResult> result = co_await MutateWithRetries({.mutation = {.volume = reader_.view().volume,
                                                                            .session = id_,
                                                                            .sequence = sequence,
-                                                                           .operation = std::move(operation)},
+                                                                           .operation = std::move(operation),
+                                                                           .privilege = privilege},
                                                               .data = std::move(data)});
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   co_return result;
@@ -44,7 +49,11 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
     }
     mutation.abandoned_sequences.assign(abandoned_sequences_.begin(), abandoned_sequences_.end());
   }
+  // A mutation that began earlier does not refuse them, so it cannot settle them either.
+  mutation.abandoned_creations.assign(abandoned_creations_.begin(),
+                                      abandoned_creations_.lower_bound(mutation.sequence));
   ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await attempts.Call(request));
+  for (const uint64_t sequence : mutation.abandoned_creations) abandoned_creations_.erase(sequence);
   for (const uint64_t sequence : mutation.abandoned_sequences) abandoned_sequences_.erase(sequence);
   reader_.RaiseFloor(result.version);
   co_return result;

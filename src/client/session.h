@@ -16,7 +16,10 @@ class Session {
 
   // Retries until the outcome is final or io_timeout passes. Any error but kOutcomeUnknown means that the mutation has
   // not applied and never will.
-  Task<Result<MutationResult>> Mutate(Operation operation, BufferList data = {});
+  Task<Result<MutationResult>> Mutate(Operation operation, BufferList data = {},
+                                      Privilege privilege = Privilege::kUnrestricted);
+  // Whether the shard has yet to learn of one, which it does with the next mutation.
+  bool has_abandoned_creations() const { return !abandoned_creations_.empty(); }
 
   SessionId id() const { return id_; }
 
@@ -32,6 +35,7 @@ class Session {
   absl::btree_set<uint64_t> unfinished_sequences_;
   // Those above the lowest unfinished one that may still apply, until the shard has acknowledged their refusal (I4).
   absl::btree_set<uint64_t> abandoned_sequences_;
+  absl::btree_set<uint64_t> abandoned_creations_;
   std::map<Address, Generation> generations_;
 };
 

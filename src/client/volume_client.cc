@@ -19,15 +19,6 @@ struct SavedState {
   Version floor;
 };
 
-// The inode whose content `operation` changes, if any.
-InodeId GetChangedInode(const Operation& operation) {
-  if (const auto* write = std::get_if<WriteData>(&operation)) return write->inode;
-  if (const auto* allocation = std::get_if<AllocateRange>(&operation)) return allocation->inode;
-  if (const auto* copy = std::get_if<CopyRange>(&operation)) return copy->target_inode;
-  if (const auto* set = std::get_if<SetAttributes>(&operation); set && set->size) return set->inode;
-  return {};
-}
-
 class SessionVolumeClient final : public VolumeClient {
  public:
   SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
@@ -54,6 +45,9 @@ class SessionVolumeClient final : public VolumeClient {
   ViewReader& reader() override { return reader_; }
 
   Task<Result<MutationResult>> Mutate(Operation operation) override { return Apply(std::move(operation), {}); }
+  Task<Result<MutationResult>> MutateAsNobody(Operation operation) override {
+    return Apply(std::move(operation), {}, Privilege::kNobody);
+  }
   Task<Result<MutationResult>> Write(WriteData write, BufferList data) override {
     return Apply(write, std::move(data));
   }
@@ -79,14 +73,17 @@ class SessionVolumeClient final : public VolumeClient {
   }
 
  private:
-  Task<Result<MutationResult>> Apply(Operation operation, BufferList data) {
+  Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
+                                     Privilege privilege = Privilege::kUnrestricted) {
     if (session_ == nullptr) co_return MakeError(ErrorCode::kReadOnly);
     while (true) {
-      if (const InodeId inode = GetChangedInode(operation); inodes_with_lost_locks_.contains(inode)) {
-        co_return MakeError(ErrorCode::kIoError, "the locks on inode {} were lost when the session expired", inode);
+      if (!inodes_with_lost_locks_.empty() && ChangesFiles(operation)) {
+        co_return MakeError(ErrorCode::kIoError,
+                            "the locks on inode {} were lost when the session expired; unlock or close that file",
+                            *inodes_with_lost_locks_.begin());
       }
       const std::shared_ptr<Session> session = session_;
-      Result<MutationResult> result = co_await session->Mutate(operation, data);
+      Result<MutationResult> result = co_await session->Mutate(operation, data, privilege);
       if (const auto* set = std::get_if<SetLock>(&operation);
           set && set->lock.type != LockType::kUnlocked && result.ok()) {
         (session == session_ ? locked_inodes_ : inodes_with_lost_locks_).insert(set->inode);
@@ -136,6 +133,11 @@ class SessionVolumeClient final : public VolumeClient {
       const SessionId session = request.report.session;
       const Result<Version> version = co_await pool_.Call(std::move(request));
       if (version.ok()) learned_version = *version;
+      // Any mutation carries them to the shard, and this one changes nothing.
+      if (version.ok() && session_->has_abandoned_creations()) {
+        std::ignore =
+            co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Mutate(CloseFile{kRootInode}));
+      }
       if (version.code() == ErrorCode::kSessionExpired) {
         if (const Status status = co_await ReplaceSession(session); !status.ok()) LogWarning("no session: {}", status);
       }

@@ -1,8 +1,8 @@
 // One session on one volume: mutations that apply exactly once across failover (I3, I4), and fresh reads.
 //
 // Cancelling a mutation abandons it: it may still apply, but never after a later one. When the session has expired the
-// client opens another, unless it was exclusive. Mutations whose outcome was unknown then fail, pins are gone, and a
-// file whose locks were lost refuses changes until ForgetLocks.
+// client opens another, unless it was exclusive. Mutations whose outcome was unknown then fail, and pins are gone. If
+// it had locks, every change fails until ForgetLocks of each locked file, because a lock may guard any other file.
 #pragma once
 
 #include <functional>
@@ -38,13 +38,15 @@ class VolumeClient {
 
   // Any operation but OpenSession, CloseSession and WriteData. Concurrent mutations apply in any order.
   virtual Task<Result<MutationResult>> Mutate(Operation operation) = 0;
+  // As Mutate, for the root user of a host whose root is squashed.
+  virtual Task<Result<MutationResult>> MutateAsNobody(Operation operation) = 0;
   // From 1 to kMaxIoBytes bytes, as one commit. `write.payload` is ignored.
   virtual Task<Result<MutationResult>> Write(WriteData write, BufferList data) = 0;
 
   // `lister` returns the inodes that must outlive an unlink: those that are open, or that were looked up so recently
   // that an open may follow (I14). It is called for each renewal.
   virtual void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) = 0;
-  // Call it after the last close of an inode that was locked.
+  // Call it once no process believes that it has a lock on `inode`.
   virtual void ForgetLocks(InodeId inode) = 0;
 
   // Ends the session, trying for a few seconds at most.

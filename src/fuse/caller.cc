@@ -16,10 +16,16 @@ bool IsCallerInGroup(fuse_req_t request, gid_t group_id) {
   return std::ranges::find(groups, group_id) != groups.end();
 }
 
+uint32_t GetRequiredBits(int open_flags) {
+  constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC.
+  if ((open_flags & kExecuteFlag) != 0) return S_IXOTH;
+  const int access_mode = open_flags & O_ACCMODE;
+  return (access_mode != O_WRONLY ? S_IROTH : 0) |
+         (access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0 ? S_IWOTH : 0);
+}
+
 bool IsOpenAllowedByMode(fuse_req_t request, const Attributes& attributes, int flags) {
-  const int access_mode = flags & O_ACCMODE;
-  const uint32_t required_bits =
-      (access_mode != O_WRONLY ? S_IROTH : 0) | (access_mode != O_RDONLY || (flags & O_TRUNC) != 0 ? S_IWOTH : 0);
+  const uint32_t required_bits = GetRequiredBits(flags);
   const auto allows = [&](int shift) { return (attributes.mode >> shift & required_bits) == required_bits; };
   if (fuse_req_ctx(request)->uid == attributes.user_id) return allows(6);
   return !attributes.has_xattrs && allows(IsCallerInGroup(request, attributes.group_id) ? 3 : 0);

@@ -85,7 +85,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
   CreateInode creation = MakeCreation(request, directory, name, mode);
   creation.is_open_for_writing = IsWritable(file.flags);
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    const Result<Attributes> created = co_await MutateInode(creation);
+    const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().MarkUnfinished();
@@ -111,9 +111,11 @@ Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file
 
 Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int flags,
                                           std::optional<Attributes> entry_attributes) {
+  if (IsSquashedRoot(request))
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(inode.value(), GetRequiredBits(flags)));
   PendingHandle handle(*this, inode, flags);
   if ((flags & O_TRUNC) != 0) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await handle.file().Truncate(IsWritable(flags), IsCallerPrivileged(request)));
+    ROWAN_CO_RETURN_IF_ERROR(co_await handle.file().Truncate(IsWritable(flags), !IsCallerPrivileged(request)));
     if (entry_attributes) entry_attributes->size = 0;
   }
   co_return handle.Reply(request, entry_attributes);
@@ -123,10 +125,13 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
                                    fuse_file_info file) {
   const size_t size = data.size();
   // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
-  const WriteData write{InodeId(node), static_cast<uint64_t>(offset), !file.writepage && (file.flags & O_APPEND) != 0};
+  const WriteData write{.inode = InodeId(node),
+                        .offset = static_cast<uint64_t>(offset),
+                        .is_append = !file.writepage && (file.flags & O_APPEND) != 0,
+                        .clears_privilege_bits = !IsCallerPrivileged(request)};
   const bool is_deferred = uses_write_back_ && !file.writepage && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
   const auto open_file = FindOpenFile(node);
-  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), IsCallerPrivileged(request), is_deferred));
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), is_deferred));
   fuse_reply_write(request, size);
   co_return Status{};
 }
@@ -142,7 +147,8 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
       request, AllocateRange{.inode = InodeId(node),
                              .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
                              .punches_hole = (mode & kZeroingModes) != 0,
-                             .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0});
+                             .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0,
+                             .clears_privilege_bits = !IsCallerPrivileged(request)});
 }
 
 Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info,
@@ -155,7 +161,8 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   const CopyRange copy{.source_inode = InodeId(source),
                        .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                        .target_inode = InodeId(target),
-                       .target_offset = static_cast<uint64_t>(target_offset)};
+                       .target_offset = static_cast<uint64_t>(target_offset),
+                       .clears_privilege_bits = !IsCallerPrivileged(request)};
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
   fuse_reply_write(request, result.range.length);
   co_return Status{};
@@ -229,8 +236,9 @@ Task<Status> LiveFileSystem::Shutdown(FuseSession::EndCause cause) {
   for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
   for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
   if (cause == FuseSession::EndCause::kUnmounted) {
+    const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
     TaskGroup closes;
-    for (const auto& [inode, file] : open_files_) closes.Spawn(file->Finish());
+    for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file));
     co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
   }
   co_return Status{};

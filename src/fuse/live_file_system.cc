@@ -80,29 +80,49 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
   return inodes;
 }
 
-Task<Result<Attributes>> LiveFileSystem::MutateInode(Operation operation) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(std::move(operation)));
+bool LiveFileSystem::IsSquashedRoot(fuse_req_t request) const {
+  return client_.volume().is_root_squashed && IsCallerPrivileged(request);
+}
+
+Task<Status> LiveFileSystem::CheckNobodyAccess(fuse_ino_t node, uint32_t bits) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                            co_await AskAboutInode(node, GetAttributesQuery{.is_for_traversal = true}));
+  if (MayAccess(Privilege::kNobody, attributes, bits)) co_return Status{};
+  co_return MakeSquashError(ErrorCode::kPermissionDenied, attributes.inode);
+}
+
+Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
+  return IsSquashedRoot(request) ? client_.MutateAsNobody(std::move(operation)) : client_.Mutate(std::move(operation));
+}
+
+Task<Result<Attributes>> LiveFileSystem::MutateInode(fuse_req_t request, Operation operation) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await Mutate(request, std::move(operation)));
   if (!result.attributes)
     co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
   co_return *result.attributes;
 }
 
 Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operation) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(std::move(operation)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, std::move(operation)));
   co_return ReplySuccess(request);
 }
 
 Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(std::move(operation)));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 
 // The reply has a zero timeout, so the kernel asks again before it shows a directory's times.
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
+  if (IsSquashedRoot(request)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(directory, S_IXOTH));
   ROWAN_CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
+      Attributes attributes,
       co_await client_.reader().Ask(LookupQuery{InodeId(directory), std::move(name), /*is_for_traversal=*/true}));
+  // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
+  if (uses_write_back_ && FindOpenFile(attributes.inode.value())) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await AskAboutInode(attributes.inode.value(), GetAttributesQuery{}));
+  }
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 
@@ -117,7 +137,8 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   SetAttributes change{.inode = InodeId(node),
                        .sets_access_time_to_now = has(FUSE_SET_ATTR_ATIME_NOW),
                        .sets_modification_time_to_now = has(FUSE_SET_ATTR_MTIME_NOW),
-                       .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0};
+                       .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0,
+                       .clears_privilege_bits = !IsCallerPrivileged(request)};
   if (has(FUSE_SET_ATTR_MODE)) change.mode = values.st_mode & ALLPERMS;
   if (has(FUSE_SET_ATTR_UID)) change.user_id = values.st_uid;
   if (has(FUSE_SET_ATTR_GID)) change.group_id = values.st_gid;
@@ -132,12 +153,13 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     co_await open_file->DrainWrites();
     if (change.is_open_for_writing) co_await open_file->BeginChange();
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(change));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
 Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
                                            fuse_file_info) {
+  if (IsSquashedRoot(request)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(node, S_IROTH));
   DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
   const ReadDirectoryQuery query{InodeId(node), reply.GetStartCookie(), reply.GetMaxEntryCount()};
   ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().Ask(query));
@@ -198,7 +220,7 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;
   SetXattr change{InodeId(node), std::move(name), std::move(value), mode};
-  if (change.name == "system.posix_acl_access" && !IsCallerPrivileged(request)) {
+  if (change.name == kAccessAclName && !IsCallerPrivileged(request)) {
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
     change.clears_setgid = !IsCallerInGroup(request, attributes.group_id);
   }
@@ -208,7 +230,7 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {
   const bool is_acl = name.starts_with("system.posix_acl_");
   const auto result =
-      co_await client_.Mutate(SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});
+      co_await Mutate(request, SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});
   // As on a local file system, removing an absent ACL succeeds.
   if (!result.ok() && !(is_acl && result.code() == ErrorCode::kNoAttribute)) co_return result.status();
   co_return ReplySuccess(request);

@@ -29,7 +29,11 @@ class LiveFileSystem final : public FileSystem {
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Task<> DrainWrites(fuse_ino_t node);
-  Task<Result<Attributes>> MutateInode(Operation operation);
+  // The kernel lets root do anything, so the mount itself checks a squashed root's permissions.
+  bool IsSquashedRoot(fuse_req_t request) const;
+  Task<Status> CheckNobodyAccess(fuse_ino_t node, uint32_t bits);
+  Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
+  Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
   Task<Status> MutateAndReply(fuse_req_t request, Operation operation);
   Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
 

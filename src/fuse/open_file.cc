@@ -1,7 +1,5 @@
 #include "fuse/open_file.h"
 
-#include <sys/stat.h>
-
 #include "base/log.h"
 
 namespace rowan {
@@ -9,6 +7,11 @@ namespace {
 
 constexpr Duration kMinLockPollInterval = 1ms;
 constexpr Duration kMaxLockPollInterval = 100ms;
+constexpr Duration kRetryInterval = 1s;
+
+bool MaySucceedLater(const Status& status) {
+  return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
+}
 
 }  // namespace
 
@@ -23,17 +26,23 @@ void OpenFile::AddHandle(bool is_writable) {
 }
 
 Task<> OpenFile::RemoveHandle(uint64_t handle, bool is_writable) {
-  {
-    const auto permit = co_await lock_mutex_.Acquire();
-    for (const auto& [holder, lock_handle] : std::map(lock_handles_)) {
-      if (lock_handle != handle) continue;
-      if (const Status status = co_await ReleaseLocks(holder); !status.ok()) {
-        LogWarning("cannot release a lock on inode {}: {}", inode_, status);
-      }
-    }
+  while (MaySucceedLater(co_await ReleaseHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
+  if (is_writable) --writable_handle_count_;
+  while (is_writable && writable_handle_count_ == 0 && MaySucceedLater(co_await Finish())) {
+    co_await runtime_.Sleep(kRetryInterval);
   }
-  if (is_writable && --writable_handle_count_ == 0) co_await Finish();
   if (--handle_count_ == 0) client_.ForgetLocks(inode_);
+}
+
+Task<Status> OpenFile::ReleaseHandleLocks(uint64_t handle) {
+  const auto permit = co_await lock_mutex_.Acquire();
+  for (const auto& [holder, lock_handle] : std::map(lock_handles_)) {
+    if (lock_handle != handle) continue;
+    const Status status = co_await ReleaseLocks(holder);
+    if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode_, status);
+    if (MaySucceedLater(status)) co_return status;
+  }
+  co_return Status{};
 }
 
 Task<> OpenFile::BeginChange() {
@@ -41,45 +50,38 @@ Task<> OpenFile::BeginChange() {
   is_unfinished_ = true;
 }
 
-Task<> OpenFile::Finish() {
+Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
   if (const Status status = co_await Flush(); !status.ok()) LogError("lost writes to inode {}: {}", inode_, status);
   write_back_.ClearError();
-  has_unprivileged_writer_ = false;
-  if (!std::exchange(is_unfinished_, false)) co_return;
+  if (!std::exchange(is_unfinished_, false)) co_return Status{};
   const auto result = co_await client_.Mutate(CloseFile{inode_});
-  if (!result.ok() && result.code() != ErrorCode::kStale) {
-    LogWarning("inode {} stays marked as unfinished: {}", inode_, result.status());
-  }
+  if (result.ok() || result.code() == ErrorCode::kStale) co_return Status{};
+  LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());
+  is_unfinished_ = true;
+  co_return result.status();
 }
 
-Task<Status> OpenFile::Write(WriteData write, Buffer data, bool is_privileged, bool uses_write_back) {
+Task<Status> OpenFile::Write(WriteData write, Buffer data, bool uses_write_back) {
   co_await BeginChange();
-  if (!is_privileged) has_unprivileged_writer_ = true;
   if (uses_write_back) co_return co_await write_back_.Add(std::move(write), std::move(data));
   ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
   co_return co_await Commit(std::move(write), std::move(data));
 }
 
 Task<Status> OpenFile::Commit(WriteData write, BufferList data) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Write(std::move(write), std::move(data)));
-  co_return has_unprivileged_writer_ ? co_await ClearPrivilegeBits(result) : Status{};
+  co_return (co_await client_.Write(std::move(write), std::move(data))).status();
 }
 
-Task<Status> OpenFile::Truncate(bool is_writable, bool is_privileged) {
+Task<Status> OpenFile::Truncate(bool is_writable, bool clears_privilege_bits) {
   co_await DrainWrites();
   if (is_writable) co_await BeginChange();
-  const SetAttributes change{
-      .inode = inode_, .size = 0, .sets_modification_time_to_now = true, .is_open_for_writing = is_writable};
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(change));
-  co_return is_privileged ? Status{} : co_await ClearPrivilegeBits(result);
-}
-
-Task<Status> OpenFile::ClearPrivilegeBits(const MutationResult& result) {
-  const uint32_t mode = result.attributes ? result.attributes->mode & ALLPERMS : 0;
-  const uint32_t cleared_bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  if (cleared_bits == 0) co_return Status{};
-  co_return (co_await client_.Mutate(SetAttributes{.inode = inode_, .mode = mode & ~cleared_bits})).status();
+  const SetAttributes change{.inode = inode_,
+                             .size = 0,
+                             .sets_modification_time_to_now = true,
+                             .is_open_for_writing = is_writable,
+                             .clears_privilege_bits = clears_privilege_bits};
+  co_return (co_await client_.Mutate(change)).status();
 }
 
 Task<Status> OpenFile::Flush() {
@@ -135,6 +137,7 @@ Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
   ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(rowan::SetLock{inode_, unlock}));
   lock_handles_.erase(holder);
+  if (lock_handles_.empty()) client_.ForgetLocks(inode_);
   lock_changed_.NotifyAll();
   co_return Status{};
 }

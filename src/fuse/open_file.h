@@ -15,6 +15,7 @@ class OpenFile {
 
   void AddHandle(bool is_writable);
   // Releases the handle's locks. After the last writable handle it tells the volume that the file is finished.
+  // It outlasts an outage, because nothing else would end those locks or that mark while the session lives.
   Task<> RemoveHandle(uint64_t handle, bool is_writable);
   bool has_handles() const { return handle_count_ > 0; }
 
@@ -22,11 +23,10 @@ class OpenFile {
   Task<> BeginChange();
   // For a file that was created unfinished.
   void MarkUnfinished() { is_unfinished_ = true; }
-  Task<> Finish();
+  Task<Status> Finish();
 
-  // A write or truncation by an unprivileged user clears the setuid and setgid bits.
-  Task<Status> Write(WriteData write, Buffer data, bool is_privileged, bool uses_write_back);
-  Task<Status> Truncate(bool is_writable, bool is_privileged);
+  Task<Status> Write(WriteData write, Buffer data, bool uses_write_back);
+  Task<Status> Truncate(bool is_writable, bool clears_privilege_bits);
   Task<> DrainWrites() { return write_back_.Drain(); }
   // Drains, and returns the error of any write that was acknowledged early.
   Task<Status> Flush();
@@ -44,7 +44,7 @@ class OpenFile {
   using LockHolder = std::pair<uint64_t, bool>;
 
   Task<Status> Commit(WriteData write, BufferList data);
-  Task<Status> ClearPrivilegeBits(const MutationResult& result);
+  Task<Status> ReleaseHandleLocks(uint64_t handle);
   // Requires `lock_mutex_`.
   Task<Status> ReleaseLocks(LockHolder holder);
 
@@ -54,7 +54,6 @@ class OpenFile {
   size_t handle_count_ = 0;
   size_t writable_handle_count_ = 0;
   bool is_unfinished_ = false;
-  bool has_unprivileged_writer_ = false;
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};
 

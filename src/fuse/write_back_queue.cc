@@ -14,8 +14,9 @@ constexpr size_t kMinWriteCostBytes = 4 * kKiB;
 }  // namespace
 
 bool WriteBackQueue::QueuedWrite::CanAbsorb(const WriteData& next, size_t size) const {
-  return !is_started && write.is_append == next.is_append && (next.is_append || next.offset == GetEndOffset()) &&
-         data.size() + size <= kMaxIoBytes;
+  return !is_started && write.is_append == next.is_append &&
+         write.clears_privilege_bits == next.clears_privilege_bits &&
+         (next.is_append || next.offset == GetEndOffset()) && data.size() + size <= kMaxIoBytes;
 }
 
 bool WriteBackQueue::QueuedWrite::MustFollow(const QueuedWrite& earlier) const {

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/overloaded.h"
 #include "gateway/file_reader.h"
+#include "gateway/squashed_reads.h"
 
 namespace rowan {
 namespace {
@@ -30,7 +31,9 @@ Access GetRequiredAccess(const Operation& operation) {
 
 // Keeps one client's oversized request from failing the batch that it would share with others.
 Status CheckMutationSize(const MutateRequest& request) {
-  if (const size_t count = request.mutation.abandoned_sequences.size(); count > kMaxAbandonedSequences) {
+  if (const size_t count =
+          std::max(request.mutation.abandoned_sequences.size(), request.mutation.abandoned_creations.size());
+      count > kMaxAbandonedSequences) {
     return MakeError(ErrorCode::kTooLarge, "{} abandoned sequences exceed {}", count, kMaxAbandonedSequences);
   }
   if (std::holds_alternative<WriteData>(request.mutation.operation)) {
@@ -86,6 +89,19 @@ struct GatewayServer::State {
         .first->second;
   }
 
+  // Call it right after Route, which leaves the volume in the cache.
+  bool IsRootSquashed(const PeerIdentity& peer, VolumeId volume_id) {
+    if (peer.role != Role::kClient) return false;
+    const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id);
+    return volume == nullptr || (!volume->is_block && context.cluster.IsRootSquashed(peer, volume->name));
+  }
+
+  Task<Result<Empty>> CheckSquashedRead(ShardLink& link, QueryRequest request) {
+    const VolumeId volume = request.query.view.volume;
+    const Status status = co_await CheckSquashedQuery(link.validator, answers, std::move(request));
+    co_return ForgetIfMoved(volume, status.ok() ? Result<Empty>(Empty{}) : status);
+  }
+
   template <typename T>
   Result<T> ForgetIfMoved(VolumeId volume, Result<T> result) {
     if (result.code() == ErrorCode::kVolumeMoved) context.cluster.ForgetVolume(volume);
@@ -95,7 +111,9 @@ struct GatewayServer::State {
   Task<Result<VolumeInfo>> HandleFindVolume(const PeerIdentity& peer, FindVolumeRequest request) {
     // The grant is checked first, so that a refusal does not reveal whether the volume exists.
     ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, request.name, Access::kRead));
-    co_return co_await context.cluster.FindVolumeByName(std::move(request.name));
+    ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await context.cluster.FindVolumeByName(std::move(request.name)));
+    volume.is_root_squashed = context.cluster.IsRootSquashed(peer, volume.name);
+    co_return volume;
   }
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
@@ -106,6 +124,7 @@ struct GatewayServer::State {
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {
     const VolumeId volume = request.query.view.volume;
     ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
+    if (IsRootSquashed(peer, volume)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*link, request));
     ++query_count;
     ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, ForgetIfMoved(volume, co_await link->validator.AnswerClient(
                                                                                   answers, std::move(request))));
@@ -117,6 +136,10 @@ struct GatewayServer::State {
 
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.view.volume, Access::kRead));
+    if (IsRootSquashed(peer, request.view.volume)) {
+      const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
+      ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*link, query));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response,
                               ForgetIfMoved(request.view.volume, co_await file_reader.Read(link->validator, request)));
     ++read_count;
@@ -130,6 +153,9 @@ struct GatewayServer::State {
     ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
     ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link,
                               co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
+    Privilege& privilege = request.mutation.privilege;
+    if (IsRootSquashed(peer, volume) && privilege != Privilege::kNobody) privilege = Privilege::kAnyUserButRoot;
+    if (privilege > Privilege::kNobody) privilege = Privilege::kNobody;
     PackedData packed;
     if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
       // A generation of this gateway's previous process stays current until the next attachment fences it.

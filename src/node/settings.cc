@@ -12,6 +12,8 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kMinCacheBytes = 16 * kMiB;
+// Clients renew their sessions about every 5 s.
+constexpr Duration kMinSessionTimeout = 10s;
 // The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
 constexpr uint64_t kMemoryToCacheRatio = 3;
 
@@ -66,6 +68,10 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   if (node.meta.raft.election_timeout < 2 * node.meta.raft.heartbeat_interval) {
     table.Fail(fmt::format("meta.election_timeout must be at least {:g} s",
                            ConvertToSeconds(2 * node.meta.raft.heartbeat_interval)));
+  }
+  table.Read("meta.session_timeout", node.meta.shard.session_timeout);
+  if (node.meta.shard.session_timeout < kMinSessionTimeout) {
+    table.Fail(fmt::format("meta.session_timeout must be at least {:g} s", ConvertToSeconds(kMinSessionTimeout)));
   }
   table.ReadSize("store.capacity", node.store.capacity_bytes);
   table.Read("store.scrub_interval", node.store.scrub_interval);

@@ -66,7 +66,9 @@ uint64_t Attachment::GetWatermark() const {
 }
 
 Task<Result<MutationResult>> Attachment::Commit(Generation generation, Mutation mutation) {
-  const size_t cost = GetCommitCost(mutation.operation) + mutation.abandoned_sequences.size() * sizeof(uint64_t) / kKiB;
+  const size_t cost =
+      GetCommitCost(mutation.operation) +
+      (mutation.abandoned_sequences.size() + mutation.abandoned_creations.size()) * sizeof(uint64_t) / kKiB;
   return (generation == generation_ ? current_commits_ : stale_commits_)
       .Submit({generation, std::move(mutation)}, cost);
 }

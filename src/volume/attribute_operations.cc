@@ -111,6 +111,7 @@ Status ResizeFile(const OperationContext& context, Inode& file, const SetAttribu
   ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
   editor.Resize(size);
   file.attributes.modification_time = context.time;
+  if (operation.clears_privilege_bits) ClearPrivilegeBits(file.attributes);
   if (operation.is_open_for_writing) MarkUnfinished(context, file);
   return {};
 }

@@ -59,12 +59,13 @@ Status CheckQuota(LiveVolume& volume, const Inode& file, const ByteRange& range,
 }
 
 OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& file, const ByteRange& range,
-                             std::span<const Extent> extents, uint32_t object_size) {
+                             std::span<const Extent> extents, uint32_t object_size, bool clears_privilege_bits) {
   if (range.length == 0) return MakeResult(file, range);
   ROWAN_RETURN_IF_ERROR(ValidateTargetRange(context.volume, file.value, range));
   ROWAN_RETURN_IF_ERROR(CheckQuota(context.volume, file.value, range, SumLengths(extents)));
   ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
   file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
+  if (clears_privilege_bits) ClearPrivilegeBits(file->attributes);
   MarkUnfinished(context, file.value);
   context.SaveModified(file);
   return MakeResult(file, range);
@@ -95,7 +96,8 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   const StoredRange& payload = operation.payload;
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
   const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
-  return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size);
+  return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size,
+                      operation.clears_privilege_bits);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {
@@ -112,6 +114,7 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
     editor.PunchHole(range);
   }
   attributes.size = size;
+  if (operation.clears_privilege_bits) ClearPrivilegeBits(attributes);
   MarkUnfinished(context, file->value);
   context.SaveModified(*file);
   return MakeResult(*file);
@@ -135,7 +138,8 @@ OperationResult ApplyOperation(const OperationContext& context, const CopyRange&
     extents.resize(kMaxExtentsPerOperation);
   }
   for (Extent& extent : extents) extent.file_offset = extent.file_offset - source_offset + range.offset;
-  OperationResult result = WriteExtents(context, *target, range, extents, /*object_size=*/0);
+  OperationResult result =
+      WriteExtents(context, *target, range, extents, /*object_size=*/0, operation.clears_privilege_bits);
   if (result.ok()) context.volume.header.has_shared_extents = true;
   return result;
 }

@@ -30,6 +30,10 @@ inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {
   return {.attributes = inode->attributes, .range = range};
 }
 
+inline void ClearPrivilegeBits(Attributes& attributes) {
+  attributes.mode &= ~(S_ISUID | ((attributes.mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
 // namespace_operations.cc
 void CreateRootInode(const OperationContext& context, const CreateShardVolumeRequest& request);
 OperationResult ApplyOperation(const OperationContext& context, const CreateInode& operation);
@@ -61,6 +65,8 @@ OperationResult ApplyOperation(const OperationContext& context, const MarkImport
 // The caller of these two saves the inode.
 void MarkUnfinished(const OperationContext& context, Inode& file);
 void ClearUnfinishedMarks(LiveVolume& volume, Inode& file);
+// Removes the session's mark from a file that it has created, unless the file has received data since.
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
 // kBusy, with path and host, if a file or import is unfinished.
 Status CheckAllFinished(LiveVolume& volume);
 

@@ -7,11 +7,9 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rpc/schema/root_squash.h"
 
 namespace rowan::volume {
-
-inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
-inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
 class PosixAcl {
  public:

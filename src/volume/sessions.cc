@@ -1,20 +1,13 @@
 #include "volume/sessions.h"
 
+#include "volume/squash_policy.h"
+
 namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxHostNameBytes = 255;
 constexpr uint64_t kMaxSessions = 1 << 18;
 constexpr size_t kMaxUnfinishedResults = 16384;
-
-template <typename... Types>
-bool HoldsAnyOf(const Operation& operation) {
-  return (std::holds_alternative<Types>(operation) || ...);
-}
-
-bool ChangesFiles(const Operation& operation) {
-  return !HoldsAnyOf<OpenSession, CloseSession, SetLock, CloseFile, CreatePin, DeletePin>(operation);
-}
 
 Status CheckMayChangeFiles(const VolumeHeader& header, SessionId id, const Cached<Session>& session) {
   if (!session->is_writer) return MakeError(ErrorCode::kReadOnly, "session {} is read-only", id);
@@ -35,6 +28,21 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
     version = version - 1;
   }
   return result;
+}
+
+OperationResult ExecuteWithPrivilege(const OperationContext& context, const Mutation& mutation) {
+  if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
+  ROWAN_ASSIGN_OR_RETURN(const Operation operation,
+                         SquashOperation(context.volume, mutation.privilege, mutation.operation));
+  return ExecuteOperation(context, operation);
+}
+
+void FinishAbandonedCreations(const OperationContext& context, const Session& session, const Mutation& mutation) {
+  for (const uint64_t sequence : mutation.abandoned_creations) {
+    const auto found = session.results.find(sequence);
+    if (found == session.results.end() || !found->second.ok() || !found->second->attributes) continue;
+    FinishAbandonedCreation(context, found->second->attributes->inode);
+  }
 }
 
 void ForgetFinishedResults(LiveVolume& volume, Cached<Session>& session, uint64_t lowest_unfinished_sequence) {
@@ -122,6 +130,7 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     if (std::holds_alternative<CloseSession>(mutation.operation)) return MutationResult{volume.header.version};
     return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
   }
+  FinishAbandonedCreations(context, session.value, mutation);
   ForgetFinishedResults(volume, session, mutation.lowest_unfinished_sequence);
   ROWAN_RETURN_IF_ERROR(RefuseAbandonedSequences(volume, session, mutation.abandoned_sequences));
   if (const auto found = session->results.find(mutation.sequence); found != session->results.end())
@@ -132,7 +141,7 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   if (ChangesFiles(mutation.operation)) {
     ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
   }
-  OperationResult result = ExecuteOperation(context, mutation.operation);
+  OperationResult result = ExecuteWithPrivilege(context, mutation);
   if (session.exists() && !IsRetryable(result.code())) {
     session->results.emplace_hint(session->results.end(), mutation.sequence, result);
     volume.map.cache().MarkDirty(session);

@@ -62,6 +62,14 @@ void ClearUnfinishedMarks(LiveVolume& volume, Inode& file) {
   RemoveMarks(volume, file, [](SessionId) { return true; });
 }
 
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
+  const Result<Cached<Inode>*> file = context.volume.LoadInode(inode);
+  if (!file.ok() || (*file)->value.attributes.size != 0) return;
+  if (RemoveMarks(context.volume, (*file)->value, [&](SessionId writer) { return writer == context.session; })) {
+    context.volume.SaveInode(**file);
+  }
+}
+
 Status CheckAllFinished(LiveVolume& volume) {
   if (const std::optional<StoredPair> stored = FindFirstMark(volume, VolumeTable::kImports)) {
     const auto mark = DecodeStored<ImportMark>(volume.store(), stored->value);

@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/root_squash.h"
 
 namespace rowan {
 
@@ -72,7 +73,8 @@ struct SetAttributes {
   std::optional<WallTime> modification_time;
   bool sets_access_time_to_now = false;
   bool sets_modification_time_to_now = false;
-  bool is_open_for_writing = false;  // The size changes through an open file: see CloseFile.
+  bool is_open_for_writing = false;    // The size changes through an open file: see CloseFile.
+  bool clears_privilege_bits = false;  // As in WriteData, if `size` is set.
 };
 
 struct WriteData {
@@ -80,6 +82,8 @@ struct WriteData {
   uint64_t offset = 0;
   bool is_append = false;  // The state machine then chooses the offset.
   StoredRange payload;     // Set by the gateway.
+  // Clears setuid, and setgid if the group may execute the file, as for a writer without CAP_FSETID.
+  bool clears_privilege_bits = false;
 };
 
 // fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the
@@ -89,6 +93,7 @@ struct AllocateRange {
   ByteRange range;
   bool punches_hole = false;
   bool extends_size = false;
+  bool clears_privilege_bits = false;  // As in WriteData.
 };
 
 // Shares extents. It may copy less than asked; MutationResult::range says how much.
@@ -97,6 +102,7 @@ struct CopyRange {
   ByteRange source_range;
   InodeId target_inode;
   uint64_t target_offset = 0;
+  bool clears_privilege_bits = false;  // As in WriteData.
 };
 
 enum class XattrMode : uint8_t { kSet, kCreate, kReplace, kRemove };
@@ -139,6 +145,15 @@ using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport>;
 
+template <typename... Types>
+bool HoldsAnyOf(const Operation& operation) {
+  return (std::holds_alternative<Types>(operation) || ...);
+}
+
+inline bool ChangesFiles(const Operation& operation) {
+  return !HoldsAnyOf<OpenSession, CloseSession, SetLock, CloseFile, CreatePin, DeletePin>(operation);
+}
+
 struct Mutation {
   VolumeId volume;
   Version floor;
@@ -151,6 +166,9 @@ struct Mutation {
   std::vector<uint64_t> abandoned_sequences;
   // Set by the gateway. A session exists only for the principal that opened it.
   PrincipalId principal;
+  // Abandoned sequences that were to create an open file. If one has applied, nobody will close that file.
+  std::vector<uint64_t> abandoned_creations;
+  Privilege privilege = Privilege::kUnrestricted;  // The gateway lowers it to what the host's grant allows.
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

@@ -70,6 +70,7 @@ struct VolumeInfo {
   std::string name;
   GroupId group;
   bool is_block = false;
+  bool is_root_squashed = false;  // For the client that asked; only a gateway's FindVolume sets it.
 };
 
 struct FilledEpoch {
