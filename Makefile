@@ -12,7 +12,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export ROWAN_BINARY := $(abspath $(BUILD_DIRECTORY))/rowan
 
-.PHONY: all configure demo package test lint format clean
+.PHONY: all configure demo package test test-applications lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -35,6 +35,11 @@ test: configure
 	@tools/install_packages.sh tools/packages-test.txt tools/packages-packaging.txt
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
 	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)
+
+# Separate from `test`, because Blender is a download of several hundred MB.
+test-applications: all
+	@tools/install_packages.sh tools/packages-test.txt tools/packages-applications.txt
+	$(PYTHON) -m pytest tests/applications/check_applications.py
 
 lint: configure
 	@tools/install_packages.sh tools/packages-lint.txt

@@ -39,6 +39,20 @@ def fuse():
         pytest.skip("/dev/fuse is missing or inaccessible")
 
 
+@pytest.fixture
+def shots_cluster(create_cluster, fuse):
+    """A running cluster without sites, with the empty file volume "shots"."""
+    cluster = create_cluster("--sites", 0)
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+@pytest.fixture
+def mounts(shots_cluster):
+    """The paths of two mounts of "shots", on gateway-0 and gateway-1."""
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2)]
+
+
 def destroy_cluster(cluster):
     crashes = cluster.find_crashes()
     cluster.destroy()

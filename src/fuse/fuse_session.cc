@@ -4,8 +4,10 @@
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <cerrno>
@@ -37,11 +39,21 @@ void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arg
   LogWarning("{}", std::string(absl::StripSuffix(message.data(), "\n")));
 }
 
+// A user other than root needs the setuid helper.
+bool DetachMount(const std::string& path) {
+  if (umount2(path.c_str(), MNT_DETACH) == 0) return true;
+  const std::array<const char*, 5> arguments{"fusermount3", "-uzq", "--", path.c_str(), nullptr};
+  pid_t child = 0;
+  int status = 0;
+  return posix_spawnp(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) == 0 &&
+         waitpid(child, &status, 0) == child && status == 0;
+}
+
 Status CheckMountPoint(const std::string& path) {
   struct statx status{};
   const auto read_status = [&] { return statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status) == 0; };
   // ENOTCONN is the mount of a process that was killed.
-  if (!read_status() && (errno != ENOTCONN || umount2(path.c_str(), MNT_DETACH) != 0 || !read_status())) {
+  if (!read_status() && (errno != ENOTCONN || !DetachMount(path) || !read_status())) {
     return MakeSystemError(errno, fmt::format("cannot use mount point {:?}", path));
   }
   if (!S_ISDIR(status.stx_mode))

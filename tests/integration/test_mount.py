@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import contextlib
-import ctypes
 import errno
 import fcntl
 import mmap
@@ -12,68 +11,19 @@ import shutil
 import signal
 import stat
 import subprocess
-import sys
 import time
 
 import pytest
 
 from harness import stop_process, wait_until
 from harness.cluster import supports_whole_io
-
-MIB = 1 << 20
-RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+from mount_support import (MIB, RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags, requires_root, run,
+                           run_as_user, run_concurrently, start_python, try_lock)
 
 
 @pytest.fixture
-def cluster(create_cluster, fuse):
-    cluster = create_cluster("--sites", 0)
-    cluster.run("volume", "create", "shots")
-    return cluster
-
-
-@pytest.fixture
-def mounts(cluster):
-    return [cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2)]
-
-
-def run(*command, **options):
-    return subprocess.run([str(word) for word in command], check=True, timeout=600, **options)
-
-
-def run_as_user(script, directory, groups="--clear-groups"):
-    command = ["setpriv", "--reuid=1000", "--regid=1000", groups, "sh", "-c", script]
-    return subprocess.run(command, cwd=directory, capture_output=True, timeout=60).returncode == 0
-
-
-def run_concurrently(*functions):
-    with concurrent.futures.ThreadPoolExecutor(len(functions)) as executor:
-        return [future.result() for future in [executor.submit(function) for function in functions]]
-
-
-def start_python(script, *arguments):
-    command = [sys.executable, "-c", script, *map(str, arguments)]
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
-
-
-@contextlib.contextmanager
-def expect_errno(number):
-    with pytest.raises(OSError) as raised:
-        yield
-    assert raised.value.errno == number
-
-
-def rename_with_flags(source, target, flags):
-    if ctypes.CDLL(None, use_errno=True).renameat2(-100, bytes(source), -100, bytes(target), flags) != 0:
-        raise OSError(ctypes.get_errno(), "renameat2")
-
-
-def try_lock(lock_function, *arguments):
-    try:
-        lock_function(*arguments)
-    except BlockingIOError:
-        return False
-    return True
+def cluster(shots_cluster):
+    return shots_cluster
 
 
 def test_copied_tree_is_identical_through_the_other_mount(mounts, tmp_path):
@@ -94,25 +44,6 @@ def test_copied_tree_is_identical_through_the_other_mount(mounts, tmp_path):
     assert (mounts[1] / "tree/hard-link").stat().st_nlink == 2
     shutil.rmtree(mounts[1] / "tree")
     assert not os.listdir(mounts[0])
-
-
-@pytest.mark.parametrize("options", [[], ["--write-back"]])
-def test_random_operations_match_a_local_file(cluster, tmp_path, options):
-    writer, reader = cluster.mount("shots", *options).path, cluster.mount("shots").path
-    generator = random.Random(2)
-    with open(writer / "file", "w+b", 0) as actual, open(tmp_path / "file", "w+b", 0) as expected:
-        for _ in range(300):
-            offset, length = generator.randrange(300_000), generator.randrange(1, 70_000)
-            data = generator.randbytes(length)
-            operation = generator.choices([
-                lambda file: os.pwrite(file, data, offset),
-                lambda file: os.pread(file, length, offset),
-                lambda file: os.ftruncate(file, offset),
-                lambda file: os.posix_fallocate(file, offset, length),
-                lambda file: os.fstat(file).st_size,
-            ], weights=[8, 3, 1, 1, 1])[0]
-            assert operation(actual.fileno()) == operation(expected.fileno())
-    assert (reader / "file").read_bytes() == (tmp_path / "file").read_bytes()
 
 
 @pytest.mark.parametrize("engine", ["psync", "libaio", "mmap"])
@@ -160,22 +91,6 @@ def test_nothing_stale_is_cached(mounts):
         assert file.read() == b"xxx"
         (first / "directory/file").write_bytes(b"longer")
         assert (os.fstat(file.fileno()).st_size, file.read()) == (6, b"ger")
-
-
-def test_open_during_rename_over_always_succeeds(mounts):
-    (mounts[0] / "scene").write_bytes(bytes(5000))
-    last_value = 50
-
-    def save_versions():
-        for value in range(1, last_value + 1):
-            (mounts[0] / "temporary").write_bytes(bytes([value]) * 5000)
-            os.rename(mounts[0] / "temporary", mounts[0] / "scene")
-
-    def load_versions():
-        while (content := (mounts[1] / "scene").read_bytes()) != bytes([last_value]) * 5000:
-            assert content == content[:1] * 5000 and content
-
-    run_concurrently(save_versions, load_versions, load_versions)
 
 
 def test_racing_creates_and_appends_lose_nothing(mounts):

@@ -1,15 +1,22 @@
 """Block volumes through real NBD clients."""
 
+import contextlib
 import json
+import os
 import random
 import socket
 import stat
 import struct
 import subprocess
+import threading
+import time
 
+import nbd
 import pytest
 
-MIB = 1 << 20
+from harness import wait_until
+from mount_support import MIB, acquire_leases, requires_root, run_concurrently
+
 SIZE = 48 * MIB
 
 
@@ -121,3 +128,90 @@ def test_socket_in_use_is_refused_and_a_stale_one_is_replaced(cluster, servers):
     run_qemu_io(servers[0], "read -P 0 0 4k")
     servers[0].stop()
     assert not servers[0].path.exists()
+
+
+def test_resize_keeps_open_connections_and_grows_new_ones(cluster, servers):
+    with connect_without_extensions(servers[0]) as connection:
+        acquire_leases(lambda: run_qemu_io(servers[0], f"read -P 0 {SIZE - 4096} 4k"))
+        cluster.run("volume", "resize", "disk", "--block", 2 * SIZE)
+        assert send_request(connection, 1, SIZE - 1, 1, b"\7") == 0
+        assert send_request(connection, 1, SIZE, 1, b"\7") == 28
+    assert int(run("nbdinfo", "--size", servers[0].uri).stdout) == 2 * SIZE
+    run_qemu_io(servers[0], f"read -P 7 {SIZE - 1} 1", f"read -P 0 {SIZE} 1M", f"write -P 8 {2 * SIZE - 4096} 4k")
+    run_qemu_io(servers[1], f"read -P 8 {2 * SIZE - 4096} 4k")
+
+
+def test_takeover_fails_the_writes_that_the_old_host_has_queued(cluster):
+    old_host = cluster.serve_nbd("disk", "--exclusive", "--gateway", "gateway-0", "--no-failover")
+    handle = nbd.NBD()
+    handle.connect_uri(old_host.uri)
+    handle.pwrite(b"\1" * MIB, 0)
+    cluster.pause_node("gateway-0")
+    cookies = [handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"\3" * 4096)), 4096 * index)
+               for index in range(16)]
+    new_host = cluster.serve_nbd("disk", "--exclusive", "--gateway", "gateway-1")
+    run_qemu_io(new_host, "write -P 2 0 32k")
+    cluster.resume_node("gateway-0")
+    while handle.aio_in_flight() > 0:
+        handle.poll(-1)
+    for cookie in cookies:
+        with pytest.raises(nbd.Error):
+            handle.aio_command_completed(cookie)
+    run_qemu_io(new_host, "read -P 2 0 32k", "read -P 1 32k 992k")
+
+
+@contextlib.contextmanager
+def mount_ext4(server, directory):
+    """Yields the mount point of the export's file system, mounted through nbdfuse and a loop device."""
+    for name in ("export", "ext4"):
+        (directory / name).mkdir(exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen(["nbdfuse", directory / "export", server.uri]))
+        stack.callback(run, "umount", "--lazy", directory / "export", check=False)
+        wait_until(lambda: process.poll() is not None or (directory / "export/nbd").exists(), "nbdfuse serves")
+        run("mount", "-o", "loop,discard,errors=remount-ro", directory / "export/nbd", directory / "ext4")
+        stack.callback(run, "umount", directory / "ext4")
+        yield directory / "ext4"
+
+
+@requires_root
+def test_ext4_is_consistent_after_gateways_fail_under_it(cluster, servers, tmp_path, fuse):
+    image = tmp_path / "image"
+    run("mkfs.ext4", "-q", image, f"{SIZE >> 10}k")
+    run("nbdcopy", image, servers[0].uri)
+    generator, contents, stopped = random.Random(1), {}, threading.Event()
+
+    def write_files(directory):
+        while not stopped.is_set():
+            name, content = str(generator.randrange(60)), generator.randbytes(generator.randrange(300_000))
+            with open(directory / "temporary", "wb") as file:
+                file.write(content)
+                os.fsync(file.fileno())
+            os.rename(directory / "temporary", directory / name)
+            contents[name] = content
+
+    def wait_for_progress():
+        previous = dict(contents)
+        wait_until(lambda: contents != previous, "a file has been written")
+
+    def fail_gateways():
+        try:
+            for name in cluster.list_nodes("gateway"):
+                wait_for_progress()
+                cluster.kill_nodes(name)
+                wait_for_progress()
+                cluster.start_node(name)
+            for name in cluster.list_nodes("gateway"):
+                cluster.pause_node(name)
+                time.sleep(0.2)
+                wait_for_progress()
+                cluster.resume_node(name)
+        finally:
+            stopped.set()
+
+    with mount_ext4(servers[0], tmp_path) as directory:
+        run_concurrently(lambda: write_files(directory), fail_gateways)
+    run("nbdcopy", servers[1].uri, image)
+    run("e2fsck", "-fn", image)
+    with mount_ext4(servers[1], tmp_path) as directory:
+        assert {path.name: path.read_bytes() for path in directory.glob("[0-9]*")} == contents

@@ -1,0 +1,65 @@
+"""System calls and process helpers that the tests of mounts share."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+MIB = 1 << 20
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+# Above the time for which an inode must be unchanged before it is leased.
+QUIET_SECONDS = 2.5
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def run(*command, timeout=600, **options):
+    return subprocess.run([str(word) for word in command], check=True, timeout=timeout, **options)
+
+
+def run_as_user(script, directory, groups="--clear-groups"):
+    command = ["setpriv", "--reuid=1000", "--regid=1000", groups, "sh", "-c", script]
+    return subprocess.run(command, cwd=directory, capture_output=True, timeout=60).returncode == 0
+
+
+def run_concurrently(*functions):
+    with concurrent.futures.ThreadPoolExecutor(len(functions)) as executor:
+        return [future.result() for future in [executor.submit(function) for function in functions]]
+
+
+def start_python(script, *arguments):
+    command = [sys.executable, "-c", script, *map(str, arguments)]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+
+
+@contextlib.contextmanager
+def expect_errno(number):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert raised.value.errno == number
+
+
+def rename_with_flags(source, target, flags):
+    if ctypes.CDLL(None, use_errno=True).renameat2(-100, bytes(source), -100, bytes(target), flags) != 0:
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def try_lock(lock_function, *arguments):
+    try:
+        lock_function(*arguments)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def acquire_leases(read_function):
+    """Repeats the reads of `read_function` until a mount would answer them from its cache."""
+    read_function()
+    time.sleep(QUIET_SECONDS)
+    for _ in range(3):
+        read_function()
+        time.sleep(0.05)
