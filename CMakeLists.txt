@@ -57,6 +57,7 @@ add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)
 
 # The tarball has its libraries there. DT_RPATH, unlike DT_RUNPATH, also applies to their own dependencies.
-target_link_options(rowan PRIVATE "LINKER:--disable-new-dtags,-rpath,$ORIGIN/../lib/rowan")
+target_link_options(rowan PRIVATE LINKER:--disable-new-dtags)
+set_target_properties(rowan PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN/../lib/rowan")
 
 add_subdirectory(tests EXCLUDE_FROM_ALL)
