@@ -94,6 +94,7 @@ class Recorder {
       const uint64_t word_index = DrawUniform(client.random, 0, (options_.region_bytes - length) / kPatternWordBytes);
       const bool is_write = DrawFraction(client.random) < kWriteProbability;
       RunCall(client, is_write ? CallKind::kWrite : CallKind::kRead, word_index * kPatternWordBytes, length);
+      std::this_thread::sleep_for(2 * DrawFraction(client.random) * options_.call_interval);
     }
   }
 

@@ -21,6 +21,8 @@ struct RecorderOptions {
   uint64_t region_bytes = 4 * kMiB;
   // SIGINT or SIGTERM ends the run earlier.
   Duration duration = 10s;
+  // The mean pause of a thread between two calls.
+  Duration call_interval{};
   // Keeps the data and appends to the history of an earlier run, for example after a restart of the cluster.
   bool resumes = false;
   // Records a write error as "failed", which must never become visible, instead of "unknown".

@@ -141,6 +141,7 @@ struct RecordArguments {
                          "Per mount and socket; 0 makes only the final reads (default: 2)");
     command.AddParameter("--size SIZE", region_size, "Size of the region that all calls share (default: 4M)");
     command.AddParameter("--duration TIME", recorder.duration, "SIGINT or SIGTERM ends it earlier (default: 10s)");
+    command.AddParameter("--interval TIME", recorder.call_interval, "Mean pause between a thread's calls (default: 0)");
     command.AddFlag("--resume", recorder.resumes, "Keep the data of an earlier run, and append to its HISTORY");
     command.AddFlag("--definite-errors", recorder.has_definite_errors,
                     "Require that a write which returned an error never becomes visible");

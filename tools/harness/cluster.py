@@ -1,5 +1,6 @@
 """A local cluster with its mounts and NBD servers, all below one directory."""
 
+import contextlib
 import json
 import os
 import re
@@ -7,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -34,6 +36,7 @@ class Client:
     config: Path
     arguments: list[object]
     is_mount: bool
+    command_prefix: Sequence[str] = ()
 
     @property
     def uri(self) -> str:
@@ -48,7 +51,7 @@ class Client:
 
     def start(self) -> None:
         run_rowan(*self.arguments, "--state-directory", self.state_directory, "--pid-file", self.pid_file,
-                  config=self.config)
+                  config=self.config, command_prefix=self.command_prefix)
 
     def stop(self, signal_number: int = signal.SIGTERM) -> None:
         """Ends the process and detaches its mount. `start` restarts it with the same state directory."""
@@ -68,6 +71,9 @@ class Cluster:
         self.directory = self.root / "cluster"
         self.config = self.directory / "admin.toml"
         self.clients: list[Client] = []
+        # Starts administrative commands and new clients, for example in a network namespace.
+        self.command_prefix: Sequence[str] = ()
+        self.node_command_prefixes: dict[str, Sequence[str]] = {}
         self._children: list[subprocess.Popen[bytes]] = []
 
     def start(self, *options: object) -> None:
@@ -78,10 +84,23 @@ class Cluster:
         run_rowan("cluster", "down", self.directory)
 
     def run(self, *arguments: object, check: bool = True, timeout: float = 120) -> subprocess.CompletedProcess[str]:
-        return run_rowan(*arguments, config=self.config, check=check, timeout=timeout)
+        return run_rowan(*arguments, config=self.config, check=check, timeout=timeout,
+                         command_prefix=self.command_prefix)
+
+    def spawn(self, *arguments: object) -> "subprocess.Popen[bytes]":
+        """Starts `rowan ARGUMENTS` with pipes for its output, and does not wait. `destroy` ends it."""
+        child = subprocess.Popen(
+            [*self.command_prefix, ROWAN_BINARY, "--config", self.config, *map(str, arguments)],
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
+        self._children.append(child)
+        return child
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run("--json", *arguments).stdout)
+
+    def try_json(self, *arguments: object) -> Any:
+        """As `run_json`, but ignores the exit status, and returns {} if the command printed nothing."""
+        return json.loads(self.run("--json", *arguments, check=False).stdout or "{}")
 
     def list_nodes(self, role: str = "") -> list[str]:
         return sorted(path.name for path in (self.directory / "nodes").glob(f"{role}*"))
@@ -121,18 +140,32 @@ class Cluster:
         for pid in pids:
             stop_process(pid)
 
+    def stop_node(self, name: str) -> None:
+        stop_process(self.get_pid(name), signal.SIGTERM)
+
+    def wipe_node(self, name: str) -> None:
+        """Deletes the data of a node that is not running."""
+        shutil.rmtree(self.get_node_directory(name) / "data")
+
+    def measure_disk_bytes(self, role: str) -> int:
+        """Returns the space that the data directories of the role's nodes occupy."""
+        paths = [self.get_node_directory(name) / "data" for name in self.list_nodes(role)]
+        # du fails if a file is deleted while it runs, but still prints the total.
+        result = subprocess.run(["du", "-scB1", *paths], capture_output=True, text=True)
+        return int(result.stdout.split()[-2])
+
     def pause_node(self, name: str) -> None:
         os.kill(self.get_pid(name), signal.SIGSTOP)
 
     def resume_node(self, name: str) -> None:
         os.kill(self.get_pid(name), signal.SIGCONT)
 
-    def start_node(self, name: str, command_prefix: tuple[str, ...] = ()) -> None:
-        """Starts one node without waiting for a healthy cluster. `command_prefix` is for `ip netns exec NAME`."""
+    def start_node(self, name: str) -> None:
+        """Starts one node without waiting for a healthy cluster."""
         directory = self.get_node_directory(name)
         with (directory / "log").open("ab") as log:
             self._children.append(subprocess.Popen(
-                [*command_prefix, ROWAN_BINARY, "serve", directory / "node.toml"],
+                [*self.node_command_prefixes.get(name, ()), ROWAN_BINARY, "serve", directory / "node.toml"],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True))
         wait_until(lambda: self.find_pid(name), f"{name} runs")
 
@@ -155,7 +188,8 @@ class Cluster:
         path = self.root / (f"{name}.mount" if is_mount else f"{name}.socket")
         if is_mount:
             path.mkdir()
-        client = Client(path, self.root / name, config or self.config, [*arguments, path], is_mount)
+        client = Client(path, self.root / name, config or self.config, [*arguments, path], is_mount,
+                        self.command_prefix)
         self.clients.append(client)
         client.start()
         return client
@@ -174,6 +208,10 @@ class Cluster:
         """Kills every process, detaches every mount and deletes all files."""
         # Pid files would miss a process that an interrupted command has only just started.
         while pids := find_rowan_processes(self.root):
+            # A process that is blocked in a mount exits only after the mount's process.
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
             for pid in pids:
                 stop_process(pid)
         for client in self.clients:

@@ -5,7 +5,7 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,15 +18,16 @@ class CommandError(Exception):
     """A `rowan` command exited with a non-zero status."""
 
 
-def run_rowan(*arguments: object, config: Path | None = None, check: bool = True,
-              timeout: float = 120) -> subprocess.CompletedProcess[str]:
+def run_rowan(*arguments: object, config: Path | None = None, check: bool = True, timeout: float = 120,
+              command_prefix: Sequence[str] = ()) -> subprocess.CompletedProcess[str]:
     """Runs `rowan ARGUMENTS` with ROWAN_CONFIG set to `config`, or unset, and captures its output."""
     environment = {name: value for name, value in os.environ.items() if name != "ROWAN_CONFIG"}
     if config is not None:
         environment["ROWAN_CONFIG"] = str(config)
     words = [str(argument) for argument in arguments]
-    result = subprocess.run([ROWAN_BINARY, *words], env=environment, stdin=subprocess.DEVNULL, capture_output=True,
-                            text=True, errors="surrogateescape", timeout=timeout, start_new_session=True)
+    result = subprocess.run([*command_prefix, ROWAN_BINARY, *words], env=environment, stdin=subprocess.DEVNULL,
+                            capture_output=True, text=True, errors="surrogateescape", timeout=timeout,
+                            start_new_session=True)
     if check and result.returncode != 0:
         raise CommandError(f"`rowan {' '.join(words)}` exited with {result.returncode}: {result.stderr.strip()}")
     return result

@@ -1,0 +1,102 @@
+"""Partitions between network namespaces."""
+
+import errno
+import time
+
+import pytest
+
+from harness import run_rowan, wait_until
+from harness.network import Network, supports_namespaces
+from workload import (IS_LONG_RUN, TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, start_clients,
+                      wait_until_consistent)
+
+PARTITION_SECONDS = 600 if IS_LONG_RUN else 8
+# Host N runs meta-N, store-N and gateway-N. The last host has only a store and the administrator.
+HOST_COUNT = 4
+
+
+def get_host_index(node_name):
+    return int(node_name.split("-")[1])
+
+
+@pytest.fixture
+def network():
+    if not supports_namespaces():
+        pytest.skip("creating a network namespace needs CAP_SYS_ADMIN")
+    network = Network(HOST_COUNT)
+    yield network
+    network.destroy()
+
+
+@pytest.fixture
+def cluster(network, create_cluster):
+    cluster = create_cluster(is_started=False)
+    cluster.command_prefix = network.hosts[-1].command_prefix
+    topology = '[settings]\ncache_size = "128M"\n'
+    for role, count, port in (("meta", 3, 7100), ("store", HOST_COUNT, 7200), ("gateway", 3, 7300)):
+        for index in range(count):
+            address = f"{network.get_address(index)}:{port}"
+            topology += f'[[nodes]]\nname = "{role}-{index}"\nrole = "{role}"\naddress = "{address}"\n'
+            cluster.node_command_prefixes[f"{role}-{index}"] = network.hosts[index].command_prefix
+    (cluster.root / "topology.toml").write_text(topology)
+    run_rowan("cluster", "init", cluster.root / "topology.toml", cluster.directory)
+    for name in cluster.list_nodes():
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
+    create_volumes(cluster)
+    return cluster
+
+
+def start_host_clients(cluster, network, host_index, *options):
+    administrator_prefix, cluster.command_prefix = cluster.command_prefix, network.hosts[host_index].command_prefix
+    clients = start_clients(cluster, f"gateway-{host_index}", *options)
+    cluster.command_prefix = administrator_prefix
+    return clients
+
+
+def test_minority_refuses_and_recovers_while_majority_continues(cluster, network):
+    minority_index = get_host_index(cluster.get_leader("files"))
+    minority_clients = start_host_clients(cluster, network, minority_index, "--io-timeout", 2)
+    waiting_clients = start_host_clients(cluster, network, minority_index, *WAIT_FOREVER)
+    majority_clients = start_host_clients(cluster, network, (minority_index + 1) % 3, *WAIT_FOREVER)
+    workload = Workload(cluster, majority_clients + minority_clients + waiting_clients)
+    majority_path, minority_path = (clients[0].path / "texture" for clients in (majority_clients, minority_clients))
+    majority_path.write_text("old")
+    # A file that has been unmodified for this long is read under a lease.
+    for _ in range(12):
+        assert minority_path.read_text() == "old"
+        time.sleep(0.5)
+
+    network.partition([minority_index])
+    partition_time = time.monotonic()
+    majority_path.write_text("new")
+    for access in (minority_path.read_text, minority_path.stat, lambda: minority_path.write_text("minority")):
+        with pytest.raises(OSError) as error:
+            access()
+        assert error.value.errno == errno.EIO
+    time.sleep(max(0, partition_time + PARTITION_SECONDS - time.monotonic()))
+    wait_until(lambda: count_log_lines(cluster, "fencing silent node"), "the minority's gateway is fenced", TIMEOUT)
+    workload.wait_for_progress(majority_clients)
+    minority_calls = [call for call in workload.recorder.list_calls(partition_time)
+                      if call.client not in majority_clients]
+    assert minority_calls and not any(call.is_successful for call in minority_calls)
+
+    network.heal()
+    workload.wait_for_progress()
+    cluster.wait_until_healthy(TIMEOUT)
+    assert minority_path.read_text() == "new"
+    workload.verify(allows_errors=True)
+    assert all(call.is_successful for call in workload.recorder.list_calls() if call.client not in minority_clients)
+    wait_until_consistent(cluster)
+
+
+def test_partition_that_follows_the_leader(cluster, network):
+    clients = [start_host_clients(cluster, network, index, *WAIT_FOREVER) for index in range(3)]
+    workload = Workload(cluster, sum(clients, []))
+    for volume in ["files", "disk", None] * (10 if IS_LONG_RUN else 1):
+        isolated_index = get_host_index(cluster.get_leader(volume))
+        network.partition([isolated_index])
+        workload.wait_for_progress(sum(clients[:isolated_index] + clients[isolated_index + 1:], []))
+        network.heal()
+        workload.wait_for_progress()
+    workload.verify()

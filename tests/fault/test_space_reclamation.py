@@ -1,0 +1,146 @@
+"""Garbage collection beside long reads and failures, and full stores."""
+
+import errno
+import os
+import random
+import time
+
+import pytest
+
+from harness import wait_until
+from workload import (MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data, get_status,
+                      restart_nodes, start_workload, wait_until_consistent, write_files)
+
+COPY_COUNT = 3
+# Longer than two reports of a session, after which the cluster knows which unlinked files are still open.
+SESSION_REPORT_SECONDS = 15
+
+
+def overwrite_blocks(path, content, generator, count, size):
+    """Applies the same random overwrites to the file and to the bytearray `content`."""
+    with open(path, "r+b", buffering=0) as file:
+        for _ in range(count):
+            offset = generator.randrange(len(content) // size) * size
+            content[offset:offset + size] = data = generator.randbytes(size)
+            assert os.pwrite(file.fileno(), data, offset) == size
+
+
+def collect_through_failures(cluster):
+    cluster.run("gc")
+    restart_nodes(cluster, *cluster.list_nodes("gateway"), cluster.get_leader("files"))
+    cluster.wait_until_healthy(TIMEOUT)
+    time.sleep(SESSION_REPORT_SECONDS)
+    cluster.run("gc")
+    clear_caches(cluster)
+
+
+def verify_files(cluster, files):
+    clear_caches(cluster)
+    assert find_wrong_files(cluster.mount("files", *WAIT_FOREVER).path, files) == []
+
+
+def wait_until_space_is_reclaimed(cluster, live_bytes):
+    wait_until(lambda: cluster.measure_disk_bytes("store") <= 1.3 * COPY_COUNT * live_bytes,
+               f"the stores use at most 1.3 times {COPY_COUNT} copies of {live_bytes} bytes", TIMEOUT)
+
+
+def test_slow_export_reads_its_version(cluster):
+    cluster.run("volume", "create", "files")
+    path = cluster.mount("files", *WAIT_FOREVER).path / "large"
+    content = bytearray(generate_data("export", 96 * MIB))
+    path.write_bytes(content)
+    overwrite_blocks(path, content, random.Random(1), 200, 4096)
+    # The export blocks on its full pipe.
+    export = cluster.spawn("export", "files:large", "-")
+    first_part = export.stdout.read(MIB)
+    path.write_bytes(b"replaced")
+    collect_through_failures(cluster)
+    assert first_part + export.stdout.read() == content, export.stderr.read()
+    assert export.wait(TIMEOUT) == 0
+
+
+def test_readers_of_unlinked_and_replaced_files_keep_their_data(cluster):
+    cluster.run("volume", "create", "files")
+    reader, writer = (cluster.mount("files", *WAIT_FOREVER).path for _ in range(2))
+    files = write_files(writer, 3, 16 * MIB)
+    with open(reader / "file-0", "rb") as unlinked_file, open(reader / "file-1", "rb") as replaced_file:
+        (writer / "file-0").unlink()
+        (writer / "file-2").rename(writer / "file-1")
+        collect_through_failures(cluster)
+        assert unlinked_file.read() == files["file-0"]
+        assert replaced_file.read() == files["file-1"]
+    assert (reader / "file-1").read_bytes() == files["file-2"]
+    wait_until(lambda: get_status(cluster)["used_bytes"] <= 1.3 * COPY_COUNT * 16 * MIB, "the files are freed", TIMEOUT)
+
+
+def test_leader_deaths_during_collection_delete_nothing_live(cluster):
+    workload = start_workload(cluster)
+    generator = random.Random(1)
+    snapshots = {}
+    for round_index, delay in enumerate([0, 0.02, 0.05, 0.1, 0.2]):
+        # Leaves mostly dead objects for the compactor, dead ones for the collector, and some that a snapshot covers.
+        for name, content in workload.files.items():
+            workload.files[name] = content = bytearray(content)
+            overwrite_blocks(workload.mount.path / name, content, generator, 12, 128 * 1024)
+        if round_index == 2:
+            cluster.run("snapshot", "create", "files", "kept")
+            snapshots = dict(workload.files)
+        leader = cluster.get_leader("files")
+        collection = cluster.spawn("gc")
+        time.sleep(delay)
+        restart_nodes(cluster, leader)
+        collection.communicate(timeout=TIMEOUT)
+        cluster.wait_until_healthy(TIMEOUT)
+    cluster.run("gc")
+    workload.verify()
+    assert find_wrong_files(cluster.mount("files@kept").path, snapshots) == []
+    wait_until_consistent(cluster)
+
+
+def test_space_returns_after_deletion(cluster):
+    cluster.run("volume", "create", "files")
+    directory = cluster.mount("files", *WAIT_FOREVER).path
+    files = write_files(directory, 192)
+    for name in [name for index, name in enumerate(files) if index % 2]:
+        (directory / name).unlink()
+        del files[name]
+    wait_until_space_is_reclaimed(cluster, len(files) * MIB)
+    verify_files(cluster, files)
+
+
+def test_full_stores_refuse_writes_until_files_are_deleted(create_cluster):
+    cluster = create_cluster("--set", "store.capacity=64M")
+    cluster.run("volume", "create", "files")
+    directory = cluster.mount("files", *WAIT_FOREVER).path
+    files = {}
+    with pytest.raises(OSError) as error:
+        for index in range(256):
+            content = generate_data(index, MIB)
+            (directory / f"file-{index}").write_bytes(content)
+            files[f"file-{index}"] = content
+    assert error.value.errno == errno.ENOSPC
+    restart_nodes(cluster, *cluster.list_nodes("store"))
+    verify_files(cluster, files)
+
+    for name in list(files)[::2]:
+        (directory / name).unlink()
+        del files[name]
+    wait_until(lambda: get_status(cluster)["available_bytes"] >= 24 * MIB, "the deletion frees space", TIMEOUT)
+    (directory / "new").mkdir()
+    files |= {f"new/{name}": content for name, content in write_files(directory / "new", 12, seed="new").items()}
+    verify_files(cluster, files)
+    wait_until_consistent(cluster)
+
+
+@pytest.mark.parametrize("write_size", [64 * 1024, MIB])
+def test_overwriting_at_80_percent_full_continues(create_cluster, write_size):
+    cluster = create_cluster("--set", "store.capacity=64M")
+    cluster.run("volume", "create", "files")
+    directory = cluster.mount("files", *WAIT_FOREVER).path
+    size = int(0.8 * get_status(cluster)["available_bytes"]) // MIB * MIB
+    content = bytearray(generate_data("initial", size))
+    with open(directory / "large", "wb", buffering=0) as file:
+        for offset in range(0, size, MIB):
+            file.write(content[offset:offset + MIB])
+    overwrite_blocks(directory / "large", content, random.Random(1), 2 * size // write_size, write_size)
+    verify_files(cluster, {"large": content})

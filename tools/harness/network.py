@@ -1,0 +1,56 @@
+"""Hosts in network namespaces, which can be partitioned. Nothing connects them to the machine's own network."""
+
+import subprocess
+from collections.abc import Sequence
+
+
+def supports_namespaces() -> bool:
+    return subprocess.run(["unshare", "--net", "true"], stderr=subprocess.DEVNULL).returncode == 0
+
+
+class Namespace:
+    """It exists while `cat` runs, which ends with this process at the latest."""
+
+    def __init__(self) -> None:
+        self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE,
+                                        stdout=subprocess.PIPE)
+        assert self._holder.stdout is not None
+        self._holder.stdout.readline()
+        self.pid = self._holder.pid
+        # Unlike `ip netns exec`, this keeps the mount namespace, so that mounts are visible to the test.
+        self.command_prefix = ("nsenter", f"--net=/proc/{self.pid}/ns/net")
+
+    def run_ip(self, *commands: str) -> None:
+        subprocess.run([*self.command_prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+    def destroy(self) -> None:
+        self._holder.kill()
+        self._holder.communicate()
+
+
+class Network:
+    """Every host is on one of two bridges. Packets between the bridges are lost without an error."""
+
+    def __init__(self, host_count: int) -> None:
+        self._switch = Namespace()
+        self._switch.run_ip("link add main up type bridge", "link add isolated up type bridge")
+        self.hosts = [Namespace() for _ in range(host_count)]
+        for index, host in enumerate(self.hosts):
+            self._switch.run_ip(f"link add port{index} up master main type veth peer name eth0 netns {host.pid}")
+            host.run_ip("link set lo up", f"address add {self.get_address(index)}/24 dev eth0", "link set eth0 up")
+
+    @staticmethod
+    def get_address(host_index: int) -> str:
+        return f"192.0.2.{host_index + 1}"
+
+    def partition(self, isolated_indexes: Sequence[int]) -> None:
+        """Separates the named hosts from the others, and replaces any earlier partition."""
+        self._switch.run_ip(*(f"link set port{index} master {'isolated' if index in isolated_indexes else 'main'}"
+                              for index in range(len(self.hosts))))
+
+    def heal(self) -> None:
+        self.partition([])
+
+    def destroy(self) -> None:
+        for namespace in (self._switch, *self.hosts):
+            namespace.destroy()
