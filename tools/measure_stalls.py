@@ -56,7 +56,7 @@ class StallBenchmark:
         self.recorder.stop()
         calls = self.recorder.list_calls(start_time)
         return {"stall_ms": 1000 * max(call.end_time - call.start_time for call in calls),
-                "load_stall_ms": max(load_report[kind]["max"] for kind in ("read_latency_ms", "write_latency_ms")),
+                "load_stall_ms": load_report["longest_stall_ms"],
                 "errors": sum(not call.is_successful for call in calls) + load_report["errors"],
                 "wrong_answers": load_report["wrong_answers"]}
 
