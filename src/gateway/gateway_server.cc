@@ -167,7 +167,12 @@ struct GatewayServer::State {
       }
       // Under another generation the payload stays empty: the shard can only deduplicate or refuse the write.
       if (request.generation && request.generation == link->attachment.generation()) {
-        ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await GetPacker(*link, volume).Store(std::move(request.data)));
+        Result<PackedData> stored = co_await GetPacker(*link, volume).Store(std::move(request.data));
+        if (stored.code() == ErrorCode::kNoSpace &&
+            (co_await link->attachment.ReclaimSpace()).code != ErrorCode::kNoSpace) {
+          co_return MakeError(ErrorCode::kUnavailable, "the stores are full, and space is being freed");
+        }
+        ROWAN_CO_ASSIGN_OR_RETURN(packed, std::move(stored));
       }
       write->payload = packed.payload;
     }

@@ -13,6 +13,7 @@ Compactor::Compactor(NodeContext context, Shard& shard, PayloadClient& payload, 
     : context_(context),
       shard_(shard),
       payload_(payload),
+      reserve_payload_(context, {.cache_bytes = 0, .uses_reserve = true}),
       options_(options),
       attachment_(context, shard.group().id(), {}) {
   tasks_.Spawn(Run());
@@ -23,17 +24,18 @@ Task<> Compactor::Run() {
     co_await context_.runtime.Sleep(options_.compaction_interval);
     Result<GarbageReport> report;
     do {
-      report = co_await Compact();
+      report = co_await Compact(CompactionMode::kBackground);
     } while (report.ok() && report->has_more_work);
     if (!report.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), report.status());
   }
 }
 
-Task<Result<GarbageReport>> Compactor::Compact() {
+Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
+  PayloadClient& target = mode == CompactionMode::kUrgent ? reserve_payload_ : payload_;
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
-    std::optional<std::vector<CompactionCandidate>> candidates = shard_.state().FindCompactionCandidates();
+    std::optional<std::vector<CompactionCandidate>> candidates = shard_.state().FindCompactionCandidates(mode);
     ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
     if (!candidates) {
       report.has_more_work = false;
@@ -44,7 +46,7 @@ Task<Result<GarbageReport>> Compactor::Compact() {
     std::vector<Task<Result<uint64_t>>> relocations;
     for (CompactionCandidate& candidate : *candidates) {
       const VolumeId volume = candidate.extents.front().source.object.volume;
-      ObjectPacker& packer = packers.try_emplace(volume, context_.runtime, payload_, attachment_, volume).first->second;
+      ObjectPacker& packer = packers.try_emplace(volume, context_.runtime, target, attachment_, volume).first->second;
       relocations.push_back(Relocate(std::move(candidate), packer));
     }
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.

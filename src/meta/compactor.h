@@ -13,7 +13,7 @@ class Compactor {
   Compactor(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options);
 
   // Continues the current pass for a bounded time. GarbageReport::has_more_work is false when the pass has ended.
-  Task<Result<GarbageReport>> Compact();
+  Task<Result<GarbageReport>> Compact(CompactionMode mode);
 
  private:
   Task<> Run();
@@ -23,6 +23,8 @@ class Compactor {
   NodeContext context_;
   Shard& shard_;
   PayloadClient& payload_;
+  // For urgent passes, whose copies may use the stores' reserve.
+  PayloadClient reserve_payload_;
   ShardOptions options_;
   Attachment attachment_;
   Semaphore pass_mutex_{1};

@@ -80,6 +80,7 @@ Task<Status> GarbageCollector::DeleteDeadObjects(Duration grace_period, GarbageR
   const size_t object_count = command.objects.size();
   if (object_count == 0) co_return {};
   ROWAN_CO_RETURN_IF_ERROR(co_await payload_.DeleteObjects(command.objects));
+  last_deletion_time_ = runtime_.Now();
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(std::move(command)));
   runtime_.metrics().GetValue("shard_deleted_objects_total") += object_count;
   report.deleted_object_count += object_count;

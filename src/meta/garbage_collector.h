@@ -15,6 +15,7 @@ class GarbageCollector {
 
   // One bounded round.
   Task<Result<GarbageReport>> Collect(Duration grace_period);
+  bool HasDeletedSince(TimePoint time) const { return last_deletion_time_ >= time; }
 
  private:
   Task<> Run();
@@ -28,6 +29,7 @@ class GarbageCollector {
   ShardOptions options_;
   // The last command per volume, which is not worth repeating.
   std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_releases_;
+  std::optional<TimePoint> last_deletion_time_;
   TaskGroup tasks_;
 };
 

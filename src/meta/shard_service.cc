@@ -55,7 +55,7 @@ Task<Result<typename Request::Response>> ProposeInTerm(Shard& shard, Term term, 
 }
 
 Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact());
+  ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact(CompactionMode::kBackground));
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
   report.relocated_bytes = compaction.relocated_bytes;
   report.has_more_work |= compaction.has_more_work || compaction.relocated_bytes > 0;
@@ -71,7 +71,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       leases(std::make_shared<LeaseAuthority>(context.runtime, options.leases, term != kFirstLeaderTerm)),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
-      compactor(context, shard, payload, options) {}
+      compactor(context, shard, payload, options),
+      space_reclaimer(context.runtime, compactor, garbage_collector) {}
 
 ShardService::Leadership::~Leadership() { requested_collection.Set(MakeError(ErrorCode::kNotLeader)); }
 
@@ -86,6 +87,7 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleCheckObjects);
   server.Register(this, &ShardService::HandleListObjects);
   server.Register(this, &ShardService::HandleCollectGarbage);
+  server.Register(this, &ShardService::HandleReclaimSpace);
   server.Register(this, &ShardService::HandleProposal<AttachRequest>);
   server.Register(this, &ShardService::HandleProposal<SetFenceRequest>);
   server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest>);
@@ -223,6 +225,11 @@ Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentit
                                    CompactAndCollect(leadership.compactor, leadership.garbage_collector)));
   }
   co_return co_await leadership.requested_collection.Get();
+}
+
+Task<Result<bool>> ShardService::HandleReclaimSpace(const PeerIdentity& /*peer*/, ReclaimSpaceRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->leadership->space_reclaimer.Reclaim();
 }
 
 }  // namespace rowan

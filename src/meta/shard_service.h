@@ -4,8 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "meta/compactor.h"
-#include "meta/garbage_collector.h"
+#include "meta/space_reclaimer.h"
 
 namespace rowan {
 
@@ -27,6 +26,7 @@ class ShardService {
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
     Compactor compactor;
+    SpaceReclaimer space_reclaimer;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
@@ -55,6 +55,7 @@ class ShardService {
   Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);
   Task<Result<std::vector<ObjectUsage>>> HandleListObjects(const PeerIdentity& peer, ListVolumeObjectsRequest request);
   Task<Result<GarbageReport>> HandleCollectGarbage(const PeerIdentity& peer, CollectGarbageRequest request);
+  Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
 
   NodeContext context_;
   ShardOptions options_;

@@ -1,6 +1,7 @@
 #include "payload/attachment.h"
 
 #include "base/log.h"
+#include "rpc/schema/shard_admin.h"
 
 namespace rowan {
 namespace {
@@ -20,7 +21,8 @@ Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions opt
       attaches_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendAttach, this)),
       current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
       stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
-      renewals_(context.runtime, {.max_batch_cost = 256 * kKiB}, std::bind_front(&Attachment::SendRenewal, this)) {
+      renewals_(context.runtime, {.max_batch_cost = 256 * kKiB}, std::bind_front(&Attachment::SendRenewal, this)),
+      reclamations_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendReclamation, this)) {
   tasks_.Spawn(RunRenewals());
 }
 
@@ -146,11 +148,25 @@ Task<> Attachment::RunRenewals() {
     if (!generation_) continue;
     // Failures need no handling here: the next renewal follows, and a fence has been noted.
     std::ignore = co_await SendRenewal({}, options_.commits.timeout);
-    // Without this, the objects of the last writes could never be proven dead.
-    if (generation_ && committed_watermark_ < GetWatermark()) {
-      std::ignore = co_await SendCommit({.generation = generation_}, options_.commits.timeout);
-    }
+    co_await CommitWatermark(options_.commits.timeout);
   }
+}
+
+Task<> Attachment::CommitWatermark(Duration timeout) {
+  if (generation_ && committed_watermark_ < GetWatermark()) {
+    std::ignore = co_await SendCommit({.generation = generation_}, timeout);
+  }
+}
+
+Task<Status> Attachment::ReclaimSpace() { return reclamations_.Submit({}); }
+
+Task<Result<std::vector<Status>>> Attachment::SendReclamation(std::vector<Empty> waiters, Duration timeout) {
+  const TimePoint deadline = context_.runtime.Now() + timeout;
+  co_await CommitWatermark(timeout);
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool frees_space,
+                            co_await context_.cluster.GetGroupClient(group_).Call(ReclaimSpaceRequest{group_},
+                                                                                  deadline - context_.runtime.Now()));
+  co_return std::vector<Status>(waiters.size(), frees_space ? Status() : MakeError(ErrorCode::kNoSpace));
 }
 
 }  // namespace rowan

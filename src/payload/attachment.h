@@ -36,6 +36,8 @@ class Attachment {
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
   Task<Status> Relocate(Relocation relocation);
   Task<Result<Version>> RenewSession(SessionReport report);
+  // For a write that found the stores full: has the shard free space. kNoSpace if it has none to free.
+  Task<Status> ReclaimSpace();
 
  private:
   struct StampedMutation {
@@ -51,7 +53,10 @@ class Attachment {
   Task<Result<std::vector<Result<MutationResult>>>> SendMutations(std::vector<StampedMutation> items, Duration timeout);
   Task<Result<CommitResponse>> SendCommit(CommitRequest request, Duration timeout);
   Task<Result<std::vector<Result<Version>>>> SendRenewal(std::vector<SessionReport> reports, Duration timeout);
+  Task<Result<std::vector<Status>>> SendReclamation(std::vector<Empty> waiters, Duration timeout);
   Task<> RunRenewals();
+  // Without this, the objects of the last writes could never be proven dead.
+  Task<> CommitWatermark(Duration timeout);
   uint64_t GetWatermark() const;
   void HandleFence(Generation generation);
 
@@ -66,6 +71,7 @@ class Attachment {
   Batcher<StampedMutation, Result<MutationResult>> current_commits_;
   Batcher<StampedMutation, Result<MutationResult>> stale_commits_;
   Batcher<SessionReport, Result<Version>> renewals_;
+  Batcher<Empty, Status> reclamations_;
   TaskGroup tasks_;
 };
 

@@ -24,6 +24,8 @@ struct PayloadOptions {
   // Either moves puts on to another placement group.
   uint64_t group_rotation_bytes = 8 * kMiB;
   Duration group_rotation_interval = 250ms;
+  // As PutObjectRequest::uses_reserve.
+  bool uses_reserve = false;
 };
 
 class PayloadClient : public RangeReader {

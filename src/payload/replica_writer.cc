@@ -70,7 +70,7 @@ Task<Status> ReplicaWriter::Put(ObjectId object, Buffer blocks) {
     const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement_group);
     if (group != nullptr && group->epoch != tried_epoch) {
       tried_epoch = group->epoch;
-      const Status status = co_await PutInEpoch({object, group->epoch, blocks},
+      const Status status = co_await PutInEpoch({object, group->epoch, blocks, options_.uses_reserve},
                                                 StoreList(group->stores.begin(), group->stores.end()), deadline);
       if (status.code != ErrorCode::kStaleEpoch) co_return status;
       continue;

@@ -9,6 +9,11 @@ namespace {
 constexpr double kMinObjectUtilization = 0.8;
 // Above this, the volume as a whole is within the same bound, and a pass is not worth its reads.
 constexpr double kMinVolumeUtilization = 0.85;
+// An urgent pass copies at most 19 bytes for each that it frees, and about half of the stores' reserve in total.
+constexpr double kMaxUrgentUtilization = 0.95;
+constexpr uint64_t kStoredBytesPerVictimByte = 50;
+constexpr uint64_t kMinVictimBudgetBytes = kMiB;
+constexpr size_t kMaxVictimCount = 1 << 20;
 // A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
 constexpr size_t kMaxCandidateExtents = 256;
 constexpr size_t kKeysPerScan = 64;
@@ -78,13 +83,19 @@ bool CompactionScanner::BeginPass(LiveVolume& volume) {
   const ObjectTotals& totals = header.map.objects;
   const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
   // References from history and from copies count twice, so then the totals do not bound the garbage.
+  const bool is_urgent = mode_ == CompactionMode::kUrgent;
+  const double utilization =
+      totals.stored_bytes == 0 ? 1 : static_cast<double>(totals.referenced_bytes) / totals.stored_bytes;
   const bool is_compact = !newest_snapshot && !header.has_shared_extents &&
-                          totals.referenced_bytes >= kMinVolumeUtilization * totals.stored_bytes;
-  if (is_compact && header.fragmented_chunk_count == 0) return false;
+                          utilization >= (is_urgent ? kMaxUrgentUtilization : kMinVolumeUtilization);
+  if (is_compact && (is_urgent || header.fragmented_chunk_count == 0)) return false;
   const std::tuple fingerprint(header.version, totals.referenced_bytes, newest_snapshot);
   Pass& pass = passes_[volume.map.volume()];
   if (!pass.needs_repeat && pass.fingerprint == fingerprint) return false;
   pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/false};
+  max_victim_utilization_ = std::min(utilization, kMaxUrgentUtilization);
+  victims_.clear();
+  victim_budget_bytes_ = std::max(totals.stored_bytes / kStoredBytesPerVictimByte, kMinVictimBudgetBytes);
   // With a snapshot, only the records that were created after it can move.
   const Key prefix = newest_snapshot ? volume.MakeKey(VolumeTable::kCreations)
                                      : volume.MakeKey(VolumeTable::kLive, RecordKind::kChunk);
@@ -108,10 +119,11 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
     const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
     if (map.history().IsCovered(object.stamp)) continue;
     movable_extents.push_back(extent);
-    if (object->referenced_bytes < kMinObjectUtilization * object->size) sparse_object_extents.push_back(extent);
+    if (ShouldEmptyObject(extent.source.object, object.value)) sparse_object_extents.push_back(extent);
   }
   Pass& pass = passes_[map.volume()];
-  const bool is_fragmented = CountMergeableExtents(movable_extents) >= kMaxUnfragmentedExtents;
+  const bool is_fragmented =
+      mode_ == CompactionMode::kBackground && CountMergeableExtents(movable_extents) >= kMaxUnfragmentedExtents;
   if (is_fragmented || !sparse_object_extents.empty()) pass.needs_repeat = true;
   // A chunk that is still being written would only fragment again.
   const bool should_merge = is_fragmented && chunk->version <= pass.previous_version;
@@ -119,6 +131,17 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
     AddExtent(candidates, key.inode, extent);
   }
   return chunk->extents.size();
+}
+
+bool CompactionScanner::ShouldEmptyObject(const ObjectId& id, const ObjectRecord& object) {
+  const double utilization = static_cast<double>(object.referenced_bytes) / object.size;
+  if (mode_ == CompactionMode::kBackground) return utilization < kMinObjectUtilization;
+  if (victim_budget_bytes_ == 0 || victims_.size() == kMaxVictimCount || utilization > max_victim_utilization_) {
+    return victims_.contains(id);
+  }
+  if (victims_.insert(id).second)
+    victim_budget_bytes_ -= std::min<uint64_t>(victim_budget_bytes_, object.referenced_bytes);
+  return true;
 }
 
 }  // namespace rowan::volume

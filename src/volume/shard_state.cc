@@ -43,7 +43,8 @@ class StoredShardState final : public ShardState {
         options_(options),
         cache_(store, options.cache_bytes),
         lifecycle_(store, group, header_.lifecycle),
-        compaction_scanner_(options.page_record_count) {
+        background_scanner_(options.page_record_count, CompactionMode::kBackground),
+        urgent_scanner_(options.page_record_count, CompactionMode::kUrgent) {
     if (!InitializeFormat(store)) return;
     header_ = LoadStored<ShardHeader>(store, Key(Table::kShard)).value_or(ShardHeader());
     for (const VolumeId id : ListStoredVolumes(store)) {
@@ -140,9 +141,9 @@ class StoredShardState final : public ShardState {
 
   std::vector<DeadObject> ListDeadObjects(size_t max_count) override { return lifecycle_.ListDeadObjects(max_count); }
 
-  std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates() override {
+  std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode) override {
     cache_.Trim();
-    return compaction_scanner_.FindCandidates(volumes_);
+    return (mode == CompactionMode::kUrgent ? urgent_scanner_ : background_scanner_).FindCandidates(volumes_);
   }
 
  private:
@@ -241,7 +242,8 @@ class StoredShardState final : public ShardState {
     // Whether the header is in the store depends on the last flush, which must not affect the later batches.
     store_.Delete(MakeVolumeKey(id, VolumeTable::kHeader));
     header_.deletion_cursors[id] = Key(Table::kVolumeData, id).view();
-    compaction_scanner_.ForgetVolume(id);
+    background_scanner_.ForgetVolume(id);
+    urgent_scanner_.ForgetVolume(id);
     return {};
   }
 
@@ -344,7 +346,8 @@ class StoredShardState final : public ShardState {
   bool is_header_dirty_ = false;
   ObjectLifecycle lifecycle_;
   LiveVolumes volumes_;
-  CompactionScanner compaction_scanner_;
+  CompactionScanner background_scanner_;
+  CompactionScanner urgent_scanner_;
   WallTime time_{};  // Of the entry that is being applied.
 };
 

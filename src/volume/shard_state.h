@@ -33,6 +33,13 @@ struct DeadObject {
   WallTime death_time{};
 };
 
+enum class CompactionMode : uint8_t {
+  kBackground,
+  // For full stores. A pass empties a small share of the objects, those with more garbage than the volume's mean, so
+  // that its copies fit into the stores' reserve.
+  kUrgent,
+};
+
 // Extents of one inode that are worth rewriting together: at most kMaxObjectBytes, and covered by no snapshot.
 struct CompactionCandidate {
   InodeId inode;
@@ -67,7 +74,7 @@ class ShardState {
   virtual std::vector<DeadObject> ListDeadObjects(size_t max_count) = 0;
   // Live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the shard, each
   // with bounded work; nullopt marks the end of one pass.
-  virtual std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates() = 0;
+  virtual std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode) = 0;
 };
 
 }  // namespace rowan

@@ -168,4 +168,12 @@ struct CollectGarbageRequest {
   GroupId group;
 };
 
+// Sent when a write finds the stores full. The response is true if the shard has freed space or is about to.
+struct ReclaimSpaceRequest {
+  static constexpr Method kMethod{329, "ReclaimSpace", Role::kServer};
+  using Response = bool;
+
+  GroupId group;
+};
+
 }  // namespace rowan

@@ -20,6 +20,8 @@ struct PutObjectRequest {
   ObjectId object;
   Epoch epoch;
   Buffer blocks;  // As in payload/block_checksums.h.
+  // May use the space that is kept from new data, because the put is part of freeing more.
+  bool uses_reserve = false;
 };
 
 // The blocks with their checksums; fewer at the end of the object. A store that lacks the object answers kStaleEpoch if

@@ -191,7 +191,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
   }
 
   void Compact() {
-    const auto candidates = shard_.state->FindCompactionCandidates();
+    const auto candidates = shard_.state->FindCompactionCandidates(CompactionMode::kBackground);
     for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
       ASSERT_EQ(shard_.Relocate(candidate), Status());
       if (!model_.inodes.contains(candidate.inode)) continue;

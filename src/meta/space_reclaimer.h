@@ -1,0 +1,30 @@
+// Frees store space on behalf of writes that found the stores full. Garbage that the periodic collection has yet to
+// reach is not a reason for ENOSPC: such writes retry for as long as the shard keeps freeing space.
+#pragma once
+
+#include "meta/compactor.h"
+#include "meta/garbage_collector.h"
+
+namespace rowan {
+
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(Runtime& runtime, Compactor& compactor, GarbageCollector& collector)
+      : runtime_(runtime), compactor_(compactor), collector_(collector) {}
+  ~SpaceReclaimer() { outcome_.Set(MakeError(ErrorCode::kNotLeader)); }
+
+  // As ReclaimSpaceRequest. Concurrent calls share one round, and the task may outlive this object.
+  Task<Result<bool>> Reclaim();
+
+ private:
+  Task<> RunRound();
+  Task<Result<bool>> FreeSpace();
+
+  Runtime& runtime_;
+  Compactor& compactor_;
+  GarbageCollector& collector_;
+  Future<Result<bool>> outcome_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
