@@ -64,8 +64,8 @@ class StallBenchmark:
         nodes: dict[str, Callable[[], str]] = {
             "store": lambda: "store-0",
             "gateway": lambda: "gateway-0",
-            "shard leader": lambda: self.cluster.get_leader("files"),
-            "catalog leader": self.cluster.get_leader,
+            "meta leader": lambda: self.cluster.get_leader("files"),
+            "meta follower": lambda: max(set(self.cluster.list_nodes("meta")) - {self.cluster.get_leader("files")}),
         }
         faults: dict[str, tuple[Callable[[], str], int | None]] = {"no fault": (nodes["store"], None)}
         for name, find_node in nodes.items():
@@ -148,8 +148,8 @@ def main() -> None:
             continue
         cluster = Cluster()
         try:
-            # Small caches make reads depend on the stores.
-            cluster.start("--sites=0", "--set", "cache_size=64M")
+            # Small caches make reads depend on the stores, and one shard makes all volumes depend on one leader.
+            cluster.start("--sites=0", "--set", "cache_size=64M", "--set", "meta.shards_per_cell=1")
             measure(cluster, arguments)
         finally:
             cluster.destroy()

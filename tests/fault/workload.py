@@ -12,6 +12,7 @@ TIMEOUT = 240
 IS_LONG_RUN = os.environ.get("ROWAN_LONG_FAULTS") == "1"
 # With this option a call waits for as long as a fault lasts, so that an error never comes from a slow machine.
 WAIT_FOREVER = ("--io-timeout", 0)
+FSCK_PROBLEM_KEYS = ("unreachable_object_count", "under_replicated_object_count", "damaged_copy_count")
 
 
 def generate_data(seed, size):
@@ -52,7 +53,12 @@ def get_status(cluster):
 
 def wait_until_consistent(cluster):
     """Waits until every object has all its copies, and they are intact."""
-    wait_until(lambda: cluster.run("fsck", check=False).returncode == 0, "fsck finds no problem", TIMEOUT)
+    def is_consistent():
+        report = cluster.try_json("fsck")
+        assert not report.get("lost_object_count"), report
+        return report and not any(report[key] for key in FSCK_PROBLEM_KEYS)
+
+    wait_until(is_consistent, "fsck finds no problem", TIMEOUT)
 
 
 class Workload:
