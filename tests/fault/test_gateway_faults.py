@@ -9,14 +9,15 @@ from contextlib import ExitStack
 import pytest
 
 from harness import wait_until
-from workload import (TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, start_clients, start_workload,
-                      wait_until_consistent)
+from workload import (COPY_COUNT, TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, get_status,
+                      start_clients, start_workload, wait_until_consistent)
 
 PAUSE_SECONDS = 30
 # Lets a write advance to the paused node. If it is slower than this, the test covers an earlier stage instead.
 STAGE_SECONDS = 0.15
 # The nodes whose pause holds a write at each stage, from the last stage to the first.
 STAGES = {"commit": "meta", "put": "store", "socket": "gateway-0"}
+APPENDED_DATA = b"x" * 65536
 
 
 def pause_gateway_during_appends(cluster, mount, executor):
@@ -26,7 +27,7 @@ def pause_gateway_during_appends(cluster, mount, executor):
     for stage, role in STAGES.items():
         for name in cluster.list_nodes(role):
             cluster.pause_node(name)
-        appends[stage] = executor.submit(os.write, files[stage], stage.encode())
+        appends[stage] = executor.submit(os.write, files[stage], APPENDED_DATA)
         time.sleep(STAGE_SECONDS)
     for name in cluster.list_nodes("meta") + cluster.list_nodes("store"):
         cluster.resume_node(name)
@@ -58,13 +59,16 @@ def test_paused_gateway_without_failover_fails_uncommitted_writes(cluster, execu
         os.close(descriptor)
     workload.verify(allows_errors=True)
     for stage, error in errors.items():
-        assert (other_clients[0].path / stage).read_text() == ("" if error else stage)
+        assert (other_clients[0].path / stage).read_bytes() == (b"" if error else APPENDED_DATA)
     failed_calls = [call for call in workload.recorder.list_calls() if not call.is_successful]
     assert all(call.kind == "write" and call.client in bound_clients for call in failed_calls)
 
     def has_no_orphans():
         cluster.run("gc")
-        return cluster.try_json("fsck").get("orphan_object_count") == 0
+        objects = cluster.run_json("fsck", "--quick")
+        # Checksums add 0.2% to an object, and its header at most 64 bytes.
+        expected_bytes = COPY_COUNT * (1.002 * objects["object_bytes"] + 64 * objects["object_count"])
+        return get_status(cluster)["used_bytes"] <= expected_bytes
 
     wait_until(has_no_orphans, "the objects of the failed writes are collected", TIMEOUT)
 
@@ -72,7 +76,7 @@ def test_paused_gateway_without_failover_fails_uncommitted_writes(cluster, execu
 def test_paused_gateway_with_failover_applies_each_write_once(cluster, executor):
     workload = start_workload(cluster)
     descriptors, appends = pause_gateway_during_appends(cluster, workload.mount, executor)
-    assert {stage: append.result(TIMEOUT) for stage, append in appends.items()} == {name: len(name) for name in STAGES}
+    assert all(append.result(TIMEOUT) == len(APPENDED_DATA) for append in appends.values())
     workload.wait_for_progress()
     cluster.resume_node("gateway-0")
     wait_until(lambda: count_log_lines(cluster, "is fenced", "gateway-0"), "the gateway learns of its fence", TIMEOUT)
@@ -80,7 +84,7 @@ def test_paused_gateway_with_failover_applies_each_write_once(cluster, executor)
         os.close(descriptor)
     workload.verify()
     for stage in STAGES:
-        assert (workload.mount.path / stage).read_text() == stage
+        assert (workload.mount.path / stage).read_bytes() == APPENDED_DATA
 
 
 def test_short_pause_does_not_replay_a_write_over_a_later_one(cluster):

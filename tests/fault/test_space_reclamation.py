@@ -3,15 +3,15 @@
 import errno
 import os
 import random
+import signal
 import time
 
 import pytest
 
 from harness import wait_until
-from workload import (MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data, get_status,
-                      restart_nodes, start_workload, wait_until_consistent, write_files)
+from workload import (COPY_COUNT, MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data,
+                      get_status, restart_nodes, start_workload, wait_until_consistent, write_files)
 
-COPY_COUNT = 3
 # Longer than two reports of a session, after which the cluster knows which unlinked files are still open.
 SESSION_REPORT_SECONDS = 15
 
@@ -25,11 +25,11 @@ def overwrite_blocks(path, content, generator, count, size):
             assert os.pwrite(file.fileno(), data, offset) == size
 
 
-def collect_through_failures(cluster):
+def collect_through_failures(cluster, delay=0):
     cluster.run("gc")
     restart_nodes(cluster, *cluster.list_nodes("gateway"), cluster.get_leader("files"))
     cluster.wait_until_healthy(TIMEOUT)
-    time.sleep(SESSION_REPORT_SECONDS)
+    time.sleep(delay)
     cluster.run("gc")
     clear_caches(cluster)
 
@@ -46,17 +46,27 @@ def wait_until_space_is_reclaimed(cluster, live_bytes):
 
 def test_slow_export_reads_its_version(cluster):
     cluster.run("volume", "create", "files")
-    path = cluster.mount("files", *WAIT_FOREVER).path / "large"
-    content = bytearray(generate_data("export", 96 * MIB))
-    path.write_bytes(content)
-    overwrite_blocks(path, content, random.Random(1), 200, 4096)
-    # The export blocks on its full pipe.
-    export = cluster.spawn("export", "files:large", "-")
-    first_part = export.stdout.read(MIB)
-    path.write_bytes(b"replaced")
+    directory = cluster.mount("files", *WAIT_FOREVER).path
+    files = write_files(directory, 4, 32 * MIB)
+    destination = cluster.root / "export"
+    # Without stores and caches, the export cannot finish before it is paused.
+    clear_caches(cluster)
+    for name in cluster.list_nodes("store"):
+        cluster.pause_node(name)
+    export = cluster.spawn("export", "files", destination, *WAIT_FOREVER)
+    wait_until(lambda: any(destination.glob("*")), "the export has begun", TIMEOUT)
+    export.send_signal(signal.SIGSTOP)
+    for name in cluster.list_nodes("store"):
+        cluster.resume_node(name)
+
+    (directory / "file-0").unlink()
+    (directory / "file-1").write_bytes(b"truncated")
+    for name in ("file-2", "file-3"):
+        overwrite_blocks(directory / name, bytearray(files[name]), random.Random(1), 100, 256 * 1024)
     collect_through_failures(cluster)
-    assert first_part + export.stdout.read() == content, export.stderr.read()
-    assert export.wait(TIMEOUT) == 0
+    export.send_signal(signal.SIGCONT)
+    assert export.wait(TIMEOUT) == 0, export.stderr.read()
+    assert find_wrong_files(destination, files) == []
 
 
 def test_readers_of_unlinked_and_replaced_files_keep_their_data(cluster):
@@ -66,7 +76,7 @@ def test_readers_of_unlinked_and_replaced_files_keep_their_data(cluster):
     with open(reader / "file-0", "rb") as unlinked_file, open(reader / "file-1", "rb") as replaced_file:
         (writer / "file-0").unlink()
         (writer / "file-2").rename(writer / "file-1")
-        collect_through_failures(cluster)
+        collect_through_failures(cluster, SESSION_REPORT_SECONDS)
         assert unlinked_file.read() == files["file-0"]
         assert replaced_file.read() == files["file-1"]
     assert (reader / "file-1").read_bytes() == files["file-2"]

@@ -6,6 +6,7 @@ import random
 from harness import Recorder, wait_until
 
 MIB = 1 << 20
+COPY_COUNT = 3
 # Long enough for a slow machine; only a hang reaches it.
 TIMEOUT = 240
 # ROWAN_LONG_FAULTS=1 selects the long form of the tests that have one.
