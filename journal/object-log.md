@@ -32,7 +32,7 @@ have 15 µs of CPU per 4 KiB read and 100 µs per write, and a write is stored t
 - **Garbage may reach 20% of the live bytes, plus what was put in the last seconds.** A fixed 20% would make a busy log
   copy segments that are about to die by themselves. The allowance has a half-life of 4 s, and is cut as the log fills.
 - **New objects may fill 93% of what the compaction reserve leaves**, which is 81% of a small log and 93% of a large
-  one. Repairs may fill 97%.
+  one. Repairs may fill 95%, and relocations 98% (`failover.md`).
 - **If another program has filled the disk**, an empty segment is removed even though the checkpoint failed. A crash then
   costs an index rebuild; waiting would never free anything.
 

@@ -50,7 +50,8 @@ struct StoredObject {
 
 // A repair may use part of the space that is kept from new objects. A standby copy is a new one that is read only if
 // another store fails.
-enum class PutKind : uint8_t { kNew, kStandby, kRepair };
+// A relocation, which frees more than it takes, may use a further part that repairs cannot exhaust.
+enum class PutKind : uint8_t { kNew, kStandby, kRepair, kRelocation };
 
 class ObjectLog : public RangeReader {
  public:

@@ -85,7 +85,7 @@ class StoreService {
     const auto& stores = context_.FindGroup(request.object.placement_group)->stores;
     const bool is_preferred = stores[GetPreferredStoreIndex(request.object, stores.size())] == context_.GetSelf();
     PutKind kind = is_preferred ? PutKind::kNew : PutKind::kStandby;
-    if (request.uses_reserve) kind = PutKind::kRepair;
+    if (request.uses_reserve) kind = PutKind::kRelocation;
     ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind));
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));

@@ -143,7 +143,7 @@ def test_corrupt_objects_are_never_returned_and_are_repaired(create_cluster):
         mount.start()
         assert find_wrong_files(mount.path, files) == []
         wait_until_consistent(cluster)
-        assert count_log_lines(cluster, "corrupt", name)
+        assert count_log_lines(cluster, "checksum mismatch", name)
 
 
 def test_corrupt_store_indexes_are_rebuilt(create_cluster):

@@ -70,8 +70,8 @@ class Workload:
         self.clients = clients
         self.mount = next(client for client in clients if client.is_mount)
         self.files = write_files(self.mount.path, 12)
-        self.recorder = Recorder(cluster, clients, "--size=8M", "--interval=50ms", *recorder_options)
-        self.recorder.start()
+        self.recorder = Recorder(cluster, clients, "--size=8M", "--interval=50ms")
+        self.recorder.start(*recorder_options)
 
     def wait_for_progress(self, clients=()):
         self.recorder.wait_for_progress(clients)

@@ -8,7 +8,8 @@ namespace {
 
 // Of the writable bytes. The rest is the garbage that keeps the cost of compaction bounded in a full log.
 constexpr double kNewObjectFraction = 0.93;
-constexpr double kRepairFraction = 0.97;
+constexpr double kRepairFraction = 0.95;
+constexpr double kRelocationFraction = 0.98;
 constexpr Duration kRecentPutHalfLife = 4s;
 constexpr size_t kMinSpareSegmentLimit = 2;
 constexpr uint64_t kMinAllowedGarbage = 512 * kKiB;
@@ -52,6 +53,7 @@ uint64_t LogCompactor::GetWritableBytes() const {
 }
 
 uint64_t LogCompactor::GetLiveBytesLimit(PutKind kind) const {
+  if (kind == PutKind::kRelocation) return ScaleBytes(GetWritableBytes(), kRelocationFraction);
   return ScaleBytes(GetWritableBytes(), kind == PutKind::kRepair ? kRepairFraction : kNewObjectFraction);
 }
 
