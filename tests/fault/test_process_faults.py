@@ -5,15 +5,19 @@ import random
 import signal
 import time
 
+from harness import wait_until
 from workload import IS_LONG_RUN, TIMEOUT, restart_nodes, start_workload, wait_until_consistent
 
 RANDOM_FAULT_COUNT = 300 if IS_LONG_RUN else 15
 
 
 def start_peak_load(cluster, duration):
-    options = ["bench", "load", "--size=16M", "--sessions=8", "--threads=1", "--rate=300", "--warmup=0"]
-    cluster.run(*options, "--duration=0")
-    return cluster.spawn("--json", *options, f"--duration={duration}")
+    """Returns once its sessions are open, because opening them does not wait for a cluster that is down."""
+    options = ["bench", "load", "--size=16M", "--threads=1", "--rate=300", "--warmup=0"]
+    cluster.run(*options, "--sessions=1", "--duration=0")
+    load = cluster.spawn("--json", *options, "--sessions=8", f"--duration={duration}")
+    wait_until(lambda: cluster.run_json("volume", "show", "bench-load-0")["session_count"] >= 8, "the load runs")
+    return load
 
 
 def test_random_kills_and_pauses(cluster):

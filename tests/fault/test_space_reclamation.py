@@ -1,9 +1,11 @@
 """Garbage collection beside long reads and failures, and full stores."""
 
+import contextlib
 import errno
 import os
 import random
 import signal
+import subprocess
 import time
 
 import pytest
@@ -154,3 +156,65 @@ def test_overwriting_at_80_percent_full_continues(create_cluster, write_size):
             file.write(content[offset:offset + MIB])
     overwrite_blocks(directory / "large", content, random.Random(1), 2 * size // write_size, write_size)
     verify_files(cluster, {"large": content})
+
+
+@pytest.fixture
+def mount_tmpfs(create_cluster):
+    """A function that moves a node's data to a small file system of its own."""
+    paths = []
+
+    def move_data(cluster, name, size):
+        cluster.stop_node(name)
+        directory = cluster.get_node_directory(name)
+        (directory / "data").rename(directory / "original")
+        (directory / "data").mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory / "data"]).returncode != 0:
+            pytest.skip("mounting a tmpfs needs CAP_SYS_ADMIN")
+        paths.append(directory / "data")
+        subprocess.run(["cp", "-aT", "--sparse=always", directory / "original", directory / "data"], check=True)
+        cluster.start_node(name)
+        return directory / "data"
+
+    yield move_data
+    for path in paths:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def fill_file_system(directory):
+    with open(directory / "filler", "ab", buffering=0) as file, pytest.raises(OSError) as error:
+        while True:
+            file.write(bytes(MIB))
+    assert error.value.errno == errno.ENOSPC
+
+
+@pytest.mark.parametrize("role", ["store", "meta"])
+def test_file_systems_that_another_program_fills(cluster, mount_tmpfs, role):
+    data_directories = [mount_tmpfs(cluster, name, 192 * MIB) for name in cluster.list_nodes(role)]
+    cluster.wait_until_healthy(TIMEOUT)
+    cluster.run("volume", "create", "files")
+    directory = cluster.mount("files", *WAIT_FOREVER).path
+    files = write_files(directory, 24)
+    for data_directory in data_directories:
+        fill_file_system(data_directory)
+    with pytest.raises(OSError) as error:
+        for index in range(100000):
+            (directory / f"small-{index}").write_bytes(content := generate_data(index, 16384))
+            files[f"small-{index}"] = content
+    assert error.value.errno == errno.ENOSPC
+    verify_files(cluster, files)
+    for index in range(12):
+        (directory / f"file-{index}").unlink()
+        del files[f"file-{index}"]
+    restart_nodes(cluster, *cluster.list_nodes(role))
+    assert find_wrong_files(directory, files) == []
+
+    for data_directory in data_directories:
+        (data_directory / "filler").unlink()
+
+    def write_new_files():
+        with contextlib.suppress(OSError):
+            return write_files(directory, 12, seed="new")
+
+    files |= wait_until(write_new_files, "writes succeed again", TIMEOUT)
+    cluster.wait_until_healthy(TIMEOUT)
+    verify_files(cluster, files)
