@@ -33,10 +33,10 @@ def return_early(path: str, function_head: str, statement: str) -> Edit:
 
 SAFEGUARDS = {
     "generation-check": [
-        Edit("src/volume/shard_state.cc", "lifecycle_.CheckGeneration(request.node, request.generation);", "Status();"),
+        Edit("src/volume/shard_state.cc", "request.generation, attachment_status)", "request.generation, Status())"),
         return_early("src/volume/object_lifecycle.cc",
                      "CheckCommittable(Generation generation, const ObjectId& object) const {",
-                     "return object.generation == generation ? Status() : MakeError(ErrorCode::kFenced)"),
+                     "return generation && object.generation == generation ? Status() : MakeError(ErrorCode::kFenced)"),
     ],
     "deduplication": [
         Edit("src/volume/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),

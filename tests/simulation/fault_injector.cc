@@ -22,6 +22,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, Rando
                                                                                      {&Self::PauseHost, 6},
                                                                                      {&Self::ChangeClockRate, 2},
                                                                                      {&Self::PartitionHosts, 4},
+                                                                                     {&Self::IsolateFrozenServers, 2},
                                                                                      {&Self::BlockLinks, 4},
                                                                                      {&Self::DelayNetwork, 1},
                                                                                      {&Self::DelayDisk, 2},
@@ -156,6 +157,30 @@ Task<> FaultInjector::PartitionHosts() {
   LogInfo("fault: partition {}", side);
   cluster_.SetPartitioned(side, true);
   co_await WaitForFaultDuration();
+  LogInfo("fault: heal {}", side);
+  cluster_.SetPartitioned(side, false);
+}
+
+// They wake up among clients of their own, and cannot tell that the others have moved on.
+Task<> FaultInjector::IsolateFrozenServers() {
+  std::vector<std::string> servers;
+  for (const NodeKind kind : {NodeKind::kMeta, NodeKind::kGateway, NodeKind::kSite}) {
+    if (std::string name = ChooseIdleHost(cluster_.ListNodes(kind)); !name.empty()) servers.push_back(std::move(name));
+  }
+  std::set<std::string> side(servers.begin(), servers.end());
+  for (int count = 0; count < 2; ++count) side.insert(random_.Choose(load_.ListClients()));
+  LogInfo("fault: freeze {} and partition {}", servers, side);
+  cluster_.SetPartitioned(side, true);
+  for (const std::string& name : servers) {
+    paused_hosts_.insert(name);
+    cluster_.GetHost(name).Pause(/*freezes_clock=*/true);
+  }
+  co_await cluster_.runtime().Sleep(random_.DrawDuration(2s, 4s));
+  for (const std::string& name : servers) {
+    cluster_.GetHost(name).Resume();
+    paused_hosts_.erase(name);
+  }
+  co_await cluster_.runtime().Sleep(1s);
   LogInfo("fault: heal {}", side);
   cluster_.SetPartitioned(side, false);
 }

@@ -26,6 +26,7 @@ class FaultInjector {
   Task<> PauseHost();
   Task<> ChangeClockRate();
   Task<> PartitionHosts();
+  Task<> IsolateFrozenServers();
   Task<> BlockLinks();
   Task<> DelayNetwork();
   Task<> DelayDisk();
