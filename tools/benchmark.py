@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Runs the render wave and the peak load, each on a new local cluster, and prints Markdown tables.
+"""Runs the render wave, the file workloads and the peak load, each on a new local cluster, and prints Markdown tables.
 
-The clusters are below $TMPDIR, which needs about 15 GiB. $ROWAN_BINARY selects another build, and --peer-mount
-another file system. The exit status is 1 if any run had a wrong answer or an error.
+The clusters are below $TMPDIR, which needs about 15 GiB. $ROWAN_BINARY selects another build, and --systems other file
+systems, which take turns. The exit status is 1 if any run on Rowan had a wrong answer or an error.
 """
 
 import argparse
@@ -12,17 +12,20 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
 from harness import ROWAN_BINARY, Cluster, CommandError, run_rowan, wait_until
+from harness.file_workloads import FileWorkloads
+from harness.peers import start_peer
 
 Report = dict[str, Any]
 
+ROWAN = "rowan"
 HOST_COUNT = 4
 COMMAND_TIMEOUT = 3600
 # Three gateways then cache less than half of the load's 2 GiB, as a farm's caches hold a fraction of its working set.
@@ -30,29 +33,31 @@ LOAD_CACHE_SIZE = "256M"
 OPEN_LOOP_UTILIZATION = 0.7
 RENDER_COLUMNS = ["Render wave", "Tasks/s", "Cold start p50 / p99, ms", "Machine CPU per task, ms",
                   "Tasks on release 1 / 2", "Publish, s", "Wrong answers", "Errors", "Steal cores"]
+FILE_COLUMNS = ["Files", "Workload", "Operations/s", "Wrong answers", "Errors"]
 LOAD_COLUMNS = ["Peak load", "Reads/s", "Writes/s", "Read p50 / p99, ms", "Write p50 / p99, ms", "Longest stall, ms",
                 "Server CPU per operation, µs", "Wrong answers", "Errors", "Steal cores"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--only", choices=["render", "load"], help="run one workload instead of both")
+    parser.add_argument("--only", choices=["render", "file", "load"], help="run one workload instead of all")
     parser.add_argument("--runs", type=int, default=1, help="repetitions of each workload (default: 1)")
-    parser.add_argument("--duration", type=int, default=20, metavar="SECONDS", help="of each run (default: 20)")
+    parser.add_argument("--duration", type=int, default=20, metavar="SECONDS",
+                        help="of each run; a timed file workload takes a quarter (default: 20)")
     parser.add_argument("--max-tasks", type=int, default=1000, metavar="COUNT",
                         help="ends a wave earlier; each task writes 12 MiB to the disk (default: 1000)")
     for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("render", "bench render"),
                           ("load", "bench load")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                             help=f"more options for `rowan {command}`, as in --{name}-options='--NAME VALUE'")
-    parser.add_argument("--peer-mount", type=Path, action="append", default=[], metavar="MOUNT_POINT",
-                        help="run the render wave on these mounts of another file system; the first is the "
-                             "workstation that writes the assets, and the others are the render hosts")
+    parser.add_argument("--systems", nargs="+", default=[ROWAN], metavar="SYSTEM",
+                        help="for the render wave and the file workloads: rowan (default), moosefs, moosefs-cached "
+                             "(hour-long asset caches), or a program that takes `start DIRECTORY`, `mount DIRECTORY "
+                             "MOUNT_POINT` and `stop DIRECTORY`; MooseFS needs root and tools/packages-peers.txt")
+    parser.add_argument("--mount-options", type=str.split, default=[], metavar="OPTIONS",
+                        help="more options for `rowan mount`")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the complete reports to FILE")
-    arguments = parser.parse_args()
-    if len(arguments.peer_mount) == 1:
-        parser.error("--peer-mount is needed at least twice: for the workstation and for each render host")
-    return arguments
+    return parser.parse_args()
 
 
 @contextmanager
@@ -101,7 +106,7 @@ def write_assets(directory: Path, version: int, arguments: argparse.Namespace) -
     run_rowan("bench", "assets", directory, version, *arguments.assets_options, timeout=COMMAND_TIMEOUT)
 
 
-def measure_render_wave(arguments: argparse.Namespace) -> list[Report]:
+def measure_rowan_render_wave(arguments: argparse.Namespace) -> Report:
     with start_cluster(*arguments.cluster_options) as cluster:
         cluster.run("volume", "create", "assets")
         cluster.run("volume", "create", "shots")
@@ -111,30 +116,56 @@ def measure_render_wave(arguments: argparse.Namespace) -> list[Report]:
         write_assets(workstation, 2, arguments)
         gateways, sites = cluster.list_nodes("gateway"), cluster.list_nodes("site")
         hosts = [(cluster.mount_release("assets", "--site", sites[index % len(sites)]).path / "current/assets",
-                  cluster.mount("shots", "--gateway", gateways[index % len(gateways)]).path)
+                  cluster.mount("shots", "--gateway", gateways[index % len(gateways)], *arguments.mount_options).path)
                  for index in range(HOST_COUNT)]
-        return [run_wave("Rowan", arguments, hosts, lambda: cluster.run("release", "publish", "assets"),
-                         "--cluster-directory", cluster.directory)]
+        return run_wave(ROWAN, arguments, hosts, lambda: cluster.run("release", "publish", "assets"),
+                        "--cluster-directory", cluster.directory)
 
 
-def measure_peer_render_wave(arguments: argparse.Namespace) -> list[Report]:
+def measure_peer_render_wave(system: str, arguments: argparse.Namespace) -> Report:
     """A release is a directory that shares unchanged files by hard links, and `current` is a symlink to it."""
-    root = Path(tempfile.mkdtemp(prefix="rowan-benchmark-", dir=arguments.peer_mount[0]))
+    with start_peer(system) as peer:
+        root = peer.mount()
 
-    def publish_release(version: int) -> None:
-        (root / "next").symlink_to(f"release-{version}")
-        (root / "next").rename(root / "current")
+        def publish_release(version: int) -> None:
+            (root / "next").symlink_to(f"release-{version}")
+            (root / "next").rename(root / "current")
 
-    try:
         (root / "shots").mkdir()
         write_assets(root / "release-1", 1, arguments)
         publish_release(1)
         shutil.copytree(root / "release-1", root / "release-2", copy_function=os.link)
         write_assets(root / "release-2", 2, arguments)
-        hosts = [(mount / root.name / "current", mount / root.name / "shots") for mount in arguments.peer_mount[1:]]
-        return [run_wave("Peer", arguments, hosts, lambda: publish_release(2))]
-    finally:
-        shutil.rmtree(root)
+        mounts = [peer.mount() for _ in range(HOST_COUNT)]
+        hosts = [(peer.mount_for_assets(mount) / "current", mount / "shots") for mount in mounts]
+        return run_wave(Path(system).stem, arguments, hosts, lambda: publish_release(2))
+
+
+def measure_render_wave(arguments: argparse.Namespace) -> Iterator[Report]:
+    for system in arguments.systems:
+        yield measure_rowan_render_wave(arguments) if system == ROWAN else measure_peer_render_wave(system, arguments)
+
+
+@contextmanager
+def start_two_mounts(system: str, arguments: argparse.Namespace) -> Iterator[list[Path]]:
+    if system != ROWAN:
+        with start_peer(system) as peer:
+            yield [peer.mount(), peer.mount()]
+        return
+    with start_cluster(*arguments.cluster_options) as cluster:
+        cluster.run("volume", "create", "files")
+        gateways = cluster.list_nodes("gateway")
+        yield [cluster.mount("files", "--gateway", gateway, *arguments.mount_options).path
+               for gateway in (gateways[0], gateways[-1])]
+
+
+def measure_file_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
+    for system in arguments.systems:
+        if system == "moosefs-cached":
+            continue
+        with start_two_mounts(system, arguments) as (local, remote):
+            for measurement in FileWorkloads(local, remote, arguments.duration / 4).run_all():
+                yield {"name": Path(system).stem, **asdict(measurement), "errors": 0}
 
 
 def measure_peak_load(arguments: argparse.Namespace) -> list[Report]:
@@ -160,6 +191,10 @@ def format_render_cells(report: Report) -> list[str]:
             f"{report['cpu_ms_per_task']['machine']:.0f}", task_counts, f"{report['publish_seconds']:.2f}"]
 
 
+def format_file_cells(report: Report) -> list[str]:
+    return [report["workload"], f"{report['operations_per_second']:,.0f}"]
+
+
 def format_load_cells(report: Report) -> list[str]:
     return [f"{report['reads_per_second']:,.0f}", f"{report['writes_per_second']:,.0f}",
             format_percentiles(report["read_ms"]), format_percentiles(report["write_ms"]),
@@ -170,15 +205,16 @@ def print_row(cells: list[str]) -> None:
     print(f"| {' | '.join(cells)} |", flush=True)
 
 
-def run_workload(arguments: argparse.Namespace, measure: Callable[[argparse.Namespace], list[Report]],
+def run_workload(arguments: argparse.Namespace, measure: Callable[[argparse.Namespace], Iterable[Report]],
                  columns: list[str], format_cells: Callable[[Report], list[str]]) -> list[Report]:
     print_row(columns)
     print("|---" * len(columns) + "|", flush=True)
     reports = []
     for _ in range(arguments.runs):
         for report in measure(arguments):
+            steal_cells = [f"{report['steal_cores']:.1f}"] if "steal_cores" in report else []
             print_row([report["name"], *format_cells(report), str(report["wrong_answers"]), str(report["errors"]),
-                       f"{report['steal_cores']:.1f}"])
+                       *steal_cells])
             reports.append(report)
     print()
     return reports
@@ -190,19 +226,22 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     reports = {}
     try:
-        if arguments.only != "load":
-            measure = measure_peer_render_wave if arguments.peer_mount else measure_render_wave
-            reports["render"] = run_workload(arguments, measure, RENDER_COLUMNS, format_render_cells)
-        if arguments.only != "render" and not arguments.peer_mount:
+        if arguments.only in (None, "render"):
+            reports["render"] = run_workload(arguments, measure_render_wave, RENDER_COLUMNS, format_render_cells)
+        if arguments.only in (None, "file"):
+            reports["file"] = run_workload(arguments, measure_file_workloads, FILE_COLUMNS, format_file_cells)
+        if arguments.only in (None, "load"):
             reports["load"] = run_workload(arguments, measure_peak_load, LOAD_COLUMNS, format_load_cells)
         if arguments.json:
             arguments.json.write_text(json.dumps(reports, indent=2) + "\n")
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
-    except (CommandError, OSError, subprocess.TimeoutExpired) as error:
+    except (CommandError, OSError, subprocess.SubprocessError) as error:
         print(f"benchmark: {error}", file=sys.stderr)
         return 1
-    return int(any(report["wrong_answers"] or report["errors"] for runs in reports.values() for report in runs))
+    peer_names = {Path(system).stem for system in arguments.systems if system != ROWAN}
+    return int(any(report["wrong_answers"] or report["errors"] for runs in reports.values() for report in runs
+                   if report["name"] not in peer_names))
 
 
 if __name__ == "__main__":
