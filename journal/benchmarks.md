@@ -38,7 +38,7 @@ which would measure whether a peer has cluster-wide `O_APPEND`; an unbounded com
 fill the disk and count tasks that nobody had verified.
 
 These amounts may differ from those of the program that first measured the peers, so compare only with peers
-measured by this one (`tools/benchmark.py --peer-mount`).
+measured by this one (`tools/benchmark.py --systems`).
 
 ## Peak load (`rowan bench load`)
 

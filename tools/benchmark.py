@@ -54,6 +54,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="for the render wave and the file workloads: rowan (default), moosefs, moosefs-cached "
                              "(hour-long asset caches), or a program that takes `start DIRECTORY`, `mount DIRECTORY "
                              "MOUNT_POINT` and `stop DIRECTORY`; MooseFS needs root and tools/packages-peers.txt")
+    parser.add_argument("--file-scale", type=float, default=1, metavar="FACTOR",
+                        help="multiplies the sizes and file counts of the file workloads (default: 1)")
     parser.add_argument("--mount-options", type=str.split, default=[], metavar="OPTIONS",
                         help="more options for `rowan mount`")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the complete reports to FILE")
@@ -164,7 +166,7 @@ def measure_file_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
         if system == "moosefs-cached":
             continue
         with start_two_mounts(system, arguments) as (local, remote):
-            for measurement in FileWorkloads(local, remote, arguments.duration / 4).run_all():
+            for measurement in FileWorkloads(local, remote, arguments.duration / 4, arguments.file_scale).run_all():
                 yield {"name": Path(system).stem, **asdict(measurement), "errors": 0}
 
 

@@ -81,16 +81,18 @@ def test_recorded_history_is_linearizable_until_data_is_lost(create_cluster, fus
     assert json.loads(result.stdout)["violations"]
 
 
-def test_benchmark_script_runs_both_workloads(fuse, tmp_path):
+def test_benchmark_script_runs_all_workloads(fuse, tmp_path):
     output_path = tmp_path / "reports.json"
     output = subprocess.run(
-        [sys.executable, BENCHMARK_SCRIPT, "--duration=2", "--max-tasks=100", f"--json={output_path}",
+        [sys.executable, BENCHMARK_SCRIPT, "--duration=2", "--max-tasks=100", "--file-scale=0.02",
+         f"--json={output_path}",
          f"--assets-options={' '.join(SMALL_ASSETS)}", f"--load-options={' '.join(SMALL_LOAD)}",
          "--render-options=--tasks 4 --frame-size 300K"], check=True, stdout=subprocess.PIPE, text=True).stdout
     reports = json.loads(output_path.read_text())
     assert reports["render"][0]["verified_tasks"] >= 4
+    assert all(report["operations_per_second"] > 0 for report in reports["file"]) and len(reports["file"]) > 20
     assert [report["name"] for report in reports["load"]] == ["Closed loop", "Open loop at 70%"]
-    assert "| Rowan |" in output
+    assert "| rowan |" in output
 
 
 @pytest.mark.parametrize("arguments, expected_part", [

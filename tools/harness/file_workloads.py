@@ -3,6 +3,7 @@
 Every read is checked. A result is a rate in operations per second, and a count of wrong answers.
 """
 
+import math
 import mmap
 import multiprocessing
 import os
@@ -79,10 +80,14 @@ def open_file(path: Path, flags: int) -> Iterator[int]:
 class FileWorkloads:
     """`local` and `remote` are the same empty directory, through two mounts. A timed workload lasts `duration`."""
 
-    def __init__(self, local: Path, remote: Path, duration: float) -> None:
+    def __init__(self, local: Path, remote: Path, duration: float, scale: float) -> None:
         self.local = local
         self.remote = remote
         self.duration = duration
+        self.image_mib = math.ceil(IMAGE_MIB * scale)
+        self.fragmented_mib = math.ceil(FRAGMENTED_MIB * scale)
+        self.small_file_count = math.ceil(SMALL_FILE_COUNT * scale)
+        self.tree_file_count = math.ceil(TREE_FILE_COUNT * scale)
         # Every MiB of a large file has this content, and overwrites keep it. A mapping is aligned, as O_DIRECT needs.
         self.pattern = random.randbytes(MIB)
         self.aligned_pattern = memoryview(mmap.mmap(-1, MIB))
@@ -124,8 +129,8 @@ class FileWorkloads:
 
     def measure_large_file(self) -> Iterator[Measurement]:
         paths = [self.local / "image", self.remote / "image"]
-        yield run_workers("1 MiB write", lambda *_: self.write_stream("image", IMAGE_MIB, MIB))
-        yield run_workers("1 MiB cold read", lambda *_: self.read_stream("image", IMAGE_MIB))
+        yield run_workers("1 MiB write", lambda *_: self.write_stream("image", self.image_mib, MIB))
+        yield run_workers("1 MiB cold read", lambda *_: self.read_stream("image", self.image_mib))
         for count in (1, PARALLEL_WORKER_COUNT):
             yield run_workers(f"4 KiB direct read x{count}", lambda *_: self.access_randomly(paths[0], 4 * KIB, 0),
                               count, self.duration)
@@ -147,7 +152,7 @@ class FileWorkloads:
                 return os.read(file, len(SMALL_FILE_DATA)) == SMALL_FILE_DATA
 
         def run_on_files(name: str, directory: Path, operation: Callable[[Path], bool]) -> Measurement:
-            paths = [directory / f"file-{number}" for number in range(SMALL_FILE_COUNT)]
+            paths = [directory / f"file-{number}" for number in range(self.small_file_count)]
             return run_workers(f"{name} x{worker_count}", lambda index, count: map(operation, paths[index::count]),
                                worker_count)
 
@@ -190,17 +195,17 @@ class FileWorkloads:
         def create_files(index: int, count: int) -> Iterator[bool]:
             directory = self.local / "tree" / str(index)
             directory.mkdir()
-            for number in range(index, TREE_FILE_COUNT, count):
+            for number in range(index, self.tree_file_count, count):
                 os.close(os.open(directory / f"file-{number}", os.O_WRONLY | os.O_CREAT, 0o644))
                 yield True
 
         def list_tree(*_: int) -> Iterator[bool]:
             listing = subprocess.run(["ls", "-lR", self.remote / "tree"], check=True, stdout=subprocess.PIPE).stdout
-            yield from [listing.count(b"file-") == TREE_FILE_COUNT] * TREE_FILE_COUNT
+            yield from [listing.count(b"file-") == self.tree_file_count] * self.tree_file_count
 
         def remove_tree(*_: int) -> Iterator[bool]:
             subprocess.run(["rm", "-r", self.remote / "tree"], check=True)
-            yield from [True] * TREE_FILE_COUNT
+            yield from [True] * self.tree_file_count
 
         (self.local / "tree").mkdir()
         yield run_workers(f"Empty files in {TREE_DIRECTORY_COUNT} directories", create_files, TREE_DIRECTORY_COUNT)
@@ -213,9 +218,10 @@ class FileWorkloads:
         shutil.rmtree(self.local / "level")
 
     def measure_small_writes(self) -> Iterator[Measurement]:
-        yield run_workers("4 KiB sequential write", lambda *_: self.write_stream("log", FRAGMENTED_MIB, 4 * KIB), 1,
-                          self.duration)
-        list(self.write_stream("fragmented", FRAGMENTED_MIB, MIB))
+        yield run_workers("4 KiB sequential write", lambda *_: self.write_stream("log", self.fragmented_mib, 4 * KIB),
+                          1, self.duration)
+        list(self.write_stream("fragmented", self.fragmented_mib, MIB))
         run_workers("Fragmentation", lambda *_: self.access_randomly(self.local / "fragmented", 4 * KIB, 1),
                     PARALLEL_WORKER_COUNT, self.duration)
-        yield run_workers("1 MiB cold read, fragmented", lambda *_: self.read_stream("fragmented", FRAGMENTED_MIB))
+        yield run_workers("1 MiB cold read, fragmented",
+                          lambda *_: self.read_stream("fragmented", self.fragmented_mib))
