@@ -49,6 +49,11 @@ class PosixRuntime : public Runtime {
     return *std::move(result);
   }
 
+  // Lets the idle loop poll for up to `duration` before it sleeps, for as long as that usually finds an event. It
+  // spends CPU time to spare its peers a wake-up, which pays where requests follow each other closely
+  // (journal/render-wave.md).
+  virtual void SetPollDuration(Duration duration) = 0;
+
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   // Runs `function` on a worker thread. It continues if the task is cancelled, so it must own what it uses.
   virtual Task<> RunBlocking(std::function<void()> function) = 0;

@@ -22,6 +22,9 @@ using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::execut
 constexpr size_t kMaxInlineBytesPerEvent = 2 * kMiB;
 // What a system call costs, in bytes copied.
 constexpr size_t kInlineOperationCost = 4 * kKiB;
+// A poll that finds an event adds one credit, and one that times out takes one. Without credit, few waits poll.
+constexpr int kMaxPollCredit = 8;
+constexpr int kEventsPerTrialPoll = 32;
 
 class AsioEventLoop final : public EventLoop {
  public:
@@ -31,8 +34,12 @@ class AsioEventLoop final : public EventLoop {
     context_.restart();
     Post([] {});
     const auto work = asio::make_work_guard(context_);
-    context_.run();
+    while (!context_.stopped()) {
+      if (!PollForEvent()) context_.run_one();
+    }
   }
+
+  void SetPollDuration(Duration duration) override { poll_duration_ = duration; }
 
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));
@@ -84,6 +91,21 @@ class AsioEventLoop final : public EventLoop {
     context_.stop();
   }
 
+  // Returns true if it has run a handler.
+  bool PollForEvent() {
+    if (poll_duration_ == Duration::zero()) return false;
+    if (poll_credit_ == 0 && ++unpolled_event_count_ < kEventsPerTrialPoll) return false;
+    if (context_.poll_one() > 0) return true;
+    unpolled_event_count_ = 0;
+    for (const TimePoint deadline = Now() + poll_duration_; Now() < deadline;) {
+      if (context_.poll_one() == 0) continue;
+      poll_credit_ = std::min(poll_credit_ + 1, kMaxPollCredit);
+      return true;
+    }
+    poll_credit_ = std::max(poll_credit_ - 1, 0);
+    return false;
+  }
+
   // Asio polls the descriptors before it runs a posted handler, but queues their handlers behind it. Hence two posts.
   void CloseYieldBatch() {
     is_yield_posted_ = false;
@@ -126,6 +148,10 @@ class AsioEventLoop final : public EventLoop {
   // Descriptors need no locks, but the handler queue does, because worker threads post to it.
   asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   size_t inline_byte_count_ = 0;
+
+  Duration poll_duration_{};
+  int poll_credit_ = 0;
+  int unpolled_event_count_ = 0;
 
   TimerQueue timers_;
   asio::steady_timer system_timer_{context_};
