@@ -5,7 +5,9 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kChangeTimeSlotCount = 65521;  // Prime, so that every bit of a key counts.
+constexpr size_t kHistorySlotCount = 65521;  // Prime, so that every bit of a key counts.
+// For this long after a revocation, a key needs the full quiet period.
+constexpr Duration kRevocationRetention = 60s;
 
 }  // namespace
 
@@ -14,22 +16,31 @@ LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, bool has_
       options_(options),
       grantor_(runtime),
       predecessor_expiry_time_(runtime.Now() + (has_predecessor ? kLeaseTerm : Duration::zero())),
-      change_times_(kChangeTimeSlotCount, TimePoint::min()) {}
+      histories_(kHistorySlotCount) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {
-  if (!keys.subject || !grants_leases_) return std::nullopt;
-  TimePoint change_time = std::max(GetChangeTime(keys.subject), last_total_change_time_);
-  if (keys.entry) change_time = std::max(change_time, GetChangeTime(keys.entry));
-  const TimePoint applied_time = change_start_times_.empty() ? runtime_.Now() : *change_start_times_.begin();
-  if (change_time >= applied_time - options_.quiet_period) return std::nullopt;
+  if (!keys.subject || !grants_leases_ || !IsQuiet(keys.subject) || (keys.entry && !IsQuiet(keys.entry))) {
+    return std::nullopt;
+  }
   return grantor_.Grant(holder, keys);
+}
+
+bool LeaseAuthority::IsQuiet(LeaseKey key) {
+  const KeyHistory& history = GetHistory(key);
+  const TimePoint applied_time = change_start_times_.empty() ? runtime_.Now() : *change_start_times_.begin();
+  const Duration quiet_period = history.revocation_time < applied_time - kRevocationRetention
+                                    ? std::min(options_.first_quiet_period, options_.quiet_period)
+                                    : options_.quiet_period;
+  return std::max(history.change_time, last_total_change_time_) < applied_time - quiet_period;
 }
 
 Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
   while (true) {
     const std::vector<LeaseKey> keys = list_keys();
     MarkChanged(keys);
-    for (const LeaseKey key : keys) grantor_.Revoke(key);
+    for (const LeaseKey key : keys) {
+      if (grantor_.Revoke(key)) GetHistory(key).revocation_time = runtime_.Now();
+    }
     if (const Duration remaining = predecessor_expiry_time_ - runtime_.Now();
         !keys.empty() && remaining > Duration::zero()) {
       co_await runtime_.Sleep(remaining);
@@ -43,7 +54,7 @@ Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
 
 void LeaseAuthority::MarkChanged(const std::vector<LeaseKey>& keys) {
   const TimePoint now = runtime_.Now();
-  for (const LeaseKey key : keys) (key == kAllLeaseKeys ? last_total_change_time_ : GetChangeTime(key)) = now;
+  for (const LeaseKey key : keys) (key == kAllLeaseKeys ? last_total_change_time_ : GetHistory(key).change_time) = now;
 }
 
 }  // namespace rowan

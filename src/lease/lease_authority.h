@@ -14,6 +14,8 @@ namespace rowan {
 struct LeaseOptions {
   // How long a key must have been unchanged to be leased.
   Duration quiet_period = 2s;
+  // Suffices for a key that no change has had to revoke lately. Most files are written once and then read.
+  Duration first_quiet_period = 200ms;
 };
 
 class LeaseAuthority {
@@ -43,6 +45,11 @@ class LeaseAuthority {
   }
 
  private:
+  struct KeyHistory {
+    TimePoint change_time = TimePoint::min();
+    TimePoint revocation_time = TimePoint::min();
+  };
+
   // Registers a change as unapplied while it exists.
   class Change {
    public:
@@ -60,7 +67,8 @@ class LeaseAuthority {
 
   Task<> RevokeKeys(const KeyLister& list_keys);
   void MarkChanged(const std::vector<LeaseKey>& keys);
-  TimePoint& GetChangeTime(LeaseKey key) { return change_times_[key.value() % change_times_.size()]; }
+  bool IsQuiet(LeaseKey key);
+  KeyHistory& GetHistory(LeaseKey key) { return histories_[key.value() % histories_.size()]; }
 
   Runtime& runtime_;
   LeaseOptions options_;
@@ -68,7 +76,7 @@ class LeaseAuthority {
   TimePoint predecessor_expiry_time_;
   bool grants_leases_ = true;
   // By key hash, so that it has a fixed size. A collision only delays a grant.
-  std::vector<TimePoint> change_times_;
+  std::vector<KeyHistory> histories_;
   TimePoint last_total_change_time_ = TimePoint::min();
   absl::btree_multiset<TimePoint> change_start_times_;
 };

@@ -39,9 +39,10 @@ LeaseGrant LeaseGrantor::Grant(LeaseHolderId id, LeaseKeys keys) {
   return LeaseGrant{id, holder.revocation_count, keys};
 }
 
-void LeaseGrantor::Revoke(LeaseKey key) {
-  if (key != kAllLeaseKeys && !holder_counts_.contains(key)) return;
+bool LeaseGrantor::Revoke(LeaseKey key) {
+  if (key != kAllLeaseKeys && !holder_counts_.contains(key)) return false;
   for (auto& [id, holder] : holders_) RevokeFromHolder(id, holder, key);
+  return true;
 }
 
 void LeaseGrantor::RevokeFromHolder(LeaseHolderId id, Holder& holder, LeaseKey key) {

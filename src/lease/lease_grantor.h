@@ -24,8 +24,8 @@ class LeaseGrantor {
   // Only an offer for an unknown holder, or one that holds too many keys; the latter loses all of them.
   LeaseGrant Grant(LeaseHolderId holder, LeaseKeys keys);
   bool HasHolder(LeaseHolderId holder) const { return holders_.contains(holder); }
-  // Starts to revoke `key`, which may be kAllLeaseKeys, from its holders.
-  void Revoke(LeaseKey key);
+  // Starts to revoke `key`, which may be kAllLeaseKeys, from its holders. Returns false if it has none.
+  bool Revoke(LeaseKey key);
   // True until every started revocation of `keys` is complete.
   bool IsRevoking(std::span<const LeaseKey> keys);
   // Completes after some revocation has, or when the earliest must have.

@@ -36,6 +36,7 @@ void RandomizeMeta(MetaOptions& meta, RandomSource& random) {
   meta.shard.collection_interval = random.DrawDuration(50ms, 1s);
   meta.shard.compaction_interval = random.DrawDuration(300ms, 10s);
   meta.shard.leases.quiet_period = random.DrawDuration(10ms, 2s);
+  meta.shard.leases.first_quiet_period = meta.shard.leases.quiet_period / 10;
 }
 
 void RandomizeObjectLog(ObjectLogOptions& log, RandomSource& random) {

@@ -99,6 +99,15 @@ TEST_F(LeaseTest, ClosedHolderDelaysNothing) {
   EXPECT_LT(MeasureChangeDelay(kKey), 10ms);
 }
 
+TEST_F(LeaseTest, KeyNeedsTheFullQuietPeriodOnlyAfterARevocation) {
+  for (const bool is_first_change : {true, false}) {
+    MeasureChangeDelay(kKey);
+    EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
+    simulator_.RunFor(LeaseOptions().first_quiet_period + 1ms);
+    EXPECT_EQ(client_.Holds(AcquireLease(kKey)), is_first_change);
+  }
+}
+
 TEST_F(LeaseTest, KeyIsLeasedAgainOnlyWhenQuiet) {
   const LeaseTicket old_ticket = AcquireLease(kKey);
   MeasureChangeDelay(kKey);
