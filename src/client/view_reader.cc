@@ -4,31 +4,63 @@
 #include <sys/stat.h>
 
 #include "client/client_leases.h"
+#include "client/directory_prefetcher.h"
 #include "client/read_cache.h"
 #include "lease/answer_cache.h"
 
 namespace rowan {
 
 struct ViewReader::LeasedState {
+  LeasedState(ViewReader& reader, ServerPool& pool, uint64_t cache_bytes)
+      : leases(pool, reader.view().volume),
+        answers(cache_bytes / 4),
+        blocks(cache_bytes / 16 * 11, std::bind_front(&ViewReader::ReadUnderLease, &reader)),
+        directories(reader, leases, cache_bytes / 16),
+        hit_count(pool.runtime().metrics().GetValue("client_leased_answers_total")) {}
+
   // The cached answer, if it is fresh for the read that began with `claim`.
   const AnswerCache::Entry* FindAnswer(LeaseClaim claim, VolumeId volume, const Query& query) {
     const AnswerCache::Entry* entry = claim.is_in_term && claim.accepts_grants ? answers.Find(volume, query) : nullptr;
     return entry != nullptr && leases.CanAnswer(claim, entry->ticket) ? entry : nullptr;
   }
 
+  // The inode's attributes, if they are fresh for the read that began with `claim`.
+  std::optional<std::pair<Attributes, LeaseTicket>> FindAttributes(LeaseClaim claim, VolumeId volume,
+                                                                   GetAttributesQuery query) {
+    const AnswerCache::Entry* entry = FindAnswer(claim, volume, query);
+    const auto* attributes = entry && entry->answer.ok() ? std::get_if<Attributes>(&*entry->answer) : nullptr;
+    return attributes != nullptr ? std::optional(std::pair(*attributes, entry->ticket)) : std::nullopt;
+  }
+
+  // The cached answer, or one that follows from other leases.
+  std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
+    if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
+    if (const auto* lookup = std::get_if<LookupQuery>(&query); lookup && directories.IsAbsent(claim, *lookup)) {
+      return MakeError(ErrorCode::kNotFound);
+    }
+    if (const auto* xattr = std::get_if<GetXattrQuery>(&query)) {
+      auto inode = FindAttributes(claim, volume, {xattr->inode});
+      if (!inode) inode = FindAttributes(claim, volume, {xattr->inode, /*is_for_traversal=*/true});
+      if (inode && !inode->first.has_xattrs) return MakeError(ErrorCode::kNoAttribute);
+    }
+    return std::nullopt;
+  }
+
+  void RecordMiss(VolumeId volume, const Query& query, bool was_found) {
+    const auto* lookup = std::get_if<LookupQuery>(&query);
+    const auto parent = lookup ? FindAttributes(leases.BeginRead(), volume, {lookup->directory}) : std::nullopt;
+    if (parent) directories.RecordMiss(*lookup, was_found, parent->second);
+  }
+
   ClientLeases leases;
   AnswerCache answers;
   ReadCache blocks;
+  DirectoryPrefetcher directories;
   uint64_t& hit_count;
 };
 
 ViewReader::ViewReader(ServerPool& pool, View view) : pool_(pool), view_(view) {
-  if (view.snapshot) return;
-  const uint64_t cache_bytes = pool.options().cache_bytes;
-  leased_.reset(new LeasedState{{pool, view.volume},
-                                AnswerCache(cache_bytes / 4),
-                                {cache_bytes - cache_bytes / 4, std::bind_front(&ViewReader::ReadUnderLease, this)},
-                                pool.runtime().metrics().GetValue("client_leased_answers_total")});
+  if (!view.snapshot) leased_ = std::make_unique<LeasedState>(*this, pool, pool.options().cache_bytes);
 }
 
 ViewReader::~ViewReader() = default;
@@ -47,11 +79,13 @@ Status ViewReader::AcceptVersion(Version version, Version request_floor) {
   return {};
 }
 
-Task<Result<Answer>> ViewReader::AskUntyped(Query query) {
+Task<> ViewReader::Prefetch(Query query) { std::ignore = co_await AskUntyped(std::move(query), /*is_prefetch=*/true); }
+
+Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
-  if (const AnswerCache::Entry* entry = leased_ ? leased_->FindAnswer(claim, view_.volume, query) : nullptr) {
+  if (auto answer = leased_ ? leased_->AnswerLocally(claim, view_.volume, query) : std::nullopt) {
     ++leased_->hit_count;
-    co_return entry->answer;
+    co_return *std::move(answer);
   }
   QueryRequest request{{.view = view_, .query = std::move(query)}, claim};
   for (ServerPool::Attempts attempts(pool_);;) {
@@ -67,6 +101,7 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query) {
     if (response.ok() && error.ok()) {
       if (const std::optional<LeaseTicket> ticket = leased_ ? leased_->leases.Accept(response->lease) : std::nullopt) {
         leased_->answers.Insert(view_.volume, request.query.query, {response->answer, response->version, *ticket});
+        if (!is_prefetch) leased_->RecordMiss(view_.volume, request.query.query, response->answer.ok());
       }
       co_return std::move(response->answer);
     }
@@ -76,19 +111,16 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query) {
 
 Task<Result<BufferList>> ViewReader::Read(InodeId inode, ByteRange range) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
-  const AnswerCache::Entry* entry =
-      leased_ ? leased_->FindAnswer(claim, view_.volume, GetAttributesQuery{inode}) : nullptr;
-  const auto* file = entry != nullptr && entry->answer.ok() ? std::get_if<Attributes>(&*entry->answer) : nullptr;
-  const bool is_leased = file != nullptr;
-  if (is_leased && S_ISREG(file->mode) && range.length <= kMaxIoBytes) {
-    if (std::optional<BufferList> data = co_await leased_->blocks.Read(*file, entry->ticket, range)) {
+  const auto file = leased_ ? leased_->FindAttributes(claim, view_.volume, {inode}) : std::nullopt;
+  if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
+    if (std::optional<BufferList> data = co_await leased_->blocks.Read(file->first, file->second, range)) {
       ++leased_->hit_count;
       co_return *std::move(data);
     }
   }
   ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await ReadFromServer(inode, range, claim));
   // The file has become quiet. With its size under the lease, later reads can use the cache.
-  if (leased_ && leased_->leases.Accept(response.lease) && claim.is_in_term && !is_leased) {
+  if (leased_ && leased_->leases.Accept(response.lease) && claim.is_in_term && !file) {
     std::ignore = co_await AskUntyped(GetAttributesQuery{inode});
   }
   co_return std::move(response.data);

@@ -23,6 +23,9 @@ class ViewReader {
     co_return std::move(*typed_answer);
   }
 
+  // Caches the answer, if it can be leased.
+  Task<> Prefetch(Query query);
+
   // One version of at most kMaxIoBytes (I6); short only at the end of the file.
   Task<Result<BufferList>> Read(InodeId inode, ByteRange range);
   // Walks `path` from the root without following symlinks.
@@ -39,7 +42,7 @@ class ViewReader {
  private:
   struct LeasedState;
 
-  Task<Result<Answer>> AskUntyped(Query query);
+  Task<Result<Answer>> AskUntyped(Query query, bool is_prefetch = false);
   Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   // Checks a reply's version against the floor that its request carried, and raises the floor.

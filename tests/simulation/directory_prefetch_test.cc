@@ -1,0 +1,77 @@
+// Lookups that a client answers from a prefetched directory.
+#include "simulation/scenario.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kFileCount = 700;
+
+class DirectoryPrefetchTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster();
+    writer_ = &MountVolume();
+    reader_ = &MountVolume();
+    for (size_t index = 0; index < kFileCount; ++index) ASSERT_THAT(Run(writer_->CreateFile(GetName(index))), IsOk());
+    cluster_->simulator().RunFor(3s);
+    // The first answer only offers a lease.
+    std::ignore = LookUp("absent");
+    cluster_->simulator().RunFor(1s);
+  }
+
+  static std::string GetName(size_t index) { return fmt::format("file-{}", index); }
+
+  // As in a path walk, which checks the directory's permissions first.
+  Result<Attributes> LookUp(const std::string& name) {
+    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{kRootInode})), IsOk());
+    return Run(reader_->reader().Ask(LookupQuery{kRootInode, name}));
+  }
+
+  // Returns how many of the lookups needed a server.
+  size_t CountMisses(const std::string& suffix, ErrorCode expected_code) {
+    const uint64_t& hit_count = reader_->runtime().metrics().GetValue("client_leased_answers_total");
+    size_t miss_count = 0;
+    for (size_t index = 0; index < kFileCount; ++index) {
+      const TimePoint start_time = reader_->runtime().Now();
+      EXPECT_EQ(LookUp(GetName(index) + suffix).code(), expected_code);
+      miss_count += reader_->runtime().Now() != start_time;
+    }
+    EXPECT_GT(hit_count, kFileCount);
+    return miss_count;
+  }
+
+  SimulatedClient* writer_ = nullptr;
+  SimulatedClient* reader_ = nullptr;
+};
+
+TEST_F(DirectoryPrefetchTest, NameIsAbsentOnlyUntilAnotherHostCreatesIt) {
+  EXPECT_LT(CountMisses(".absent", ErrorCode::kNotFound), kFileCount / 10);
+  EXPECT_THAT(LookUp(GetName(kFileCount - 1)), IsOk());
+  EXPECT_THAT(LookUp("."), IsOk());
+  EXPECT_EQ(LookUp(std::string(kMaxNameBytes + 1, 'x')).code(), ErrorCode::kNameTooLong);
+  ASSERT_THAT(Run(writer_->CreateFile("new")), IsOk());
+  EXPECT_THAT(LookUp("new"), IsOk());
+  cluster_->simulator().RunFor(3s);
+  EXPECT_THAT(LookUp("new"), IsOk());
+}
+
+TEST_F(DirectoryPrefetchTest, CutOffHostDoesNotUseItsListing) {
+  CountMisses(".absent", ErrorCode::kNotFound);
+  SetLinksBlocked("client-1", NodeKind::kGateway, true);
+  ASSERT_THAT(Run(writer_->CreateFile("new")), IsOk());
+  EXPECT_THAT(Run(reader_->reader().Ask(LookupQuery{kRootInode, "new"})).code(), testing::Ne(ErrorCode::kNotFound));
+}
+
+TEST_F(DirectoryPrefetchTest, PrefetchedAttributesAreRevoked) {
+  EXPECT_LT(CountMisses("", ErrorCode::kOk), kFileCount / 10);
+  const InodeId file = LookUp(GetName(1))->inode;
+  const GetXattrQuery xattr_query{file, "user.color"};
+  EXPECT_EQ(Run(reader_->reader().Ask(xattr_query)).code(), ErrorCode::kNoAttribute);
+  ASSERT_THAT(Run(writer_->WritePattern(file, kRange, 1)), IsOk());
+  EXPECT_EQ(LookUp(GetName(1))->size, kRange.offset + kRange.length);
+  ASSERT_THAT(Run(writer_->volume().Mutate(SetXattr{.inode = file, .name = xattr_query.name, .value = "red"})), IsOk());
+  EXPECT_THAT(Run(reader_->reader().Ask(xattr_query)), IsOkAndHolds("red"));
+}
+
+}  // namespace
+}  // namespace rowan
