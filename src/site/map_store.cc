@@ -8,7 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr char kDirectory[] = "maps";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // SnapshotReplica owns the keys that start with a lower-case letter.
 constexpr std::string_view kHeaderKey = "H";
@@ -131,24 +131,24 @@ void MapStore::RemoveStagedRelease(const ReleaseKey& key) {
   if (staged_releases_.erase(key) > 0) IndexViews();
 }
 
-void MapStore::AddPendingObject(const ObjectId& object, uint32_t length) {
+void MapStore::AddPendingObject(const ObjectId& object, BlockSet blocks) {
   const std::string key = MakePendingKey(object);
-  if (length <= DecodeValue<ObjectRange>(store_.Get(key)).length) return;
-  store_.Put(key, EncodeToString(ObjectRange{object, 0, length}));
+  blocks.Add(DecodeValue<PendingObject>(store_.Get(key)).blocks);
+  store_.Put(key, EncodeToString(PendingObject{object, std::move(blocks)}));
 }
 
 bool MapStore::IsObjectPending(const ObjectId& object) { return store_.Get(MakePendingKey(object)).has_value(); }
 
 void MapStore::RemovePendingObject(const ObjectId& object) { store_.Delete(MakePendingKey(object)); }
 
-std::vector<ObjectRange> MapStore::ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
-                                                      size_t max_count) {
+std::vector<PendingObject> MapStore::ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
+                                                        size_t max_count) {
   const std::string prefix = MakePendingPrefix(volume);
-  std::vector<ObjectRange> objects;
+  std::vector<PendingObject> objects;
   // '~' follows every hexadecimal digit.
   store_.Scan(after ? MakePendingKey(*after) + '~' : prefix, prefix + '~',
               [&](std::string_view, std::string_view value) {
-                objects.push_back(DecodeValue<ObjectRange>(value));
+                objects.push_back(DecodeValue<PendingObject>(value));
                 return objects.size() < max_count;
               });
   return objects;

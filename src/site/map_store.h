@@ -14,6 +14,7 @@
 
 #include "rpc/schema/release_site.h"
 #include "runtime/batcher.h"
+#include "site/block_set.h"
 #include "site/site_options.h"
 #include "volume/snapshot_replica.h"
 
@@ -25,6 +26,11 @@ struct CursorSource {
   uint64_t replica_id = 0;
 
   bool operator==(const CursorSource&) const = default;
+};
+
+struct PendingObject {
+  ObjectId object;
+  BlockSet blocks;
 };
 
 class MapStore {
@@ -53,12 +59,13 @@ class MapStore {
   Task<Status> AddStagedRelease(Release release);
   void RemoveStagedRelease(const ReleaseKey& key);
 
-  // A pending object is a range that starts at offset 0. Adding it again can only lengthen it.
-  void AddPendingObject(const ObjectId& object, uint32_t length);
+  // Adds to the blocks that are pending already.
+  void AddPendingObject(const ObjectId& object, BlockSet blocks);
   bool IsObjectPending(const ObjectId& object);
   void RemovePendingObject(const ObjectId& object);
   // In the order in which the objects were written, which is the same at every site.
-  std::vector<ObjectRange> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after, size_t max_count);
+  std::vector<PendingObject> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
+                                                size_t max_count);
 
   CursorSource GetCursorSource(VolumeId volume);
   void SetCursorSource(VolumeId volume, CursorSource source);

@@ -1,7 +1,7 @@
 #include "site/site_payload.h"
 
 #include "base/log.h"
-#include "payload/block_checksums.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
@@ -10,19 +10,44 @@ constexpr char kDirectory[] = "objects";
 constexpr size_t kMaxConcurrentRepairs = 8;
 // The rest of the file system is for the maps.
 constexpr uint64_t kDefaultCapacityPercent = 80;
+// A prefix is one read. From this share of needed blocks on, it also keeps the two roots within 3x the changed bytes.
+constexpr uint32_t kMinPrefixPercent = 80;
+// No attachment reaches this sequence number.
+constexpr uint64_t kSparseSequenceFlag = uint64_t{1} << 63;
+
+ObjectId GetSparseId(ObjectId object) {
+  object.sequence |= kSparseSequenceFlag;
+  return object;
+}
+
+bool HasBlockCount(const Result<Buffer>& blocks, uint32_t block_count) {
+  return blocks.ok() && CountBlocks(GetDecodedSize(blocks->size())) == block_count;
+}
+
+Task<Result<Buffer>> ConcatenateReads(std::vector<Task<Result<Buffer>>> reads) {
+  BufferList data;
+  for (const Result<Buffer>& part : co_await RunAll(std::move(reads))) {
+    ROWAN_CO_RETURN_IF_ERROR(part);
+    data.Append(*part);
+  }
+  co_return data.Flatten();
+}
 
 }  // namespace
 
-SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log)
+SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
+                         ReferenceChecker may_be_referenced)
     : metrics_(context.runtime.metrics()),
       log_(std::move(log)),
+      may_be_referenced_(std::move(may_be_referenced)),
       reader_(context, options.payload),
       store_health_(context, options.staging_reads),
       stores_(context, options.staging_reads, store_health_) {
   reader_.SetLocalSource(std::bind_front(&SitePayload::ReadBlocksForHost, this));
 }
 
-Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options) {
+Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options,
+                                                             ReferenceChecker may_be_referenced) {
   ObjectLogOptions log_options = options.object_log;
   log_options.capacity_bytes = options.capacity_bytes;
   if (log_options.capacity_bytes == 0) {
@@ -30,40 +55,103 @@ Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context
     log_options.capacity_bytes = space.total_bytes / 100 * kDefaultCapacityPercent;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(auto log, co_await ObjectLog::Open(context.runtime, kDirectory, log_options));
-  co_return std::unique_ptr<SitePayload>(new SitePayload(context, options, std::move(log)));
+  co_return std::unique_ptr<SitePayload>(
+      new SitePayload(context, options, std::move(log), std::move(may_be_referenced)));
 }
 
-bool SitePayload::HasPrefix(const ObjectId& object, uint32_t length) {
+ObjectId SitePayload::GetCopiedObject(ObjectId log_object) {
+  log_object.sequence &= ~kSparseSequenceFlag;
+  return log_object;
+}
+
+bool SitePayload::HasPrefix(const ObjectId& object, const BlockSet& blocks) {
   const Result<uint32_t> size = log_->GetObjectSize(object);
-  return size.ok() && *size >= length;
+  return size.ok() && CountBlocks(*size) >= blocks.GetEndIndex();
 }
 
-bool SitePayload::HasSpaceFor(uint32_t length) const {
+bool SitePayload::HasSpaceFor(uint64_t length) const {
   const ObjectLogUsage usage = log_->GetUsage();
   return usage.live_bytes + GetEncodedSize(length) <= usage.capacity_bytes;
 }
 
-Task<Result<Buffer>> SitePayload::ReadStagedPrefix(ObjectId object, uint32_t length) {
-  return ReadStagedBlocks(object, 0, CountBlocks(length));
+Task<BlockSet> SitePayload::SelectBlocksToStage(ObjectId object, BlockSet needed_blocks) {
+  if (HasPrefix(object, needed_blocks)) co_return BlockSet();
+  BlockSet blocks = co_await ReadSparseBitmap(object);
+  const uint32_t staged_count = blocks.GetCount();
+  blocks.Add(needed_blocks);
+  if (blocks.GetCount() == staged_count) co_return BlockSet();
+  if (100 * blocks.GetCount() >= kMinPrefixPercent * blocks.GetEndIndex())
+    blocks.Add(BlockRun{0, blocks.GetEndIndex()});
+  co_return blocks;
 }
 
-Task<Result<Buffer>> SitePayload::ReadStoredPrefix(ObjectId object, uint32_t length) {
-  return stores_.ReadBlocks(object, 0, CountBlocks(length));
+Task<Status> SitePayload::PutCopy(ObjectId object, BlockSet blocks, Buffer data) {
+  if (blocks.IsPrefix()) co_return co_await log_->PutBlocks(object, std::move(data), PutKind::kNew);
+  std::string_view remaining = data.view();
+  for (const BlockRun run : blocks.ListRuns()) {
+    const std::string_view run_data = remaining.substr(0, run.block_count * kEncodedBlockBytes);
+    ROWAN_CO_RETURN_IF_ERROR(VerifyBlocks(object, run.first_block, run_data));
+    remaining.remove_prefix(run_data.size());
+  }
+  blocks.bitmap.resize(BlockSet::kMaxBitmapBytes);
+  BufferList copy(Buffer::Copy(blocks.bitmap));
+  copy.Append(std::move(data));
+  co_return co_await log_->Put(GetSparseId(object), copy);
 }
 
-Task<Result<Buffer>> SitePayload::ReadStagedBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  Result<Buffer> blocks = co_await log_->ReadBlocks(object, first_block, block_count);
-  if (blocks.ok() && CountBlocks(GetDecodedSize(blocks->size())) == block_count) co_return blocks;
-  if (blocks.code() == ErrorCode::kCorrupt || blocks.code() == ErrorCode::kIoError) {
+Status SitePayload::DeleteCopy(const ObjectId& object) {
+  ROWAN_RETURN_IF_ERROR(log_->Delete(object));
+  return log_->Delete(GetSparseId(object));
+}
+
+Task<Result<Buffer>> SitePayload::ReadStagedBlocks(ObjectId object, BlockSet blocks) {
+  std::vector<Task<Result<Buffer>>> reads;
+  for (const BlockRun run : blocks.ListRuns()) reads.push_back(ReadStagedRun(object, run));
+  return ConcatenateReads(std::move(reads));
+}
+
+Task<Result<Buffer>> SitePayload::ReadStoredBlocks(ObjectId object, BlockSet blocks) {
+  std::vector<Task<Result<Buffer>>> reads;
+  for (const BlockRun run : blocks.ListRuns())
+    reads.push_back(stores_.ReadBlocks(object, run.first_block, run.block_count));
+  return ConcatenateReads(std::move(reads));
+}
+
+Task<BlockSet> SitePayload::ReadSparseBitmap(ObjectId object) {
+  const Result<BufferList> bitmap = co_await log_->ReadRange({GetSparseId(object), 0, BlockSet::kMaxBitmapBytes});
+  co_return bitmap.ok() ? BlockSet{std::string(bitmap->Flatten().view())} : BlockSet();
+}
+
+// If the copy is replaced between the two reads, the writer's checksums show it.
+Task<Result<Buffer>> SitePayload::ReadSparseRun(ObjectId object, BlockRun run) {
+  const BlockSet blocks = co_await ReadSparseBitmap(object);
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint32_t size, log_->GetObjectSize(GetSparseId(object)));
+  const uint32_t offset = BlockSet::kMaxBitmapBytes + blocks.CountBelow(run.first_block) * kEncodedBlockBytes;
+  if (!blocks.Contains(run) || offset >= size) co_return MakeError(ErrorCode::kNotFound);
+  const uint32_t length = std::min<uint32_t>(run.block_count * kEncodedBlockBytes, size - offset);
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList parts, co_await log_->ReadRange({GetSparseId(object), offset, length}));
+  const Buffer data = parts.Flatten();
+  ROWAN_CO_RETURN_IF_ERROR(VerifyBlocks(object, run.first_block, data.view()));
+  co_return data;
+}
+
+Task<Result<Buffer>> SitePayload::ReadStagedRun(ObjectId object, BlockRun run) {
+  const auto is_damaged = [](const Result<Buffer>& result) {
+    return result.code() == ErrorCode::kCorrupt || result.code() == ErrorCode::kIoError;
+  };
+  Result<Buffer> blocks = co_await log_->ReadBlocks(object, run.first_block, run.block_count);
+  if (!HasBlockCount(blocks, run.block_count) && !is_damaged(blocks)) blocks = co_await ReadSparseRun(object, run);
+  if (HasBlockCount(blocks, run.block_count)) co_return blocks;
+  if (is_damaged(blocks)) {
     if (!repairing_objects_.contains(object)) LogWarning("staged object {} is damaged: {}", object, blocks.status());
     StartRepair(object);
   }
-  co_return MakeError(ErrorCode::kNotFound, "no staged copy has the blocks {} to {} of object {}", first_block,
-                      first_block + block_count - 1, object);
+  co_return MakeError(ErrorCode::kNotFound, "no staged copy has the blocks {} to {} of object {}", run.first_block,
+                      run.first_block + run.block_count - 1, object);
 }
 
 Task<Result<Buffer>> SitePayload::ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  Result<Buffer> blocks = co_await ReadStagedBlocks(object, first_block, block_count);
+  Result<Buffer> blocks = co_await ReadStagedRun(object, {first_block, block_count});
   if (blocks.ok()) co_return blocks;
   ++metrics_.GetValue("site_store_reads_total");
   if (HasSpaceFor(kMaxObjectBytes)) StartRepair(object);
@@ -79,10 +167,12 @@ void SitePayload::StartRepair(const ObjectId& object) {
 
 // Copies the whole object, so that it never shortens a prefix that staging writes meanwhile.
 Task<> SitePayload::RepairCopy(ObjectId object) {
-  const Result<Buffer> blocks = co_await ReadStoredPrefix(object, kMaxObjectBytes);
+  const Result<Buffer> blocks = co_await stores_.ReadBlocks(object, 0, kMaxObjectBlocks);
   if (blocks.ok() && (co_await log_->PutBlocks(object, *blocks, PutKind::kRepair)).ok()) {
     ++metrics_.GetValue("site_repaired_objects_total");
   }
+  // The object's last release may have been dropped meanwhile.
+  if (!may_be_referenced_(object)) std::ignore = DeleteCopy(object);
   repairing_objects_.erase(object);
 }
 

@@ -1,43 +1,62 @@
 // A site's payload: a memory cache, then the staged copy, then the stores (I9).
 //
-// A staged copy is a prefix of its object, in whole blocks with the writer's checksums, that reaches the last byte that
-// a map names. A copy that is missing, short or damaged is never an error: the stores answer instead, and
-// the read replaces the copy if there is space.
+// A staged copy has whole blocks with the writer's checksums. It is a prefix of its object, or, if the maps name few
+// blocks of that prefix, a sparse copy: another object of the log, which has a bitmap and then just those blocks. A
+// copy that is missing, short or damaged is never an error: the stores answer instead, and the read replaces the copy
+// if there is space.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 
 #include "payload/replica_reader.h"
+#include "site/block_set.h"
 #include "site/site_options.h"
 
 namespace rowan {
 
 class SitePayload {
  public:
-  static Task<Result<std::unique_ptr<SitePayload>>> Open(NodeContext context, const SiteOptions& options);
+  using ReferenceChecker = std::function<bool(const ObjectId&)>;
+
+  // A repair keeps its copy only if `may_be_referenced` holds afterwards.
+  static Task<Result<std::unique_ptr<SitePayload>>> Open(NodeContext context, const SiteOptions& options,
+                                                         ReferenceChecker may_be_referenced);
+  // The object of which `log_object`, from a listing of the log, is a copy.
+  static ObjectId GetCopiedObject(ObjectId log_object);
 
   RangeReader& reader() { return reader_; }
   ObjectLog& log() { return *log_; }
 
-  // Whether the staged copy has at least `length` bytes.
-  bool HasPrefix(const ObjectId& object, uint32_t length);
-  bool HasSpaceFor(uint32_t length) const;
-  // Both return the encoded blocks that cover the first `length` bytes.
-  Task<Result<Buffer>> ReadStagedPrefix(ObjectId object, uint32_t length);
-  Task<Result<Buffer>> ReadStoredPrefix(ObjectId object, uint32_t length);
+  // Whether the staged prefix has `blocks`.
+  bool HasPrefix(const ObjectId& object, const BlockSet& blocks);
+  bool HasSpaceFor(uint64_t length) const;
+
+  // The blocks to fetch and put, so that the copy has `needed_blocks` and loses none. Empty if it has them.
+  Task<BlockSet> SelectBlocksToStage(ObjectId object, BlockSet needed_blocks);
+  // `data` is the encoded `blocks`, concatenated, here and as the result of the reads.
+  Task<Status> PutCopy(ObjectId object, BlockSet blocks, Buffer data);
+  Task<Result<Buffer>> ReadStagedBlocks(ObjectId object, BlockSet blocks);
+  Task<Result<Buffer>> ReadStoredBlocks(ObjectId object, BlockSet blocks);
+  Status DeleteCopy(const ObjectId& object);
 
  private:
-  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log);
+  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
+              ReferenceChecker may_be_referenced);
 
-  // Both return exactly `block_count` blocks, or an error.
-  Task<Result<Buffer>> ReadStagedBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+  // Empty without a readable sparse copy.
+  Task<BlockSet> ReadSparseBitmap(ObjectId object);
+  // These return exactly the blocks of the run, or an error.
+  Task<Result<Buffer>> ReadSparseRun(ObjectId object, BlockRun run);
+  Task<Result<Buffer>> ReadStagedRun(ObjectId object, BlockRun run);
   Task<Result<Buffer>> ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count);
   void StartRepair(const ObjectId& object);
   Task<> RepairCopy(ObjectId object);
 
   Metrics& metrics_;
   std::unique_ptr<ObjectLog> log_;
+  ReferenceChecker may_be_referenced_;
   PayloadClient reader_;
   // Staging bypasses the cache of `reader_`.
   StoreHealth store_health_;

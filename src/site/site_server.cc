@@ -134,22 +134,35 @@ struct SiteServer::State {
     for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
       ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
       const MapState state = storage.GetMapState(request.view);
-      if (state == MapState::kComplete || !has_time) co_return WaitForMapResponse{state, maps->replica_id()};
+      if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time)
+        co_return WaitForMapResponse{state, maps->replica_id()};
     }
   }
 
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity&, ReadPeerDifferenceRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
-    if (request.replica_id != maps->replica_id()) co_return MakeError(ErrorCode::kStale, "it has reopened its maps");
-    Result<DifferencePage> page = maps->replica().ReadDifference(request.difference);
-    ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
-    co_return page;
+    const View target{request.difference.volume, request.difference.target_snapshot};
+    const TimePoint deadline = context.runtime.GetDeadline(kMaxPeerWait);
+    for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
+      ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
+      if (request.replica_id != maps->replica_id()) co_return MakeError(ErrorCode::kStale, "it has reopened its maps");
+      if (has_time && storage.GetMapState(target) == MapState::kStreaming &&
+          !maps->replica().HasFirstRecords(target, request.difference.cursor)) {
+        continue;
+      }
+      Result<DifferencePage> page = maps->replica().ReadDifference(request.difference);
+      ROWAN_CO_RETURN_IF_ERROR(storage.GetMaps());
+      co_return page;
+    }
   }
 
   Task<Result<Buffer>> HandleFetchObject(const PeerIdentity&, FetchObjectRequest request) {
-    ROWAN_CO_RETURN_IF_ERROR(ValidateObjectRange({request.object, 0, request.length}));
+    const BlockSet blocks{std::move(request.block_bitmap)};
+    if (blocks.bitmap.size() > BlockSet::kMaxBitmapBytes) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "block_bitmap has {} bytes; the limit is {}",
+                          blocks.bitmap.size(), BlockSet::kMaxBitmapBytes);
+    }
     const TimePoint final_deadline = context.runtime.GetDeadline(kMaxPeerWait);
-    while (!storage.payload().HasPrefix(request.object, request.length)) {
+    while (!storage.payload().HasPrefix(request.object, blocks)) {
       ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
       if (!maps->IsObjectPending(request.object)) break;
       const TimePoint deadline = std::min(context.runtime.GetDeadline(request.max_wait), final_deadline);
@@ -157,7 +170,7 @@ struct SiteServer::State {
         co_return MakeError(ErrorCode::kUnavailable, "it has yet to stage object {}", request.object);
       }
     }
-    co_return co_await storage.payload().ReadStagedPrefix(request.object, request.length);
+    co_return co_await storage.payload().ReadStagedBlocks(request.object, blocks);
   }
 
   NodeContext context;

@@ -23,7 +23,11 @@ SiteStorage::SiteStorage(NodeContext context, const SiteOptions& options)
                 plan_changed_) {}
 
 Task<Status> SiteStorage::Start() {
-  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_));
+  // New maps are followed by a sweep for orphans.
+  const auto may_be_referenced = [this](const ObjectId& object) {
+    return !staging_ || staging_->maps->replica().IsObjectReferenced(object) || !CheckMaps().ok();
+  };
+  ROWAN_CO_ASSIGN_OR_RETURN(payload_, co_await SitePayload::Open(context_, options_, may_be_referenced));
   ROWAN_CO_RETURN_IF_ERROR(co_await OpenMaps());
   context_.cluster.SetReportFiller(std::bind_front(&SiteStorage::FillNodeReport, this));
   follower_.Start();

@@ -19,7 +19,7 @@ class SiteStorage {
   PlanFollower& follower() { return follower_; }
   // Requires that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
-  // Notified when a map is complete and when an object ceases to be pending.
+  // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced() { return transfer_advanced_; }
 
  private:

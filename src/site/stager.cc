@@ -32,7 +32,8 @@ MapState Stager::GetMapState(const View& view) const {
   const bool is_staging = std::ranges::any_of(jobs_, [&](const auto& entry) {
     return entry.second.current_view == view && entry.second.progress.problem.empty();
   });
-  return is_staging ? MapState::kStaging : MapState::kMissing;
+  if (!is_staging) return MapState::kMissing;
+  return maps_.replica().HasFirstRecords(view, "") ? MapState::kStreaming : MapState::kStaging;
 }
 
 Task<> Stager::Run() {
@@ -53,8 +54,11 @@ void Stager::DropRetiredReleases() {
   std::vector<ReleaseKey> retired_releases;
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     const ReleaseKey& key = entry->second.progress.release;
-    // A cancelled job may have written its release's record already.
-    if (!plan.contains(key)) retired_releases.push_back(key);
+    // A cancelled job may have written its release's record already, and its puts may still take effect.
+    if (!plan.contains(key)) {
+      retired_releases.push_back(key);
+      may_have_orphans_ = true;
+    }
     entry = entry->second.is_finished || !plan.contains(key) ? jobs_.erase(entry) : std::next(entry);
   }
   for (const auto& [key, release] : maps_.staged_releases()) {
@@ -131,13 +135,13 @@ Task<Status> Stager::StageRelease(Job& job, const Release& release) {
 }
 
 Task<> Stager::RunReclamation() {
-  for (bool may_have_orphans = true;;) {
+  while (true) {
     while (!std::exchange(is_reclamation_due_, false)) co_await reclamation_due_.Wait();
     Status status = co_await ReclaimSpace();
     // Until the plan is staged, an unreferenced object may be one that discarded maps named and new ones will name.
-    if (status.ok() && may_have_orphans && jobs_.empty()) {
+    if (status.ok() && jobs_.empty() && std::exchange(may_have_orphans_, false)) {
       status = co_await DeleteOrphanObjects();
-      may_have_orphans = !status.ok();
+      may_have_orphans_ |= !status.ok();
     }
     if (status.ok()) continue;
     LogWarning("cannot reclaim space: {}", status);
@@ -158,7 +162,7 @@ Task<Status> Stager::ReclaimSpace() {
     const std::vector<ObjectId> objects = replica.ListUnreferencedObjects(kDeletionPageSize);
     ROWAN_CO_RETURN_IF_ERROR(maps_.status());
     for (const ObjectId& object : objects) {
-      ROWAN_CO_RETURN_IF_ERROR(context_.payload.log().Delete(object));
+      ROWAN_CO_RETURN_IF_ERROR(context_.payload.DeleteCopy(object));
       if (maps_.IsObjectPending(object)) maps_.RemovePendingObject(object);
     }
     replica.ForgetObjects(objects);
@@ -173,7 +177,7 @@ Task<Status> Stager::DeleteOrphanObjects() {
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, log.ListObjects(last_object, kDeletionPageSize));
     if (page.empty()) co_return {};
     for (const StoredObject& stored : page) {
-      if (maps_.replica().IsObjectReferenced(stored.object)) continue;
+      if (maps_.replica().IsObjectReferenced(SitePayload::GetCopiedObject(stored.object))) continue;
       ROWAN_CO_RETURN_IF_ERROR(maps_.status());
       ROWAN_CO_RETURN_IF_ERROR(log.Delete(stored.object));
     }

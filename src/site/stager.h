@@ -40,6 +40,7 @@ class Stager {
   StagingContext& context_;
   MapStore& maps_;
   WaitQueue& changed_;
+  bool may_have_orphans_ = true;
   bool is_reclamation_due_ = false;
   WaitQueue reclamation_due_;
   std::map<std::string, Job> jobs_;  // By channel.

@@ -44,13 +44,15 @@ Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
   const TimePoint deadline = context_.node.runtime.GetDeadline(options.peer_map_timeout);
   while (!peers_.empty()) {
     const Address peer = peers_.front();
-    const Result<WaitForMapResponse> response = co_await context_.node.rpc_client.Call(
-        peer, WaitForMapRequest{view_, options.peer_wait_timeout}, kPeerTimeout, options.peer_silence_timeout);
+    const WaitForMapRequest request{view_, options.peer_wait_timeout, !replica_.HasSnapshot(view_) && !ChooseBase()};
+    const Result<WaitForMapResponse> response =
+        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, options.peer_silence_timeout);
     if (!response.ok()) {
       DropPeer(peer, response.status());
-    } else if (response->state == MapState::kComplete) {
+    } else if (response->state == MapState::kComplete ||
+               (response->state == MapState::kStreaming && request.accepts_streaming)) {
       co_return CursorSource{.replica_id = response->replica_id};
-    } else if (response->state != MapState::kStaging) {
+    } else if (response->state == MapState::kMissing) {
       DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is not staging the map"));
     } else if (context_.node.runtime.Now() >= deadline) {
       DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is still staging the map"));
@@ -118,6 +120,7 @@ Task<Status> VolumeTransfer::PullMap(Address peer, CursorSource source) {
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
     co_await context_.node.runtime.Yield();  // Lets the connection write the request.
     ROWAN_CO_RETURN_IF_ERROR(ApplyPage(*page, source));
+    context_.transfer_advanced.NotifyAll();
     co_await prefetch.Join();
     ROWAN_CHECK(next_page.has_value());
     page = *std::move(next_page);
@@ -139,12 +142,10 @@ Task<Result<DifferencePage>> VolumeTransfer::ReadPage(const Address& peer, Curso
 Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source) {
   ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectRange> ranges, replica_.ApplyPage(view_.volume, page));
   context_.maps.SetCursorSource(view_.volume, source);
-  std::map<ObjectId, uint32_t> lengths;
-  for (const ObjectRange& range : ranges) {
-    lengths[range.object] = std::max(lengths[range.object], range.offset + range.length);
-  }
-  for (const auto& [object, length] : lengths) {
-    if (!context_.payload.HasPrefix(object, length)) context_.maps.AddPendingObject(object, length);
+  std::map<ObjectId, BlockSet> needed_blocks;
+  for (const ObjectRange& range : ranges) needed_blocks[range.object].Add(GetBlockRun(range));
+  for (const auto& [object, blocks] : needed_blocks) {
+    if (!context_.payload.HasPrefix(object, blocks)) context_.maps.AddPendingObject(object, blocks);
   }
   metrics_.GetValue("site_staged_records_total") += page.changes.size();
   progress_.problem.clear();
@@ -153,23 +154,28 @@ Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source
 
 Task<Status> VolumeTransfer::PullObjects() {
   MapStore& maps = context_.maps;
-  const auto list_next_page = [&](const std::vector<ObjectRange>& page) {
+  const auto list_next_page = [&](const std::vector<PendingObject>& page) {
     return maps.ListPendingObjects(view_.volume, page.back().object, kPendingPageSize);
   };
-  const std::vector<ObjectRange> first_page = maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize);
+  const std::vector<PendingObject> first_page = maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize);
+  uint64_t pending_bytes = 0;
   for (auto page = first_page; !page.empty(); page = list_next_page(page)) {
-    for (const ObjectRange& prefix : page) progress_.total_bytes += prefix.length;
+    for (const PendingObject& pending : page) pending_bytes += pending.blocks.GetByteCount();
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
   }
+  progress_.total_bytes += pending_bytes;
+  // The margin is for record headers, and for the unneeded blocks of prefixes.
+  if (pending_bytes > 0) ROWAN_CO_RETURN_IF_ERROR(co_await EvictObjects(pending_bytes + pending_bytes / 4));
 
   TaskGroup object_tasks;
   for (auto page = first_page; !page.empty() && object_error_.ok(); page = list_next_page(page)) {
-    for (const ObjectRange& prefix : page) {
-      Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(prefix.length, kMinObjectCost));
+    for (const PendingObject& pending : page) {
+      const uint32_t length = pending.blocks.GetByteCount();
+      Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(length, kMinObjectCost));
       if (!object_error_.ok()) break;
       // Pacing one object at a time keeps a cancelled transfer from leaving a long debt.
-      if (context_.payload.HasSpaceFor(prefix.length)) co_await context_.rate_limiter.Acquire(prefix.length);
-      object_tasks.Spawn(RunObjectTask(prefix, std::move(permit)));
+      if (context_.payload.HasSpaceFor(length)) co_await context_.rate_limiter.Acquire(length);
+      object_tasks.Spawn(RunObjectTask(pending, std::move(permit)));
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
   }
@@ -178,48 +184,69 @@ Task<Status> VolumeTransfer::PullObjects() {
   co_return maps.status();
 }
 
-Task<> VolumeTransfer::RunObjectTask(ObjectRange prefix, Semaphore::Permit) {
-  if (const Status status = co_await PullObject(prefix); !status.ok()) {
-    object_error_ = MakeError(status.code, "object {}: {}", prefix.object, status);
+Task<Status> VolumeTransfer::EvictObjects(uint64_t byte_count) {
+  SitePayload& payload = context_.payload;
+  for (const VolumeId volume : replica_.ListVolumes()) {
+    for (SupersededObjectScan scan; !scan.is_finished && !payload.HasSpaceFor(byte_count);) {
+      for (const ObjectId& object : replica_.ListSupersededObjects(volume, scan)) {
+        if (payload.HasSpaceFor(byte_count)) break;
+        const uint64_t used_bytes = payload.log().GetUsage().live_bytes;
+        ROWAN_CO_RETURN_IF_ERROR(payload.DeleteCopy(object));
+        metrics_.GetValue("site_evicted_bytes_total") += used_bytes - payload.log().GetUsage().live_bytes;
+      }
+      ROWAN_CO_RETURN_IF_ERROR(co_await context_.maps.YieldAndCheckpoint());
+    }
+  }
+  co_return {};
+}
+
+Task<> VolumeTransfer::RunObjectTask(PendingObject pending, Semaphore::Permit) {
+  if (const Status status = co_await PullObject(pending); !status.ok()) {
+    object_error_ = MakeError(status.code, "object {}: {}", pending.object, status);
     co_return;
   }
-  context_.maps.RemovePendingObject(prefix.object);
-  progress_.staged_bytes += prefix.length;
+  context_.maps.RemovePendingObject(pending.object);
+  progress_.staged_bytes += pending.blocks.GetByteCount();
   progress_.problem.clear();
   context_.transfer_advanced.NotifyAll();
 }
 
-Task<Status> VolumeTransfer::PullObject(ObjectRange prefix) {
+Task<Status> VolumeTransfer::PullObject(PendingObject pending) {
   SitePayload& payload = context_.payload;
-  if (!replica_.IsObjectReferenced(prefix.object) || payload.HasPrefix(prefix.object, prefix.length)) co_return {};
-  if (payload.HasSpaceFor(prefix.length)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await FetchBlocks(prefix));
-    const Status status = co_await payload.log().PutBlocks(prefix.object, std::move(blocks), PutKind::kNew);
+  if (!replica_.IsObjectReferenced(pending.object)) co_return {};
+  const BlockSet blocks = co_await payload.SelectBlocksToStage(pending.object, pending.blocks);
+  if (blocks.GetCount() == 0) co_return {};
+  if (payload.HasSpaceFor(blocks.GetByteCount())) {
+    ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await FetchBlocks(pending.object, blocks));
+    const Status status = co_await payload.PutCopy(pending.object, blocks, std::move(data));
     if (status.code != ErrorCode::kNoSpace) co_return status;
   }
-  metrics_.GetValue("site_unstaged_bytes_total") += prefix.length;
+  metrics_.GetValue("site_unstaged_bytes_total") += blocks.GetByteCount();
   co_return {};
 }
 
-Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectRange prefix) {
+Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectId object, BlockSet blocks) {
   const SiteOptions& options = context_.options;
-  const FetchObjectRequest request{prefix.object, prefix.length, options.peer_wait_timeout};
-  const auto covers_prefix = [&](const Buffer& blocks) { return blocks.size() >= GetEncodedSize(prefix.length); };
+  const FetchObjectRequest request{object, blocks.bitmap, options.peer_wait_timeout};
+  const auto is_complete = [&](const Buffer& data) {
+    return (data.size() + kEncodedBlockBytes - 1) / kEncodedBlockBytes == blocks.GetCount();
+  };
   for (const Address& peer : std::deque(peers_)) {
     if (std::ranges::count(peers_, peer) == 0) continue;
-    Result<Buffer> blocks =
+    Result<Buffer> data =
         co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, options.peer_silence_timeout);
-    if (blocks.ok() && covers_prefix(*blocks)) {
-      metrics_.GetValue("site_staged_peer_bytes_total") += GetDecodedSize(blocks->size());
-      co_return blocks;
+    if (data.ok() && is_complete(*data)) {
+      metrics_.GetValue("site_staged_peer_bytes_total") += GetDecodedSize(data->size());
+      co_return data;
     }
     // A peer that lacks one object may well have the others.
-    if (!blocks.ok() && blocks.code() != ErrorCode::kNotFound) DropPeer(peer, blocks.status());
+    if (!data.ok() && data.code() != ErrorCode::kNotFound) DropPeer(peer, data.status());
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await context_.payload.ReadStoredPrefix(prefix.object, prefix.length));
-  if (!covers_prefix(blocks)) co_return MakeError(ErrorCode::kOutOfRange, "it ends before offset {}", prefix.length);
-  metrics_.GetValue("site_staged_store_bytes_total") += GetDecodedSize(blocks.size());
-  co_return blocks;
+  ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await context_.payload.ReadStoredBlocks(object, blocks));
+  if (!is_complete(data))
+    co_return MakeError(ErrorCode::kOutOfRange, "it has fewer than {} blocks", blocks.GetEndIndex());
+  metrics_.GetValue("site_staged_store_bytes_total") += GetDecodedSize(data.size());
+  co_return data;
 }
 
 }  // namespace rowan

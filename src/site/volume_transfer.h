@@ -20,7 +20,7 @@ struct StagingContext {
   MapStore& maps;
   SitePayload& payload;
   PlanFollower& follower;
-  // Notified when a map is complete and when an object ceases to be pending.
+  // Notified when a map grows or is complete, and when an object ceases to be pending.
   WaitQueue& transfer_advanced;
 
   RateLimiter rate_limiter{node.runtime, options.staging_bytes_per_second};
@@ -38,7 +38,7 @@ class VolumeTransfer {
   Task<Status> Run();
 
  private:
-  // Drops peers until the first has the map, and returns the identity of its maps; nullopt if none is left.
+  // Drops peers until the first can send the map, and returns the identity of its maps; nullopt if none is left.
   Task<std::optional<CursorSource>> WaitForPeer();
   void DropPeer(const Address& peer, const Status& error);
   Task<Status> LockAndPullMap();
@@ -50,9 +50,11 @@ class VolumeTransfer {
   Status ApplyPage(const DifferencePage& page, CursorSource source);
 
   Task<Status> PullObjects();
-  Task<> RunObjectTask(ObjectRange prefix, Semaphore::Permit window_permit);
-  Task<Status> PullObject(ObjectRange prefix);
-  Task<Result<Buffer>> FetchBlocks(ObjectRange prefix);
+  // Deletes objects that only earlier snapshots name, until `byte_count` more bytes fit or none is left.
+  Task<Status> EvictObjects(uint64_t byte_count);
+  Task<> RunObjectTask(PendingObject pending, Semaphore::Permit window_permit);
+  Task<Status> PullObject(PendingObject pending);
+  Task<Result<Buffer>> FetchBlocks(ObjectId object, BlockSet blocks);
 
   StagingContext& context_;
   SnapshotReplica& replica_;

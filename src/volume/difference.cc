@@ -16,11 +16,17 @@ struct Cursor {
   RecordKey key;
 
   std::string Encode() const { return std::string(Key(table, stamp, key)); }
+  static Cursor Decode(std::string_view encoded) {
+    KeyReader reader(encoded);
+    return {static_cast<VolumeTable>(reader.ReadByte()), Version(reader.ReadInteger()), reader.ReadRecordKey()};
+  }
 };
 
 DifferencePage ReadWholeSnapshot(RecordHistory& history, Version base, Version target, const Cursor& cursor,
-                                 size_t max_count) {
-  RecordPage records = history.List(cursor.key, kEndRecordKey, std::max(base, target), max_count);
+                                 size_t max_count, std::string_view end_cursor) {
+  const RecordKey end_key = end_cursor.empty() ? kEndRecordKey : Cursor::Decode(end_cursor).key;
+  RecordPage records = history.List(cursor.key, end_key, std::max(base, target), max_count);
+  if (!records.next_key && !end_cursor.empty()) records.next_key = end_key;
   DifferencePage page;
   for (Record& record : records.records) {
     page.changes.push_back({std::string(Key(record.key))});
@@ -81,12 +87,12 @@ DifferencePage ReadIndexedChanges(RecordHistory& history, Version base, Version 
 }  // namespace
 
 Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, Version target,
-                                          std::string_view encoded_cursor, size_t max_count) {
+                                          std::string_view encoded_cursor, size_t max_count,
+                                          std::string_view end_cursor) {
   const Version older = std::min(base, target);
   Cursor cursor{VolumeTable::kCreations, older + 1};
   if (!encoded_cursor.empty()) {
-    KeyReader reader(encoded_cursor);
-    cursor = {static_cast<VolumeTable>(reader.ReadByte()), Version(reader.ReadInteger()), reader.ReadRecordKey()};
+    cursor = Cursor::Decode(encoded_cursor);
     const bool is_index = cursor.table == VolumeTable::kCreations || cursor.table == VolumeTable::kReplacements;
     if (encoded_cursor.size() != kCursorBytes || !is_index || cursor.stamp <= older) {
       return MakeError(ErrorCode::kInvalidArgument, "cursor of {} bytes does not belong to this difference",
@@ -96,7 +102,7 @@ Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, 
   if (base == target) return DifferencePage();
   max_count = std::max<size_t>(max_count, 1);
   return older ? ReadIndexedChanges(history, base, target, cursor, max_count)
-               : ReadWholeSnapshot(history, base, target, cursor, max_count);
+               : ReadWholeSnapshot(history, base, target, cursor, max_count, end_cursor);
 }
 
 }  // namespace rowan::volume

@@ -8,8 +8,9 @@ namespace rowan::volume {
 
 // `base` and `target` are snapshots of `history` in either order, and one of them may be Version(), an empty volume.
 // A key appears in at most one page. A page examines about `max_count` records, and may be empty without being the
-// last.
+// last. From an empty volume, cursors are ordered as strings and valid at any source, and a page stops at `end_cursor`
+// if that is set.
 Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, Version target, std::string_view cursor,
-                                          size_t max_count);
+                                          size_t max_count, std::string_view end_cursor = {});
 
 }  // namespace rowan::volume

@@ -157,11 +157,17 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) override {
     const View base{request.volume, request.base_snapshot};
     const View target{request.volume, request.target_snapshot};
+    if (!base.snapshot && HasFirstRecords(target, request.cursor)) return ReadFirstRecords(request);
     if (base.snapshot && !HasSnapshot(base)) return MakeStaleSnapshotError(base);
     if (!HasSnapshot(target)) return MakeStaleSnapshotError(target);
     ReplicaVolume& volume = *FindVolume(request.volume);
     return ReadDifferencePage(volume.map.history(), *volume.FindLocalSnapshot(base.snapshot),
                               *volume.FindLocalSnapshot(target.snapshot), request.cursor, options_.page_record_count);
+  }
+
+  bool HasFirstRecords(const View& view, std::string_view cursor) override {
+    const std::optional<PartialSnapshot> partial = GetPartialSnapshot(view.volume);
+    return partial && !partial->base && partial->target == view.snapshot && cursor < partial->cursor;
   }
 
   bool HasReclaimableRecords() override { return FindReclaimableVolume() != nullptr; }
@@ -187,6 +193,32 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     return volume != nullptr && volume->map.objects().Load(object).exists();
   }
 
+  std::vector<ObjectId> ListSupersededObjects(VolumeId id, SupersededObjectScan& scan) override {
+    const Key prefix = MakeVolumeKey(id, VolumeTable::kReplacements);
+    const std::vector<StoredPair> entries = ListStored(store_, std::max<std::string_view>(scan.next_key, prefix),
+                                                       prefix.GetPrefixEnd(), options_.page_record_count);
+    scan.is_finished = entries.empty();
+    std::vector<ObjectId> objects;
+    for (const StoredPair& entry : entries) {
+      scan.next_key = entry.key + '\0';
+      KeyReader reader = KeyReader::SkipVolumePrefix(entry.key);
+      const Version end_stamp(reader.ReadInteger());
+      const RecordKey key = reader.ReadRecordKey();
+      if (key.kind != RecordKind::kChunk) continue;
+      const std::optional<std::string> value = store_.Get(MakeVolumeKey(id, VolumeTable::kHistory, key, end_stamp));
+      if (!value) continue;
+      for (const ChunkExtent& extent : DecodeStored<Chunk>(store_, SplitStamp(store_, *value).payload).extents) {
+        const ObjectRange range = extent.GetSource(id);
+        const uint64_t replaced_bytes = scan.replaced_bytes[range.object] += range.length;
+        if (replaced_bytes < FindVolume(id)->map.objects().Load(range.object)->referenced_bytes) continue;
+        scan.replaced_bytes.erase(range.object);
+        objects.push_back(range.object);
+      }
+      cache_.Trim();
+    }
+    return objects;
+  }
+
   std::vector<ObjectId> ListUnreferencedObjects(size_t max_count) override {
     const Key prefix(Table::kUnreferencedObjects);
     std::vector<ObjectId> objects;
@@ -202,6 +234,13 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
   }
 
  private:
+  Result<DifferencePage> ReadFirstRecords(const ReadDifferenceRequest& request) {
+    ReplicaVolume& volume = *FindVolume(request.volume);
+    RecordHistory& history = volume.map.history();
+    return ReadDifferencePage(history, Version(), history.stamp(), request.cursor, options_.page_record_count,
+                              volume.header.partial->cursor);
+  }
+
   static Key MakeUnreferencedKey(const ObjectId& object) {
     return Key(Table::kUnreferencedObjects, object.volume, object);
   }

@@ -4,6 +4,7 @@
 // taken at any time. The replica owns the keys that start with a lower-case letter.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,14 @@ struct PartialSnapshot {
   // The `next_cursor` of the last applied page. It is valid only at the source of that page.
   std::string cursor;
   bool has_last_page = false;
+};
+
+// The state of a sequence of ListSupersededObjects calls.
+struct SupersededObjectScan {
+  std::string next_key;
+  // The bytes that the replaced records so far name, for the objects that other records name too.
+  std::map<ObjectId, uint64_t> replaced_bytes;
+  bool is_finished = false;
 };
 
 class SnapshotReplica {
@@ -53,7 +62,11 @@ class SnapshotReplica {
 
   // A view that is not a complete snapshot is kStale. `floor` is ignored.
   virtual VersionedAnswer AnswerQuery(const ViewQuery& query) = 0;
+  // The target is a complete snapshot, or with an empty base, one for which HasFirstRecords holds.
   virtual Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) = 0;
+  // Whether `view` is a partial snapshot with an empty base that has advanced beyond `cursor`. Such a difference
+  // arrives in key order, so the records up to there are final.
+  virtual bool HasFirstRecords(const View& view, std::string_view cursor) = 0;
 
   // Deleted and aborted snapshots are reclaimed by calls of ReclaimRecords, each with bounded work.
   virtual bool HasReclaimableRecords() = 0;
@@ -61,6 +74,9 @@ class SnapshotReplica {
 
   // True if a complete, partial or not yet reclaimed snapshot names `object`.
   virtual bool IsObjectReferenced(const ObjectId& object) = 0;
+  // The next objects that only earlier snapshots name, not the one that was staged last; oldest first. Each call does
+  // bounded work.
+  virtual std::vector<ObjectId> ListSupersededObjects(VolumeId volume, SupersededObjectScan& scan) = 0;
   // Objects that were referenced and no longer are, until ForgetObjects or until a later page names them again.
   virtual std::vector<ObjectId> ListUnreferencedObjects(size_t max_count) = 0;
   virtual void ForgetObjects(const std::vector<ObjectId>& objects) = 0;

@@ -35,6 +35,7 @@ class SiteTest : public testing::Test {
   }
 
   SimulatedCluster& cluster() { return *cluster_; }
+  SimulatedClient& writer() { return *writer_; }
   template <typename T>
   T Run(Task<T> task) {
     return cluster().Run(std::move(task));
@@ -138,6 +139,21 @@ TEST_F(SiteTest, FortySitesTransferOnlyTheChangeAndTheStoresSendItTwice) {
   EXPECT_EQ(cluster().GetMetric("site_staged_peer_bytes_total"), 38 * 52 * kFileBytes);
   EXPECT_LT(cluster().GetMetric("site_staged_records_total") - first_record_count, first_record_count / 10);
   EXPECT_EQ(ExpectCurrentRelease("site-39", number), 0);
+}
+
+TEST_F(SiteTest, MostlyOverwrittenObjectIsStagedWithoutItsDeadBlocks) {
+  StartCluster(3);
+  const InodeId inode = *Run(writer().CreateFile("sparse"));
+  // Only the last of the first object's 16 parts stays in the file.
+  ASSERT_THAT(Run(writer().WritePattern(inode, {0, 16 * kFileBytes}, 1)), IsOk());
+  ASSERT_THAT(Run(writer().WritePattern(inode, {0, 15 * kFileBytes}, 2)), IsOk());
+  ASSERT_THAT(Run(writer().volume().Mutate(CloseFile{inode})), IsOk());
+  const ReleaseNumber number = Publish();
+  EXPECT_EQ(cluster().GetMetric("site_staged_store_bytes_total"), 2 * 16 * kFileBytes);
+  SimulatedClient& client = AddReader("site-2", /*allows_failover=*/false);
+  ViewReader reader(client.pool(), GetView(client, number));
+  EXPECT_EQ(*Run(ReadWriteId(reader, inode, {15 * kFileBytes, kFileBytes})), 1);
+  EXPECT_EQ(cluster().GetMetric("site_store_reads_total"), 0);
 }
 
 TEST_F(SiteTest, StagingDoesNotHedgeReadsFromSlowStores) {
@@ -301,6 +317,22 @@ TEST_F(SiteTest, SiteThatIsSmallerThanTheReleaseReadsThrough) {
   EXPECT_GT(store_read_count, 0);
   EXPECT_LT(store_read_count, 600);
   EXPECT_LE(GetUsedBytes("site-2"), 32 * kMiB);
+}
+
+TEST_F(SiteTest, FullSiteEvictsOnlySupersededPayloadForTheNewestRelease) {
+  StartCluster(3, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
+  WriteFiles(150);
+  const ReleaseNumber first_number = Publish();
+  const Content first_content = content_;
+  for (int round = 0; round < 6; ++round) {
+    WriteFiles(80);
+    EXPECT_EQ(ExpectCurrentRelease("site-2", Publish()), 0) << round;
+    if (round != 3) continue;
+    SimulatedClient& reader = AddReader("site-2", /*allows_failover=*/false);
+    ExpectContent(reader, GetView(reader, first_number), first_content);
+    reader.used_releases.insert(first_number);
+  }
+  EXPECT_GT(cluster().GetMetric("site_evicted_bytes_total", "site-2"), 0);
 }
 
 TEST_F(SiteTest, DropsARetiredReleaseAndItsPayloadOnlyAfterItsLastUse) {

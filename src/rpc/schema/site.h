@@ -46,6 +46,7 @@ enum class MapState : uint8_t {
   kMissing,
   kStaging,  // The site is pulling the map, or waiting for a source that is, and its last attempt has not failed.
   kComplete,
+  kStreaming,  // As kStaging, and the difference from the empty volume can be read while it arrives.
 };
 
 struct WaitForMapResponse {
@@ -61,9 +62,11 @@ struct WaitForMapRequest {
 
   View view;
   Duration max_wait{};
+  bool accepts_streaming = false;  // Also returns at kStreaming.
 };
 
-// kStale unless the site's maps still have `replica_id`, at which alone the cursor is valid.
+// kStale unless the site's maps still have `replica_id`, at which alone the cursor is valid. In kStreaming, it waits up
+// to 10 s for the next records.
 struct ReadPeerDifferenceRequest {
   static constexpr Method kMethod{612, "ReadPeerDifference", Role::kServer};
   using Response = DifferencePage;
@@ -72,14 +75,15 @@ struct ReadPeerDifferenceRequest {
   ReadDifferenceRequest difference;
 };
 
-// Returns encoded blocks that cover at least the first `length` bytes of `object`, or kNotFound. If the site has yet to
-// stage the object, it waits, and returns kUnavailable once it has staged nothing for `max_wait`, or after 10 s.
+// Returns the encoded blocks of `object` whose bits are set in `block_bitmap`, concatenated, or kNotFound. If the site
+// has yet to stage the object, it waits, and returns kUnavailable once it has staged nothing for `max_wait`, or after
+// 10 s.
 struct FetchObjectRequest {
   static constexpr Method kMethod{611, "FetchObject", Role::kServer};
   using Response = Buffer;
 
   ObjectId object;
-  uint32_t length = 0;
+  std::string block_bitmap;
   Duration max_wait{};
 };
 
