@@ -165,9 +165,10 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
-  register_mutations.operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, SetGrantRequest,
-                                RemoveGrantRequest, PublishReleaseRequest, RollBackReleaseRequest,
-                                SetReleaseHoldRequest, SetRetentionRequest, DeleteChannelRequest>();
+  register_mutations
+      .operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, SetGrantRequest, RemoveGrantRequest,
+                  PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest, SetRetentionRequest,
+                  DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);

@@ -69,6 +69,10 @@ std::string DescribeRequest(const SetRetentionRequest& request) {
   return fmt::format("retain {} releases of channel {:?}", request.retention_count, request.channel);
 }
 
+std::string DescribeRequest(const CancelPublishRequest& request) {
+  return fmt::format("cancel the publishes of channel {:?}", request.channel);
+}
+
 std::string DescribeRequest(const DeleteChannelRequest& request) {
   return fmt::format("delete channel {:?}", request.channel);
 }

@@ -22,5 +22,6 @@ std::string DescribeRequest(const RollBackReleaseRequest& request);
 std::string DescribeRequest(const SetReleaseHoldRequest& request);
 std::string DescribeRequest(const SetRetentionRequest& request);
 std::string DescribeRequest(const DeleteChannelRequest& request);
+std::string DescribeRequest(const CancelPublishRequest& request);
 
 }  // namespace rowan

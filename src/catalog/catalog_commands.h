@@ -65,7 +65,7 @@ using CatalogCommand =
                  RestoreVolumeRequest, FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand,
                  PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest, SetRetentionRequest,
                  DeleteChannelRequest, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
-                 RetireReleaseCommand, FinishCleanupCommand>;
+                 RetireReleaseCommand, FinishCleanupCommand, CancelPublishRequest>;
 
 struct CatalogEntry {
   CatalogCommand command;
@@ -114,6 +114,7 @@ Status ApplyCommand(ApplyContext& context, const RollBackReleaseRequest& request
 Status ApplyCommand(ApplyContext& context, const SetReleaseHoldRequest& request);
 Status ApplyCommand(ApplyContext& context, const SetRetentionRequest& request);
 Status ApplyCommand(ApplyContext& context, const DeleteChannelRequest& request);
+Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request);
 Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishAttemptCommand& command);
 Status ApplyCommand(ApplyContext& context, const ActivateReleaseCommand& command);

@@ -13,6 +13,8 @@ constexpr Duration kShardOutageTimeout = 20s;
 // Another channel's publish may hold a volume for a moment, which the shard also reports as kBusy.
 constexpr Duration kMinBusyTimeout = 500ms;
 constexpr int kMaxHoldTimeoutFactor = 4;
+constexpr const char* kUnfinishedFileAdvice =
+    "; to release the volume as it is, run `rowan snapshot create VOLUME NAME` and publish VOLUME@NAME";
 
 bool ShouldRetry(const Status& error, const PendingPublish& publish, Duration elapsed) {
   if (error.code == ErrorCode::kBusy) return elapsed < std::max(publish.unfinished_file_timeout, kMinBusyTimeout);
@@ -70,6 +72,10 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
   while (ShouldRetry(status, publish, runtime.Now() - start_time)) {
     waiting_reasons_[publish.channel] = status.ToString();
     co_await backoff.Wait();
+    const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
+    // It was cancelled, and must not delay the channel's next publish.
+    if (std::ranges::none_of(replica_.state().pending_publishes, is_this_attempt))
+      co_return AbandonAttemptCommand{publish.attempt};
     status = co_await cut.HoldVolumes();
   }
   if (status.ok()) {
@@ -79,8 +85,9 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
     if (ShouldRetry(status, publish, runtime.Now() - start_time)) co_return AbandonAttemptCommand{publish.attempt};
   }
   // The failure is final, so its code must not invite a retry of the same request.
-  const Status error = MakeError(IsRetryable(status.code) ? ErrorCode::kIoError : status.code,
-                                 "cannot publish channel {:?}: {}", publish.channel, status);
+  const Status error =
+      MakeError(IsRetryable(status.code) ? ErrorCode::kIoError : status.code, "cannot publish channel {:?}: {}{}",
+                publish.channel, status, status.code == ErrorCode::kBusy ? kUnfinishedFileAdvice : "");
   LogWarning("{}", error);
   co_return AbandonAttemptCommand{publish.attempt, error};
 }

@@ -108,6 +108,20 @@ Result<std::vector<SnapshotSource>> ResolveSources(const CatalogState& state, st
   return resolved;
 }
 
+void RemoveRelease(ApplyContext& context, const ReleaseKey& key) {
+  const ReleaseRecord record = std::move(context.state.channels.at(key.channel).releases.extract(key.number).mapped());
+  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[record.attempt];
+  cleanup.channel = key.channel;
+  for (const ReleasedVolume& volume : record.release.volumes) cleanup.volumes.push_back(volume.view.volume);
+  UpdateChannel(context, key.channel);
+}
+
+bool HasUnfinishedPublish(const CatalogState& state, const std::string& name) {
+  const ChannelRecord& channel = state.channels.at(name);
+  return channel.releases.upper_bound(channel.last_activated_number) != channel.releases.end() ||
+         std::ranges::any_of(state.pending_publishes, [&](const auto& entry) { return entry.second.channel == name; });
+}
+
 auto FindAttempt(CatalogState& state, AttemptId attempt) {
   return std::ranges::find(state.pending_publishes, attempt, [](const auto& entry) { return entry.second.attempt; });
 }
@@ -202,11 +216,7 @@ Status ApplyCommand(ApplyContext& context, const RetireReleaseCommand& command) 
   if (record->state != ReleaseState::kRetiring || record->retiring_version != command.retiring_version) {
     return MakeError(ErrorCode::kConflict);
   }
-  SnapshotCleanup& cleanup = context.state.snapshot_cleanups[record->attempt];
-  cleanup.channel = command.release.channel;
-  for (const ReleasedVolume& volume : record->release.volumes) cleanup.volumes.push_back(volume.view.volume);
-  context.state.channels.at(command.release.channel).releases.erase(command.release.number);
-  UpdateChannel(context, command.release.channel);
+  RemoveRelease(context, command.release);
   return {};
 }
 
@@ -242,12 +252,32 @@ Status ApplyCommand(ApplyContext& context, const SetRetentionRequest& request) {
   return {};
 }
 
+Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, request.channel));
+  if (!HasUnfinishedPublish(context.state, request.channel)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish", request.channel);
+  }
+  const Status error = MakeError(ErrorCode::kConflict, "{:?} cancelled the publish of channel {:?}",
+                                 context.entry.caller_name, request.channel);
+  for (const auto& [index, publish] : std::map(context.state.pending_publishes)) {
+    if (publish.channel == request.channel)
+      std::ignore = ApplyCommand(context, AbandonAttemptCommand{publish.attempt, error});
+  }
+  while (HasUnfinishedPublish(context.state, request.channel)) {
+    const ReleaseKey key{request.channel, channel->releases.rbegin()->first};
+    for (auto& [request_id, outcome] : context.state.outcomes) {
+      if (outcome.release == key) outcome = {error};
+    }
+    RemoveRelease(context, key);
+  }
+  return {};
+}
+
 Status ApplyCommand(ApplyContext& context, const DeleteChannelRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, request.channel));
-  const auto is_for_channel = [&](const auto& entry) { return entry.second.channel == request.channel; };
-  if (channel->last_activated_number != channel->last_number ||
-      std::ranges::any_of(context.state.pending_publishes, is_for_channel)) {
-    return MakeError(ErrorCode::kBusy, "channel {:?} has an unfinished publish", request.channel);
+  if (HasUnfinishedPublish(context.state, request.channel)) {
+    return MakeError(ErrorCode::kBusy, "channel {:?} has an unfinished publish; see `rowan release cancel`",
+                     request.channel);
   }
   for (const auto& [number, record] : channel->releases) {
     if (record.holds.empty()) continue;

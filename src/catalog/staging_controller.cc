@@ -113,7 +113,9 @@ Task<> StagingController::Run() {
   while (true) {
     TimePoint wake_time = runtime.Now() + 1h;
     for (const auto& [name, channel] : replica_.state().channels) {
-      for (ReleaseKey key{name, channel.last_activated_number + 1}; key.number <= channel.last_number; ++key.number) {
+      for (const auto& [number, record] : channel.releases) {
+        if (record.state != ReleaseState::kStaging) continue;
+        const ReleaseKey key{name, number};
         if (const TimePoint activation_time = UpdateActivationTime(key); activation_time <= runtime.Now()) {
           activations.SpawnUnlessRunning(key, ActivateRelease(key));
         } else {

@@ -213,6 +213,20 @@ Status RunRetain(const GlobalOptions& options, const RetainArguments& arguments)
   return {};
 }
 
+struct CancelArguments {
+  std::string channel;
+
+  void Declare(Command& command) { command.AddParameter("CHANNEL", channel, "The channel"); }
+};
+
+Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(CancelPublishRequest{session->CreateRequestId(), arguments.channel}));
+  PrintResult(options, {{"channel", arguments.channel}},
+              fmt::format("Cancelled the unfinished publishes of {}.", arguments.channel));
+  return {};
+}
+
 struct DeleteArguments {
   std::string channel;
   bool is_confirmed = false;
@@ -238,6 +252,7 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
 void AddReleaseCommands(Command& root) {
   Command& group = root.AddGroup("release", "Publish, inspect and mount read-only releases");
   group.AddCommand("publish", "Snapshot volumes, stage them on the sites and make them current", RunPublish);
+  group.AddCommand("cancel", "End a channel's publishes that are not current yet", RunCancel);
   group.AddCommand("list", "List the releases", RunList);
   group.AddCommand("status", "List the releases with each site's progress", RunStatus);
   group.AddCommand("hold", "Keep a release beyond the retention count", RunHold);

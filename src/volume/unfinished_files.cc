@@ -30,11 +30,11 @@ std::optional<StoredPair> FindFirstMark(LiveVolume& volume, VolumeTable table) {
 }
 
 Status MakeUnfinishedError(LiveVolume& volume, std::string_view activity, std::string_view path, SessionId session,
-                           std::string_view host_name) {
+                           std::string_view host_name, std::string_view remedy) {
   if (LoadSession(volume, session).exists()) {
     return MakeError(ErrorCode::kBusy, "host {:?} is still {} {:?}", host_name, activity, path);
   }
-  return MakeError(ErrorCode::kBusy, "host {:?} lost its session while {} {:?}", host_name, activity, path);
+  return MakeError(ErrorCode::kBusy, "host {:?} lost its session while {} {:?}; {}", host_name, activity, path, remedy);
 }
 
 // Returns whether any mark was removed.
@@ -74,12 +74,13 @@ Status CheckAllFinished(LiveVolume& volume) {
   if (const std::optional<StoredPair> stored = FindFirstMark(volume, VolumeTable::kImports)) {
     const auto mark = DecodeStored<ImportMark>(volume.store(), stored->value);
     return MakeUnfinishedError(volume, "importing", KeyReader::SkipVolumePrefix(stored->key).remaining(), mark.session,
-                               mark.host_name);
+                               mark.host_name, "repeat the import");
   }
   if (const std::optional<StoredPair> stored = FindFirstMark(volume, VolumeTable::kUnfinishedFiles)) {
     KeyReader reader = KeyReader::SkipVolumePrefix(stored->key);
     const std::string path = BuildPath(volume, InodeId(reader.ReadInteger()));
-    return MakeUnfinishedError(volume, "writing", path, SessionId(reader.ReadInteger()), stored->value);
+    return MakeUnfinishedError(volume, "writing", path, SessionId(reader.ReadInteger()), stored->value,
+                               "rewrite or remove the file");
   }
   return {};
 }

@@ -127,4 +127,13 @@ struct DeleteChannelRequest {
   std::string channel;
 };
 
+// Fails every publish of the channel that is not activated yet; kNotFound if there is none. Numbers are not reused.
+struct CancelPublishRequest {
+  static constexpr Method kMethod{247, "CancelPublish", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string channel;
+};
+
 }  // namespace rowan

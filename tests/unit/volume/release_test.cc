@@ -18,7 +18,8 @@ TEST_F(ReleaseTest, UnfinishedFileBlocksAHoldUntilAWriterClosesIt) {
   const SessionId other = OpenWriter("host-b");
   ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
   ASSERT_TRUE(Apply(ExpireSessions{kVolume, {session}}).ok());
-  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while writing "/textures/wood.tx")");
+  EXPECT_EQ(Hold(1).message,
+            R"(host "host-a" lost its session while writing "/textures/wood.tx"; rewrite or remove the file)");
   ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
   EXPECT_EQ(Hold(1), Status());
 }
@@ -34,7 +35,7 @@ TEST_F(ReleaseTest, UnlinkedFileDoesNotBlockAHold) {
 TEST_F(ReleaseTest, UnfinishedImportOutlivesItsSession) {
   ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
   ASSERT_TRUE(Mutate(CloseSession()).ok());
-  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while importing "/textures")");
+  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while importing "/textures"; repeat the import)");
   ASSERT_TRUE(Mutate(MarkImport{"/textures", true}, OpenWriter("host-b")).ok());
   EXPECT_EQ(Hold(1), Status());
 }
