@@ -60,7 +60,7 @@ Status RunReleaseDiff(const GlobalOptions& options, const ReleaseDiffArguments& 
   std::vector<PathChange> changes;
   for (const auto& [name, views] : views_by_name) {
     ROWAN_ASSIGN_OR_RETURN(std::vector<PathChange> volume_changes,
-                           session->runtime().Run(CompareTrees(*pool, name, views.first, views.second)));
+                           session->runtime().Run(CompareTrees(*session, *pool, name, views.first, views.second)));
     std::ranges::move(volume_changes, std::back_inserter(changes));
   }
   PrintChanges(options, changes);
@@ -80,12 +80,14 @@ struct SnapshotDiffArguments {
 };
 
 // A pin keeps the live volume at one version during the comparison.
-Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(ServerPool& pool, std::string name, View old_view) {
+Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminSession& session, ServerPool& pool, std::string name,
+                                                            View old_view) {
   const VolumeClientOptions options{.volume_name = name, .host_name = GetHostName(), .is_writer = false};
   ROWAN_CO_ASSIGN_OR_RETURN(const auto client, co_await VolumeClient::Open(pool, options));
   const Result<MutationResult> pin = co_await client->Mutate(CreatePin{});
   const Result<std::vector<PathChange>> changes =
-      pin.ok() ? co_await CompareTrees(pool, name, old_view, View{client->volume().id, pin->version}) : pin.status();
+      pin.ok() ? co_await CompareTrees(session, pool, name, old_view, View{client->volume().id, pin->version})
+               : pin.status();
   // A session that cannot be closed expires, and its pin with it.
   std::ignore = co_await client->Close();
   co_return changes;
@@ -106,9 +108,10 @@ Status RunSnapshotDiff(const GlobalOptions& options, const SnapshotDiffArguments
     ROWAN_ASSIGN_OR_RETURN(new_view, find_view(arguments.new_name));
   }
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<PathChange> changes,
-                         session->runtime().Run(new_view ? CompareTrees(*pool, volume.name, old_view, new_view)
-                                                         : CompareWithLiveVolume(*pool, volume.name, old_view)));
+  ROWAN_ASSIGN_OR_RETURN(
+      const std::vector<PathChange> changes,
+      session->runtime().Run(new_view ? CompareTrees(*session, *pool, volume.name, old_view, new_view)
+                                      : CompareWithLiveVolume(*session, *pool, volume.name, old_view)));
   PrintChanges(options, changes);
   return {};
 }

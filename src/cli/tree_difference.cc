@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "client/view_reader.h"
+#include "cli/changed_directories.h"
 
 namespace rowan {
 namespace {
@@ -27,8 +27,10 @@ struct DirectoryPair {
 
 class TreeComparison {
  public:
-  TreeComparison(ServerPool& pool, View old_view, View new_view)
-      : old_reader_(pool, old_view), new_reader_(pool, new_view) {}
+  TreeComparison(ServerPool& pool, View old_view, View new_view, std::optional<std::set<InodeId>> changed_directories)
+      : old_reader_(pool, old_view),
+        new_reader_(pool, new_view),
+        changed_directories_(std::move(changed_directories)) {}
 
   Task<Result<std::vector<PathChange>>> Run(std::string root_name) {
     EntryPair root;
@@ -89,6 +91,8 @@ class TreeComparison {
       changes_.push_back({reported_path, PathChangeKind::kModified});
     }
     if (!is_directory) return;
+    const bool is_same_directory = old_entry && new_entry && old_entry->inode == new_entry->inode;
+    if (is_same_directory && changed_directories_ && !changed_directories_->contains(new_entry->inode)) return;
     pending_directories_.push_back(
         {reported_path, old_entry ? old_entry->inode : InodeId(), new_entry ? new_entry->inode : InodeId()});
   }
@@ -104,16 +108,22 @@ class TreeComparison {
 
   ViewReader old_reader_;
   ViewReader new_reader_;
+  std::optional<std::set<InodeId>> changed_directories_;
   std::vector<DirectoryPair> pending_directories_;
   std::vector<PathChange> changes_;
 };
 
 }  // namespace
 
-Task<Result<std::vector<PathChange>>> CompareTrees(ServerPool& pool, std::string root_name,
+Task<Result<std::vector<PathChange>>> CompareTrees(AdminSession& session, ServerPool& pool, std::string root_name,
                                                    std::optional<View> old_view, std::optional<View> new_view) {
   if (old_view == new_view) co_return std::vector<PathChange>();
-  TreeComparison comparison(pool, old_view.value_or(View()), new_view.value_or(View()));
+  std::optional<std::set<InodeId>> changed_directories;
+  if (old_view && new_view && old_view->volume == new_view->volume) {
+    ROWAN_CO_ASSIGN_OR_RETURN(changed_directories,
+                              co_await FindChangedDirectories(session, pool, *old_view, *new_view));
+  }
+  TreeComparison comparison(pool, old_view.value_or(View()), new_view.value_or(View()), std::move(changed_directories));
   co_return co_await comparison.Run(std::move(root_name));
 }
 

@@ -1,0 +1,16 @@
+// Finds where two snapshots of one volume differ, from the shard's difference, in time proportional to the change.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "cli/admin_session.h"
+
+namespace rowan {
+
+// The directories of `new_view` that have changed or contain a changed inode, at any depth. Returns nullopt if all must
+// be searched: an inode records only its latest link, which does not locate a file that has or had hard links.
+Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminSession& session, ServerPool& pool,
+                                                                      View old_view, View new_view);
+
+}  // namespace rowan
