@@ -1,10 +1,14 @@
 #include "fuse/process_pins.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <cerrno>
 
+#include "base/log.h"
 #include "fuse/process_status.h"
+#include "runtime/local_files.h"
+#include "runtime/record_file.h"
 
 namespace rowan {
 namespace {
@@ -12,6 +16,23 @@ namespace {
 constexpr size_t kMaxPinCount = 4096;
 constexpr size_t kMaxKnownThreadCount = 1024;
 constexpr int kMaxSearchStepCount = 4096;
+constexpr char kStatePath[] = "pins";
+
+struct SavedPin {
+  uint32_t root_id = 0;
+  std::string identity;
+  ReleaseNumber release;
+};
+
+// The boot id and the start time, which no later process with this id shares. Empty if the process is not visible.
+std::string ReadProcessIdentity(pid_t id) {
+  constexpr size_t kStartTimeIndex = 20;  // From the end of the name on.
+  const Result<std::string> boot_id = ReadLocalFile("/proc/sys/kernel/random/boot_id", kKiB);
+  const Result<std::string> text = ReadLocalFile(fmt::format("/proc/{}/stat", id), 4 * kKiB);
+  if (!text.ok()) return "";
+  const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 1), ' ');
+  return fields.size() > kStartTimeIndex ? (boot_id.ok() ? *boot_id : "") + fields[kStartTimeIndex] : "";
+}
 
 FileDescriptor OpenProcessDirectory(pid_t id) {
   return FileDescriptor(open(fmt::format("/proc/{}", id).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -21,16 +42,40 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
 
 bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
 
-ProcessPins::ProcessPins() : known_threads_(kMaxKnownThreadCount) {}
+ProcessPins::ProcessPins(Runtime& runtime)
+    : runtime_(runtime),
+      known_threads_(kMaxKnownThreadCount),
+      saves_(runtime, {.max_in_flight = 1, .timeout = 60s},
+             [this](std::vector<Empty> items, Duration) { return SavePins(items.size()); }) {}
 
-Status ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
-  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount) return MakeError(ErrorCode::kBusy);
-  FileDescriptor directory = OpenProcessDirectory(root_id);
+Task<Status> ProcessPins::Load() {
+  const auto saved_pins = co_await LoadRecord<std::vector<SavedPin>>(runtime_.disk(), kStatePath);
+  if (saved_pins.code() == ErrorCode::kCorrupt) LogWarning("discarding the pins: {}", saved_pins.status());
+  if (saved_pins.code() == ErrorCode::kCorrupt || saved_pins.code() == ErrorCode::kNotFound) co_return {};
+  ROWAN_CO_RETURN_IF_ERROR(saved_pins);
+  for (const SavedPin& pin : *saved_pins) {
+    const auto root_id = static_cast<pid_t>(pin.root_id);
+    Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
+    if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
+  }
+  co_return {};
+}
+
+Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
+  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount)
+    co_return MakeError(ErrorCode::kBusy);
+  Binding binding{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)};
   // The id is 0 for a process outside this one's PID namespace.
-  if (!directory.is_valid()) return MakeError(ErrorCode::kNotSupported);
-  pins_.insert_or_assign(root_id, Binding{std::move(directory), release});
+  if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
+  pins_.insert_or_assign(root_id, std::move(binding));
   known_threads_.Erase(root_id);
-  return {};
+  co_return co_await saves_.Submit({});
+}
+
+Task<Result<std::vector<Status>>> ProcessPins::SavePins(size_t caller_count) {
+  std::vector<SavedPin> saved_pins;
+  for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
+  co_return std::vector<Status>(caller_count, co_await SaveRecord(runtime_.disk(), kStatePath, saved_pins));
 }
 
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {

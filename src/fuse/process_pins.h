@@ -1,5 +1,6 @@
 // The process trees for which `current` is pinned. The root of each is a child subreaper, so every descendant keeps it
-// as an ancestor, also after setsid or a double fork. A pin ends when its root exits.
+// as an ancestor, also after setsid or a double fork. A pin ends when its root exits. Pins are saved, because
+// a job may outlive the mount and continue on its successor.
 #pragma once
 
 #include <sys/ioctl.h>
@@ -8,9 +9,11 @@
 #include <map>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/lru_cache.h"
 #include "base/status.h"
+#include "runtime/batcher.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
@@ -20,9 +23,11 @@ inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
 
 class ProcessPins {
  public:
-  ProcessPins();
+  explicit ProcessPins(Runtime& runtime);
 
-  Status AddPin(pid_t root_id, ReleaseNumber release);
+  // Restores the saved pins whose roots are still running.
+  Task<Status> Load();
+  Task<Status> AddPin(pid_t root_id, ReleaseNumber release);
   // The release of the nearest pinned ancestor, or ReleaseNumber().
   ReleaseNumber FindPinnedRelease(pid_t thread_id);
   std::vector<ReleaseNumber> ListPinnedReleases();
@@ -32,14 +37,18 @@ class ProcessPins {
     // /proc/PID, which keeps naming the same thread when its id is reused.
     FileDescriptor directory;
     ReleaseNumber release;
+    std::string identity;  // Of a root.
 
     bool IsAlive() const;
   };
 
   ReleaseNumber SearchAncestors(pid_t thread_id) const;
+  Task<Result<std::vector<Status>>> SavePins(size_t caller_count);
 
+  Runtime& runtime_;
   std::map<pid_t, Binding> pins_;
   LruCache<pid_t, Binding> known_threads_;
+  Batcher<Empty, Status> saves_;
 };
 
 }  // namespace rowan
