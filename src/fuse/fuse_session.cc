@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
@@ -12,6 +13,7 @@
 #include <array>
 #include <cerrno>
 #include <fstream>
+#include <thread>
 
 #include "base/log.h"
 #include "fuse/file_system.h"
@@ -77,6 +79,22 @@ void RaiseReadAhead(const std::string& mount_point) {
   if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", status.stx_dev_major, status.stx_dev_minor))
       << kReadAheadBytes / kKiB;
+}
+
+// Runs `function` on a thread that has no file descriptor but `device`, if that is not negative, and a clone of it at
+// that. The kernel ends a killed process's unanswered requests only once its device is closed. A thread that shared the
+// device, and waited in the kernel for such a request, would keep it open forever.
+void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
+  std::thread([&] {
+    const unsigned first_closed = std::max(device, STDERR_FILENO) + 1;
+    if (close_range(first_closed, ~0U, CLOSE_RANGE_UNSHARE) != 0) return function();  // Before Linux 5.9.
+    if (device >= 0) {
+      close_range(STDERR_FILENO + 1, device - 1, 0);
+      const FileDescriptor clone(open("/dev/fuse", O_RDWR));
+      if (ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &device) == 0) dup2(clone.get(), device);
+    }
+    function();
+  }).join();
 }
 
 template <typename T>
@@ -254,7 +272,16 @@ Task<> FuseSession::InvalidateContent(fuse_ino_t node) {
 }
 
 Task<> FuseSession::SendNotification(std::function<void(fuse_session*)> notify) {
-  return runtime_.RunBlocking([session = session_, notify = std::move(notify)] { notify(session.get()); });
+  return runtime_.RunBlocking(
+      [session = session_, device = fuse_session_fd(session_.get()), notify = std::move(notify)] {
+        RunWithPrivateDescriptors(device, [&] { notify(session.get()); });
+      });
+}
+
+Task<> FuseSession::LookUpPath(std::string path) {
+  return runtime_.RunBlocking([full_path = fmt::format("{}/{}", options_.mount_point, path)] {
+    RunWithPrivateDescriptors(-1, [&] { access(full_path.c_str(), F_OK); });
+  });
 }
 
 }  // namespace rowan

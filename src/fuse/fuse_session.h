@@ -50,6 +50,8 @@ class FuseSession {
   // These wait for kernel locks that a request may hold, so they run on a worker thread.
   Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
   Task<> InvalidateContent(fuse_ino_t node);
+  // Makes the kernel look up `path`, which is relative to the mount point.
+  Task<> LookUpPath(std::string path);
 
   PosixRuntime& runtime() const { return runtime_; }
   FileSystem& file_system() const { return *file_system_; }
