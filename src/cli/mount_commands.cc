@@ -97,11 +97,14 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
 struct ReleaseMountArguments {
   ReleaseMountOptions mount;
   ClientServiceArguments service;
+  std::optional<ByteSize> disk_cache_size;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", mount.source_name, "The channel");
     command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
     service.Declare(command, NodeKind::kSite);
+    command.AddParameter("--disk-cache-size SIZE", disk_cache_size,
+                         "File data kept in the state directory (default 10G, at most a tenth of its file system)");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
   }
 };
@@ -111,6 +114,8 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
+    mount.disk_cache.cluster_id = connection.config.cluster_id;
+    if (arguments.disk_cache_size) mount.disk_cache.capacity_bytes = arguments.disk_cache_size->bytes;
     const ReleaseClientOptions client_options{.channel = mount.source_name,
                                               .state_path = "channel-" + mount.source_name,
                                               .cluster_id = connection.config.cluster_id};

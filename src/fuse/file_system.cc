@@ -25,7 +25,7 @@ Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, 
   // The kernel takes a short reply for the end of the file, and may ask for more than kMaxIoBytes.
   for (bool is_complete = size == 0; !is_complete;) {
     const ByteRange range{offset + data.size(), std::min(size - data.size(), kMaxIoBytes)};
-    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList part, co_await location.reader->Read(location.inode, range));
+    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList part, co_await ReadRange(node, location, range));
     data.Append(part);
     is_complete = part.size() < range.length || data.size() >= size;
   }

@@ -30,6 +30,10 @@ class FileSystem {
   // False only if that is known without asking a server.
   virtual bool MayHaveXattrs(fuse_ino_t /*node*/) const { return true; }
 
+  // As ViewReader::Read.
+  virtual Task<Result<BufferList>> ReadRange(fuse_ino_t /*node*/, const InodeLocation& location, ByteRange range) {
+    return location.reader->Read(location.inode, range);
+  }
   virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
   virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
 

@@ -40,14 +40,26 @@ Attributes MakeRootAttributes(WallTime time) {
 
 }  // namespace
 
-ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites)
-    : ImmutableFileSystem(session), client_(client), sites_(sites), mount_time_(runtime().GetWallTime()) {
+ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites,
+                                     DiskCache& disk_cache)
+    : ImmutableFileSystem(session),
+      client_(client),
+      sites_(sites),
+      disk_cache_(disk_cache),
+      mount_time_(runtime().GetWallTime()),
+      pins_(runtime()) {
   SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
 }
 
 ReleaseFileSystem::~ReleaseFileSystem() {
   client_.SetUsedReleaseLister([](const auto&) { return std::vector<ReleaseNumber>(); });
+}
+
+Task<Status> ReleaseFileSystem::RestorePins() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.Load());
+  for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
+  co_return {};
 }
 
 fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
@@ -98,8 +110,12 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
   if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
   const ReleaseNumber number(value);
   if (!IsKnownToKernel(number)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(Release release, co_await client_.GetRelease(number));
-    releases_[number].release = std::move(release);
+    Result<Release> release = co_await client_.GetRelease(number);
+    // A job whose release ended during a remount must not take its files for absent.
+    if (release.code() == ErrorCode::kNotFound && pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number) {
+      co_return MakeError(ErrorCode::kStale);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(releases_[number].release, std::move(release));
     releases_[number].last_lookup_time = runtime().Now();
   }
   const Attributes attributes = MakeDirectoryAttributes(releases_.at(number).release->creation_time);
@@ -159,6 +175,18 @@ Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryRepl
   co_return reply.Send();
 }
 
+Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) {
+  const Node* file = FindNode(node);
+  if (file == nullptr) co_return MakeError(ErrorCode::kStale);
+  if (range.offset >= file->attributes.size) co_return BufferList();
+  range.length = std::min(range.length, file->attributes.size - range.offset);
+  const ContentKey content{location.reader->view().volume, location.inode, file->attributes.content_version};
+  if (std::optional<BufferList> data = co_await disk_cache_.Read(content, range)) co_return *std::move(data);
+  Result<BufferList> data = co_await ImmutableFileSystem::ReadRange(node, location, range);
+  if (data.ok()) disk_cache_.Insert(content, range.offset, *data);
+  co_return data;
+}
+
 Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
   const auto description = DescribeNode(node);
   if (!description) co_return co_await ImmutableFileSystem::ReadSymlink(request, node);
@@ -176,7 +204,7 @@ Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, 
     fuse_reply_err(request, ENOTTY);
     co_return Status{};
   }
-  ROWAN_CO_RETURN_IF_ERROR(pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
+  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
   fuse_reply_ioctl(request, 0, nullptr, 0);
   co_return Status{};
 }
@@ -215,8 +243,7 @@ Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
   co_await runtime().Sleep(kForgetDelay);
   if (!IsKnownToKernel(number)) co_return;
   // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.
-  const std::string path = fmt::format("{}/{}", session().options().mount_point, FormatLinkTarget(number));
-  co_await session().runtime().RunBlocking([path] { access(path.c_str(), F_OK); });
+  co_await session().LookUpPath(FormatLinkTarget(number));
 }
 
 }  // namespace rowan

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "client/disk_cache.h"
 #include "client/release_client.h"
 #include "fuse/immutable_file_system.h"
 #include "fuse/process_pins.h"
@@ -15,9 +16,11 @@ namespace rowan {
 
 class ReleaseFileSystem final : public ImmutableFileSystem {
  public:
-  ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites);
+  ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
   ~ReleaseFileSystem() override;
 
+  // Takes over the pinned jobs of the previous mount. Call it before serving.
+  Task<Status> RestorePins();
   fuse_lowlevel_ops GetOperations() const override;
 
  private:
@@ -42,6 +45,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListReleases(fuse_ino_t directory, DirectoryReply reply);
+  Task<Result<BufferList>> ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) override;
   Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
   Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
   Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
@@ -52,6 +56,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
 
   ReleaseClient& client_;
   ServerPool& sites_;
+  DiskCache& disk_cache_;
   WallTime mount_time_;
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;

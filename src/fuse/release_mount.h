@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "client/disk_cache.h"
 #include "client/release_client.h"
 #include "runtime/posix_runtime.h"
 
@@ -16,6 +17,7 @@ struct ReleaseMountOptions {
   std::string source_name;
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
+  DiskCacheOptions disk_cache;
 };
 
 // Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller

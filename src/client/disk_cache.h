@@ -1,0 +1,110 @@
+// A host's bounded cache of immutable file content, which survives a remount.
+//
+// Entries are appended to segments, each a data file and an index file, and the oldest segment is deleted for space.
+// Nothing is synced: an entry's checksum covers its bytes, its cluster, its content key and its offset, so whatever a
+// crash or a bad disk leaves behind is a miss. Inserting never waits, and no disk error reaches the caller.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "rpc/schema/file_types.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace rowan {
+
+// Names immutable content, whichever releases have it.
+struct ContentKey {
+  VolumeId volume;
+  InodeId inode;
+  Version content_version;
+
+  auto operator<=>(const ContentKey&) const = default;
+};
+
+struct DiskCacheOptions {
+  ClusterId cluster_id;
+  // The default is 10 GiB, but at most a tenth of the file system. 0 deletes the cache and keeps nothing.
+  std::optional<uint64_t> capacity_bytes;
+  // Insertions beyond this many unwritten bytes are dropped.
+  size_t max_queued_bytes = 64 * kMiB;
+};
+
+class DiskCache {
+ public:
+  // Discards the segments that are damaged, of another format version, or beyond the capacity.
+  static Task<std::unique_ptr<DiskCache>> Open(Runtime& runtime, DiskCacheOptions options);
+
+  // All of `range`, or nullopt.
+  Task<std::optional<BufferList>> Read(ContentKey content, ByteRange range);
+  void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);
+  // Completes once the queued insertions are written or dropped.
+  Task<> Flush() { return writer_.Join(); }
+
+ private:
+  using EntryKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
+
+  struct Location {
+    uint64_t checksum = 0;
+    uint64_t segment = 0;
+    uint32_t position = 0;
+    uint32_t length = 0;
+  };
+
+  // The disk format of an index file is a sequence of these.
+  struct IndexRecord {
+    ContentKey content;
+    uint64_t offset = 0;
+    Location location;
+  };
+
+  struct Segment {
+    std::shared_ptr<File> data;
+    // Its disk space, but at least a fixed amount per entry, which bounds the memory of `entries_` too.
+    uint64_t cost = 0;
+  };
+
+  struct Insertion {
+    EntryKey key;
+    BufferList data;
+  };
+
+  DiskCache(Runtime& runtime, const DiskCacheOptions& options) : runtime_(runtime), options_(options) {}
+
+  Task<> Load();
+  Task<Status> LoadSegment(uint64_t number);
+  uint64_t ComputeEntryChecksum(const EntryKey& key, std::string_view data) const;
+  Task<std::optional<Buffer>> ReadEntry(EntryKey key, Location location);
+  void AddEntry(const IndexRecord& record);
+
+  Task<> RunWriter();
+  Task<Status> WriteBatch();
+  Task<Status> StartSegment();
+  Task<Status> EvictSegments(uint64_t reserved_bytes);
+
+  Runtime& runtime_;
+  const DiskCacheOptions options_;
+  uint64_t capacity_bytes_ = 0;
+  uint64_t segment_bytes_ = 0;
+  std::map<uint64_t, Segment> segments_;
+  absl::btree_map<EntryKey, Location> entries_;
+
+  // Of the last segment, while entries may be appended to it.
+  std::unique_ptr<File> index_file_;
+  uint64_t data_size_ = 0;
+  uint64_t index_size_ = 0;
+  std::deque<Insertion> queue_;
+  size_t queued_bytes_ = 0;
+  TimePoint resume_time_ = TimePoint::min();  // After an error.
+
+  uint64_t& hit_bytes_ = runtime_.metrics().GetValue("disk_cache_hit_bytes_total");
+  TaskGroup writer_;
+};
+
+}  // namespace rowan
