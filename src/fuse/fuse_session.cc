@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "fuse/file_system.h"
 #include "fuse/process_status.h"
+#include "runtime/file_descriptor.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {

@@ -1,9 +1,9 @@
-// Paces bytes to a rate, in the order of the calls.
+// Paces bytes to a rate, in the order of the calls. A cancelled call leaves no debt.
 #pragma once
 
 #include <algorithm>
 
-#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -14,10 +14,12 @@ class RateLimiter {
 
   Task<> Acquire(uint32_t byte_count) {
     if (bytes_per_second_ == 0) co_return;
+    const Semaphore::Permit lock = co_await mutex_.Acquire();
     const TimePoint now = runtime_.Now();
     const Duration cost = Duration(1s) * byte_count / bytes_per_second_;
-    paid_until_ = std::max(paid_until_, now - kBurstDuration) + cost;
-    if (paid_until_ > now) co_await runtime_.Sleep(paid_until_ - now);
+    const TimePoint end_time = std::max(paid_until_, now - kBurstDuration) + cost;
+    if (end_time > now) co_await runtime_.Sleep(end_time - now);
+    paid_until_ = end_time;
   }
 
  private:
@@ -27,6 +29,7 @@ class RateLimiter {
   Runtime& runtime_;
   uint64_t bytes_per_second_;
   TimePoint paid_until_ = TimePoint::min();
+  Semaphore mutex_{1};
 };
 
 }  // namespace rowan

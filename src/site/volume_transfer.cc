@@ -173,8 +173,9 @@ Task<Status> VolumeTransfer::PullObjects() {
       const uint32_t length = pending.blocks.GetByteCount();
       Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(length, kMinObjectCost));
       if (!object_error_.ok()) break;
-      // Pacing one object at a time keeps a cancelled transfer from leaving a long debt.
-      if (context_.payload.HasSpaceFor(length)) co_await context_.rate_limiter.Acquire(length);
+      if (context_.payload.HasSpaceFor(length) && replica_.IsObjectReferenced(pending.object)) {
+        co_await context_.rate_limiter.Acquire(length);
+      }
       object_tasks.Spawn(RunObjectTask(pending, std::move(permit)));
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
