@@ -38,6 +38,34 @@ def test_diff_lists_added_removed_and_modified_paths(cluster, fuse):
     assert len(cluster.run("release", "diff", "assets", 1, 2).stdout.splitlines()) == len(expected_changes)
 
 
+def test_diff_finds_deep_changes_hard_links_and_moved_directories(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    root = cluster.mount("assets").path
+    for directory in ("a/b/c", "d/e", "f"):
+        (root / directory).mkdir(parents=True)
+        (root / directory / "file").write_text("old")
+    snapshot_names = []
+
+    def expect_changes(*expected_changes):
+        snapshot_names.append(f"step-{len(snapshot_names)}")
+        cluster.run("snapshot", "create", "assets", snapshot_names[-1])
+        if expected_changes:
+            changes = get_changes(cluster, "snapshot", "diff", "assets", *snapshot_names[-2:])
+            assert [f"{change} {path.removeprefix('assets/')}" for change, path in changes] == list(expected_changes)
+
+    expect_changes()
+    (root / "a/b/c/file").write_text("new")
+    expect_changes("modified a/b/c/file")
+    (root / "d/e").chmod(0o700)
+    expect_changes("modified d/e/")
+    (root / "f/link").hardlink_to(root / "a/b/c/file")
+    expect_changes("modified a/b/c/file", "added f/link")
+    (root / "f/link").unlink()
+    expect_changes("modified a/b/c/file", "removed f/link")
+    (root / "d/e").rename(root / "a/b/e")
+    expect_changes("added a/b/e/", "added a/b/e/file", "removed d/e/", "removed d/e/file")
+
+
 def test_diff_lists_volumes_that_join_or_leave_a_channel(cluster):
     cluster.run("volume", "create", "props")
     cluster.run("volume", "create", "cache", "--block", "1M")

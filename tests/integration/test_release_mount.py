@@ -1,19 +1,24 @@
 """A release mount: `current`, immutable trees, the kernel's caches, retirement and pinned process trees."""
 
+import contextlib
 import errno
 import itertools
 import mmap
 import os
 import random
+import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
+from harness.network import count_tcp_bytes
 
 STABLE_CONTENT = random.Random(1).randbytes(3_000_000)
+MADV_PAGEOUT = 21
 
 
 class Channel:
@@ -43,7 +48,22 @@ class Channel:
 
     def start_pinned(self, script, *options):
         command = [ROWAN_BINARY, "release", "exec", self.root, *options, "--", "sh", "-c", script]
-        return subprocess.Popen(command, cwd=self.root, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen(command, cwd=self.root, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                                start_new_session=True)
+
+    def count_received_bytes(self):
+        return count_tcp_bytes("bytes_received", self.client.get_pid())
+
+    def measure_stable_read(self):
+        """Checks the unchanging file, and returns the bytes that the mount received meanwhile."""
+        initial_count = self.count_received_bytes()
+        assert (self.current / "textures/stable").read_bytes() == STABLE_CONTENT
+        return self.count_received_bytes() - initial_count
+
+    def remount(self, *options, signal_number=signal.SIGTERM):
+        self.client.stop(signal_number)
+        self.client.arguments = ["release", "mount", *options, "assets", self.root]
+        self.client.start()
 
 
 @pytest.fixture
@@ -131,6 +151,125 @@ def test_exec_selects_a_release_forwards_signals_and_reports_errors(channel):
                                ([channel.root, "--", "absent-program"], "absent-program")):
         result = channel.cluster.run("release", "exec", *arguments, check=False)
         assert result.returncode != 0 and message in result.stderr
+
+
+@pytest.mark.parametrize("victim", ["outer process", "inner process", "process group"])
+def test_killed_exec_leaves_no_descendant_without_its_pin(channel, victim):
+    orphan = "echo started; while :; do readlink current; sleep 0.05; done"
+    process = channel.start_pinned(f"echo $PPID; setsid --fork sh -c '{orphan}'; exec cat")
+    inner_pid = int(process.stdout.readline())
+    assert process.stdout.readline() == "started\n"
+    wait_until(lambda: os.getpgid(inner_pid) == inner_pid, "the inner process has left the process group")
+    channel.publish("two")
+    os.kill({"outer process": process.pid, "inner process": inner_pid, "process group": -process.pid}[victim],
+            signal.SIGKILL)
+    # The pipe ends only when every descendant has.
+    assert all(line == "releases/1\n" for line in process.stdout)
+    assert process.wait(60) != 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_pin_survives_a_remount(channel, signal_number):
+    process = channel.start_pinned(f"echo started; read line; cat {channel.current}/textures/changing")
+    assert process.stdout.readline() == "started\n"
+    channel.publish("two")
+    channel.remount(signal_number=signal_number)
+    assert (channel.current / "textures/changing").read_text() == "two"
+    assert process.communicate("\n", 60)[0] == "one"
+
+
+def test_pinned_job_reads_cold_data_beyond_retention_while_gc_runs(channel):
+    channel.cluster.run("release", "retain", "assets", 1)
+    process = channel.start_pinned("echo started; read line; cmp current/assets/textures/stable $line")
+    assert process.stdout.readline() == "started\n"
+    (channel.source / "textures/stable").write_bytes(bytes(len(STABLE_CONTENT)))
+    for text in ("two", "three", "four"):
+        channel.publish(text)
+        channel.cluster.run("gc")
+    channel.wait_until_retired(3)
+    channel.cluster.run("gc")
+    # Wiped sites have to take the pinned release from the stores.
+    sites = channel.cluster.list_nodes("site")
+    channel.cluster.kill_nodes(*sites)
+    for site in sites:
+        channel.cluster.wipe_node(site)
+    channel.cluster.start()
+    expected_path = channel.cluster.root / "expected"
+    expected_path.write_bytes(STABLE_CONTENT)
+    process.communicate(f"{expected_path}\n", 120)
+    assert process.returncode == 0
+
+
+@pytest.mark.parametrize("cache_size", ["0", "64M"])
+def test_mapped_and_open_files_keep_their_bytes_when_their_pages_are_reclaimed(channel, cache_size):
+    channel.remount("--disk-cache-size", cache_size)
+    channel.cluster.run("release", "retain", "assets", 1)
+    path = channel.current / "textures/stable"
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[:] == STABLE_CONTENT
+        for number in (2, 3):
+            new_content = random.Random(number).randbytes(len(STABLE_CONTENT))
+            with open(channel.source / "textures/stable", "r+b") as source_file:
+                source_file.write(new_content)
+            channel.publish(str(number))
+            assert path.read_bytes() == new_content
+        channel.wait_until_retired(2)
+        channel.cluster.run("gc")
+        initial_count = channel.count_received_bytes()
+        for read_file in (lambda: mapping[:], lambda: os.pread(file.fileno(), len(mapping), 0)):
+            mapping.madvise(MADV_PAGEOUT)
+            mapping.madvise(mmap.MADV_DONTNEED)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert read_file() == STABLE_CONTENT
+        assert (channel.count_received_bytes() - initial_count > len(mapping)) == (cache_size == "0")
+        assert path.read_bytes() == new_content
+
+
+def test_disk_cache_serves_unchanged_files_after_a_release_and_a_remount(channel):
+    small_count = len(STABLE_CONTENT) // 20
+    assert channel.measure_stable_read() > len(STABLE_CONTENT)
+    assert (channel.current / "textures/changing").read_text() == "one"
+    channel.publish("two")
+    assert channel.measure_stable_read() < small_count
+    channel.remount()
+    assert channel.measure_stable_read() < small_count
+    assert (channel.current / "textures/changing").read_text() == "two"
+
+    channel.client.stop()
+    data_paths = list(channel.client.state_directory.glob("cache/*/data"))
+    for path in data_paths:
+        path.write_bytes(path.read_bytes()[::-1])
+    channel.client.start()
+    assert channel.measure_stable_read() > len(STABLE_CONTENT)
+
+    channel.remount("--disk-cache-size", "1M")
+    channel.measure_stable_read()
+    channel.client.stop()
+    assert 0 < sum(path.stat().st_size for path in channel.client.state_directory.glob("cache/*/*")) <= 2**20
+
+
+def test_mount_that_is_killed_during_an_invalidation_exits(channel):
+    def is_invalidation_blocked():
+        paths = Path(f"/proc/{channel.client.get_pid()}/task").glob("*/wchan")
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return any(re.search("fuse_reverse_inval|rwsem", path.read_text()) for path in paths)
+
+    if not Path("/proc/self/wchan").exists():
+        pytest.skip("the kernel does not show where a thread waits")
+    channel.remount("--io-timeout", 20)
+    with open(channel.current / "textures/changing"):
+        channel.publish("two")
+        channel.cluster.run("release", "retain", "assets", 1)
+        # A listing makes the mount learn of the retirement.
+        assert channel.list_releases() == ["1", "2"]
+        for site in channel.cluster.list_nodes("site"):
+            channel.cluster.pause_node(site)
+        # This lookup holds the lock of the directory while it waits for a site.
+        script = "while LC_ALL=C stat releases/9 2>&1 | grep -q Input/output; do :; done"
+        lookup = subprocess.Popen(["sh", "-c", script], cwd=channel.root)
+        wait_until(is_invalidation_blocked, "an invalidation waits for the lookup", 180)
+        channel.client.stop(signal.SIGKILL)
+        lookup.wait(60)
 
 
 def test_directory_larger_than_the_cached_page_is_complete(channel):

@@ -1,11 +1,20 @@
 """Hosts in network namespaces, which can be partitioned. Nothing connects them to the machine's own network."""
 
+import re
 import subprocess
 from collections.abc import Sequence
 
 
 def supports_namespaces() -> bool:
     return subprocess.run(["unshare", "--net", "true"], stderr=subprocess.DEVNULL).returncode == 0
+
+
+def count_tcp_bytes(counter: str, *pids: int) -> int:
+    """Sums the kernel's "bytes_sent" or "bytes_received" over the open connections of the processes."""
+    output = subprocess.run(["ss", "--tcp", "--info", "--numeric", "--processes", "--oneline"], capture_output=True,
+                            text=True, check=True).stdout
+    matches = re.findall(rf"pid=(\d+),.* {counter}:(\d+)", output)
+    return sum(int(byte_count) for pid, byte_count in matches if int(pid) in pids)
 
 
 class Namespace:
