@@ -32,3 +32,7 @@ add_dependencies(tests volume_benchmark)
 add_executable(object_log_benchmark benchmark/object_log_benchmark.cc)
 target_link_libraries(object_log_benchmark PRIVATE rowan_payload)
 add_dependencies(tests object_log_benchmark)
+
+add_executable(path_benchmark benchmark/path_benchmark.cc)
+target_link_libraries(path_benchmark PRIVATE rowan_base)
+add_dependencies(tests path_benchmark)
