@@ -166,9 +166,9 @@ void AdminHandlers::RegisterHandlers() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
   register_mutations
-      .operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, SetGrantRequest, RemoveGrantRequest,
-                  PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest, SetRetentionRequest,
-                  DeleteChannelRequest, CancelPublishRequest>();
+      .operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest,
+                  RemoveGrantRequest, PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest,
+                  SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);

@@ -25,6 +25,10 @@ std::string DescribeRequest(const DeleteVolumeRequest& request) {
   return fmt::format("{} volume {:?}", request.is_permanent ? "purge" : "delete", request.name);
 }
 
+std::string DescribeRequest(const MoveVolumeRequest& request) {
+  return fmt::format("move volume {:?} to shard-{}", request.name, request.target);
+}
+
 std::string DescribeRequest(const RestoreVolumeRequest& request) {
   return fmt::format("restore volume {:?} as {:?}", request.name,
                      request.new_name.empty() ? request.name : request.new_name);

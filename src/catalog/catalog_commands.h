@@ -24,6 +24,11 @@ struct FinishVolumeCreationCommand {
   Status status;  // The shard's answer.
 };
 
+struct FinishVolumeMoveCommand {
+  VolumeId volume;
+  LogIndex move_id;
+};
+
 struct BeginVolumePurgeCommand {
   VolumeId volume;
   LogIndex deletion_index;
@@ -65,7 +70,8 @@ using CatalogCommand =
                  RestoreVolumeRequest, FinishVolumeCreationCommand, BeginVolumePurgeCommand, FinishVolumePurgeCommand,
                  PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest, SetRetentionRequest,
                  DeleteChannelRequest, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
-                 RetireReleaseCommand, FinishCleanupCommand, CancelPublishRequest>;
+                 RetireReleaseCommand, FinishCleanupCommand, CancelPublishRequest, MoveVolumeRequest,
+                 FinishVolumeMoveCommand>;
 
 struct CatalogEntry {
   CatalogCommand command;
@@ -105,6 +111,10 @@ Status ApplyCommand(ApplyContext& context, const RestoreVolumeRequest& request);
 Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& command);
 Status ApplyCommand(ApplyContext& context, const BeginVolumePurgeCommand& command);
 Status ApplyCommand(ApplyContext& context, const FinishVolumePurgeCommand& command);
+Status ApplyCommand(ApplyContext& context, const MoveVolumeRequest& request);
+Status ApplyCommand(ApplyContext& context, const FinishVolumeMoveCommand& command);
+// kBusy while the volume moves between shards.
+Status CheckNotMoving(const CatalogState& state, VolumeId volume);
 // kNotFound unless a volume in kActive has `name`.
 Result<VolumeInfo> FindActiveVolume(const CatalogState& state, const std::string& name);
 

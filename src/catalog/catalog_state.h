@@ -25,6 +25,9 @@ struct VolumeRecord {
   WallTime creation_time{};
   WallTime deletion_time{};
   LogIndex deletion_index;
+  // Set while the volume moves from `info.group`.
+  GroupId move_target;
+  LogIndex move_id;
 };
 
 // One try at the snapshots of a publish, named by the log entry that began it. Each has its own snapshot name, so that

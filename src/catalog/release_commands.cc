@@ -55,6 +55,8 @@ void UpdateChannel(ApplyContext& context, const std::string& name) {
 }
 
 Status EnqueuePublish(ApplyContext& context, PendingPublish publish) {
+  for (const SnapshotSource& source : publish.sources)
+    ROWAN_RETURN_IF_ERROR(CheckNotMoving(context.state, source.volume.id));
   CatalogState& state = context.state;
   const auto channel = state.channels.find(publish.channel);
   if (channel == state.channels.end() && state.channels.size() >= kMaxChannels) {

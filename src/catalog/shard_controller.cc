@@ -3,13 +3,15 @@
 #include "base/log.h"
 #include "catalog/keyed_tasks.h"
 #include "catalog/snapshot_cut.h"
-#include "rpc/schema/shard_admin.h"
+#include "rpc/schema/volume_move.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kShardCallTimeout = 2s;
+// The volume is unavailable from its freeze until the catalog has learned of the move.
+constexpr Duration kMovePollInterval = 20ms;
 constexpr Duration kPurgeCheckInterval = 1min;
 // How long a deposed leader's requests are given to arrive, before an abandoned attempt's snapshots are deleted again.
 constexpr Duration kSecondCleanupDelay = 15s;
@@ -18,6 +20,9 @@ template <typename Request>
 Task<Status> CallUntilAnswered(CatalogReplica& replica, Request request) {
   Backoff backoff(replica.runtime(), 10ms, 1s);
   while (true) {
+    // The volume may have moved since the last try.
+    if (const auto found = replica.state().volumes.find(request.volume); found != replica.state().volumes.end())
+      request.group = found->second.info.group;
     const auto result =
         co_await replica.context().cluster.GetGroupClient(request.group).Call(request, kShardCallTimeout);
     if (!IsRetryable(result.code())) co_return result.status();
@@ -42,6 +47,15 @@ Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
       replica, CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes,
                                         creation.quota_bytes, creation.root_user_id, creation.root_group_id});
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeCreationCommand{record.info.id, status});
+}
+
+Task<> MoveVolume(CatalogReplica& replica, MoveShardVolumeRequest request) {
+  GroupClient& source = replica.context().cluster.GetGroupClient(request.group);
+  for (Result<bool> is_done; !is_done.ok() || !*is_done; is_done = co_await source.Call(request, kShardCallTimeout)) {
+    co_await replica.runtime().Sleep(kMovePollInterval);
+  }
+  std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeMoveCommand{request.volume, request.move_id});
+  LogInfo("moved volume {} from shard {} to shard {}", request.volume, request.group, request.target);
 }
 
 Task<> BeginPurge(CatalogReplica& replica, BeginVolumePurgeCommand command) {
@@ -90,6 +104,9 @@ Task<> RunShardController(CatalogReplica& replica) {
       } else if (record.phase == VolumePhase::kDeleted &&
                  runtime.GetWallTime() - record.deletion_time >= restore_period) {
         volume_tasks.SpawnUnlessRunning(id, BeginPurge(replica, {id, record.deletion_index}));
+      } else if (record.move_target) {
+        volume_tasks.SpawnUnlessRunning(
+            id, MoveVolume(replica, {record.info.group, id, record.move_target, record.move_id}));
       } else if (record.phase == VolumePhase::kPurging) {
         volume_tasks.SpawnUnlessRunning(id, PurgeVolume(replica, record.info));
       }

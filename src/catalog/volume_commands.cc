@@ -27,6 +27,17 @@ Status CheckNameIsFree(const CatalogState& state, const std::string& name) {
   return {};
 }
 
+Status CheckNotBeingPublished(const CatalogState& state, const VolumeInfo& volume) {
+  for (const auto& [index, publish] : state.pending_publishes) {
+    for (const SnapshotSource& source : publish.sources) {
+      if (source.volume.id != volume.id) continue;
+      return MakeError(ErrorCode::kBusy, "volume {:?} is being published to channel {:?}", volume.name,
+                       publish.channel);
+    }
+  }
+  return {};
+}
+
 Status CheckNotReleased(const CatalogState& state, const VolumeInfo& volume) {
   for (const auto& [channel_name, channel] : state.channels) {
     for (const auto& [number, record] : channel.releases) {
@@ -37,14 +48,7 @@ Status CheckNotReleased(const CatalogState& state, const VolumeInfo& volume) {
       }
     }
   }
-  for (const auto& [index, publish] : state.pending_publishes) {
-    for (const SnapshotSource& source : publish.sources) {
-      if (source.volume.id != volume.id) continue;
-      return MakeError(ErrorCode::kBusy, "volume {:?} is being published to channel {:?}", volume.name,
-                       publish.channel);
-    }
-  }
-  return {};
+  return CheckNotBeingPublished(state, volume);
 }
 
 // Oldest deletion first.
@@ -110,6 +114,7 @@ Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request) {
     return {};
   }
   ROWAN_RETURN_IF_ERROR(CheckNotReleased(state, *volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume->id));
   VolumeRecord& record = state.volumes.at(volume->id);
   record.phase = request.is_permanent ? VolumePhase::kPurging : VolumePhase::kDeleted;
   record.deletion_time = context.entry.time;
@@ -130,6 +135,37 @@ Status ApplyCommand(ApplyContext& context, const RestoreVolumeRequest& request) 
   context.state.volume_names[name] = record.info.id;
   context.outcome.volume = record.info.id;
   context.topology_change = {.removed_deleted_volumes = {record.info.id}};
+  return {};
+}
+
+Status CheckNotMoving(const CatalogState& state, VolumeId volume) {
+  const VolumeRecord& record = state.volumes.at(volume);
+  if (!record.move_target) return {};
+  return MakeError(ErrorCode::kBusy, "volume {:?} is moving to shard-{}", record.info.name, record.move_target);
+}
+
+Status ApplyCommand(ApplyContext& context, const MoveVolumeRequest& request) {
+  CatalogState& state = context.state;
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(state, request.name));
+  const auto target = state.topology.groups.find(request.target);
+  if (request.target == kCatalogGroup || target == state.topology.groups.end() || !target->second.has_started) {
+    return MakeError(ErrorCode::kNotFound, "shard-{} does not exist or has not started", request.target);
+  }
+  VolumeRecord& record = state.volumes.at(volume.id);
+  if (request.target == (record.move_target ? record.move_target : volume.group)) return {};
+  ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume.id));
+  ROWAN_RETURN_IF_ERROR(CheckNotBeingPublished(state, volume));
+  record.move_target = request.target;
+  record.move_id = context.index;
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const FinishVolumeMoveCommand& command) {
+  VolumeRecord* record = FindVolumeInPhase(context.state, command.volume, VolumePhase::kActive);
+  if (record == nullptr || !record->move_target || record->move_id != command.move_id)
+    return MakeError(ErrorCode::kConflict);
+  record->info.group = std::exchange(record->move_target, GroupId());
+  context.topology_change = {.moved_volumes = {command.volume}};
   return {};
 }
 

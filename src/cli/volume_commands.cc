@@ -135,6 +135,37 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
   return {};
 }
 
+struct MoveArguments {
+  std::string name;
+  std::string shard_name;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The volume");
+    command.AddParameter("SHARD", shard_name, "A shard that `rowan status` lists, such as shard-3");
+  }
+};
+
+Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const std::vector<GroupId> shards = session->ListShards();
+  const auto target = std::ranges::find(shards, arguments.shard_name, GetGroupName);
+  if (target == shards.end()) return MakeError(ErrorCode::kNotFound, "shard {:?} does not exist", arguments.shard_name);
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(MoveVolumeRequest{session->CreateRequestId(), arguments.name, *target}));
+  ProgressLine progress;
+  for (const TimePoint start_time = session->runtime().Now();;
+       session->runtime().Run(session->runtime().Sleep(100ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+    if (volume.group == *target) {
+      progress.Update("");
+      PrintResult(options, ConvertToJson(volume),
+                  fmt::format("Volume {} is on {}.", volume.name, arguments.shard_name));
+      return {};
+    }
+    progress.Update(fmt::format("Copying the map of {} to {}: {:.0f} s", volume.name, arguments.shard_name,
+                                ConvertToSeconds(session->runtime().Now() - start_time)));
+  }
+}
+
 struct DeleteArguments {
   std::string name;
   bool is_confirmed = false;
@@ -208,6 +239,7 @@ void AddVolumeCommands(Command& root) {
   group.AddCommand("list", "List the volumes", RunList);
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
+  group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);
   group.AddCommand("delete", "Delete a volume that is neither mounted nor released", RunDelete);
   group.AddCommand("restore", "Restore a volume that was deleted within the last day", RunRestore);
 }

@@ -181,6 +181,7 @@ Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response
     ROWAN_ASSIGN_OR_RETURN(const TopologyChange change, Decode<TopologyChange>(encoded));
     ROWAN_RETURN_IF_ERROR(ApplyTopologyChange(change, topology));
     for (const VolumeId volume : change.added_deleted_volumes) volumes.ForgetVolume(volume);
+    for (const VolumeId volume : change.moved_volumes) volumes.ForgetVolume(volume);
   }
   return {};
 }

@@ -24,6 +24,13 @@ class Shard {
     co_return std::move(*typed_result);
   }
 
+  // Fails with kNotLeader unless this node still leads `term` when the task starts.
+  template <typename Command>
+  Task<Result<typename Command::Response>> ProposeInTerm(Term term, Command command) {
+    if (group_.GetLeaderTerm() != term) co_return group_.MakeNotLeaderError();
+    co_return co_await Propose(std::move(command));
+  }
+
   // Calls `read` on state that includes every commit acknowledged before this call (I5).
   template <typename Reader>
   auto ReadFresh(Reader read) -> Task<decltype(read(state()))> {

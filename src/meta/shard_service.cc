@@ -31,10 +31,10 @@ bool NeedsSpace(const Mutation& mutation) {
 
 // While the disk is nearly full, only the mutations that do not grow the map are proposed, so that deletion still
 // works.
-Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, CommitRequest request) {
+Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, Term term, CommitRequest request) {
   const std::vector<Mutation> mutations = request.mutations;
   std::erase_if(request.mutations, NeedsSpace);
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.Propose(std::move(request)));
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.ProposeInTerm(term, std::move(request)));
   std::vector<Result<MutationResult>> results = std::exchange(response.mutation_results, {});
   auto next_result = results.begin();
   for (const Mutation& mutation : mutations) {
@@ -46,12 +46,11 @@ Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, CommitRequest re
 }
 
 template <typename Request>
-Task<Result<typename Request::Response>> ProposeInTerm(Shard& shard, Term term, const Request& request) {
-  if (shard.group().GetLeaderTerm() != term) co_return shard.group().MakeNotLeaderError();
+Task<Result<typename Request::Response>> ProposeIfSpaceAllows(Shard& shard, Term term, const Request& request) {
   if constexpr (std::is_same_v<Request, CommitRequest>) {
-    if (shard.group().IsSpaceLow()) co_return co_await ProposeWithoutGrowth(shard, request);
+    if (shard.group().IsSpaceLow()) return ProposeWithoutGrowth(shard, term, request);
   }
-  co_return co_await shard.Propose(request);
+  return shard.ProposeInTerm(term, request);
 }
 
 Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
@@ -72,7 +71,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
       compactor(context, shard, payload, options),
-      space_reclaimer(context.runtime, compactor, garbage_collector) {}
+      space_reclaimer(context.runtime, compactor, garbage_collector),
+      volume_mover(context, shard, *leases) {}
 
 ShardService::Leadership::~Leadership() { requested_collection.Set(MakeError(ErrorCode::kNotLeader)); }
 
@@ -83,6 +83,8 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleValidate);
   server.Register(this, &ShardService::HandleSyncLeases);
   server.Register(this, &ShardService::HandleRenew);
+  server.Register(this, &ShardService::HandleMove);
+  server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest>);
   server.Register(this, &ShardService::HandleReadDifference);
   server.Register(this, &ShardService::HandleCheckObjects);
   server.Register(this, &ShardService::HandleListObjects);
@@ -128,7 +130,7 @@ Task<Result<typename Request::Response>> ShardService::ProposeChange(HostedShard
                                                                      LeaseAuthority::KeyLister list_keys) {
   const std::shared_ptr<LeaseAuthority> leases = hosted.leadership->leases;
   co_return co_await leases->RunChange(std::move(list_keys),
-                                       ProposeInTerm(hosted.shard, hosted.leadership->term, request));
+                                       ProposeIfSpaceAllows(hosted.shard, hosted.leadership->term, request));
 }
 
 template <typename Request>
@@ -180,6 +182,14 @@ Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*p
   }
   const std::shared_ptr<LeaseAuthority> leases = hosted->leadership->leases;
   co_return co_await leases->HandleSync(request.sync);
+}
+
+Task<Result<bool>> ShardService::HandleMove(const PeerIdentity& /*peer*/, MoveShardVolumeRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState&) -> Result<bool> {
+    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
+    return hosted->leadership->volume_mover.AdvanceMove(request);
+  });
 }
 
 Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer*/, RenewRequest request) {

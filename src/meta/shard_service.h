@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "meta/space_reclaimer.h"
+#include "meta/volume_mover.h"
 
 namespace rowan {
 
@@ -27,6 +28,7 @@ class ShardService {
     GarbageCollector garbage_collector;
     Compactor compactor;
     SpaceReclaimer space_reclaimer;
+    VolumeMover volume_mover;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
@@ -50,6 +52,7 @@ class ShardService {
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
+  Task<Result<bool>> HandleMove(const PeerIdentity& peer, MoveShardVolumeRequest request);
   Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);
   Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);

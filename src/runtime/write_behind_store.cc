@@ -179,7 +179,12 @@ void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const 
   }
 }
 
+void WriteBehindStore::SetUpdateObserver(std::function<void(std::string_view key)> observer) {
+  update_observer_ = std::move(observer);
+}
+
 void WriteBehindStore::Put(std::string_view key, std::string value) {
+  if (update_observer_) update_observer_(key);
   Overlay& overlay = state_->overlay;
   auto entry = overlay.entries.lower_bound(key);
   if (entry != overlay.entries.end() && entry->first == key) {
@@ -196,6 +201,7 @@ void WriteBehindStore::Put(std::string_view key, std::string value) {
 }
 
 void WriteBehindStore::Delete(std::string_view key) {
+  if (update_observer_) update_observer_(key);
   Overlay& overlay = state_->overlay;
   const auto [tombstone, is_new] = overlay.tombstones.try_emplace(ConvertToHashKey(key));
   if (!is_new) state_->SubtractBytes(tombstone->second, key.size());

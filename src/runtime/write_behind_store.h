@@ -28,6 +28,9 @@ class WriteBehindStore {
   void Put(std::string_view key, std::string value);
   void Delete(std::string_view key);
 
+  // `observer`, which may be null, is called with the key of each later Put and Delete.
+  void SetUpdateObserver(std::function<void(std::string_view key)> observer);
+
   const Status& status() const;
   // For an owner that finds a value undecodable.
   void SetError(Status error);
@@ -42,6 +45,7 @@ class WriteBehindStore {
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::function<void(std::string_view key)> update_observer_;
 };
 
 }  // namespace rowan

@@ -16,6 +16,7 @@ inline constexpr uint64_t kMaxInteger = std::numeric_limits<uint64_t>::max();
 
 // The first byte of a key.
 enum class Table : char {
+  kArrivals = 'a',     // Volume.
   kDeadObjects = 'd',  // Queue index.
   kFormat = 'f',
   kVolumeList = 'l',  // Volume.

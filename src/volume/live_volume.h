@@ -40,6 +40,8 @@ struct VolumeHeader {
   // The bounds of kRemovalQueue, which lists each inode that has a ChunkRemoval.
   uint64_t removal_queue_begin = 0;
   uint64_t removal_queue_end = 0;
+
+  LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
 };
 
 struct LiveVolume {

@@ -65,8 +65,7 @@ void ObjectLifecycle::AdvanceWatermark(Generation generation, uint64_t watermark
 }
 
 bool ObjectLifecycle::IsIssued(const ObjectId& object) const {
-  return object.generation.value() >> kShardCounterBits == group_.value() &&
-         object.generation <= state_.last_generation;
+  return IsOwnGeneration(object.generation) && object.generation <= state_.last_generation;
 }
 
 bool ObjectLifecycle::IsSealed(const ObjectId& object) const {

@@ -46,6 +46,9 @@ class ObjectLifecycle final : public ObjectObserver {
   Status CheckCommittable(Generation generation, const ObjectId& object) const;
   void AdvanceWatermark(Generation generation, uint64_t watermark);
 
+  bool IsOwnGeneration(Generation generation) const {
+    return generation.value() >> kShardCounterBits == group_.value();
+  }
   // Whether this shard issued the object's generation.
   bool IsIssued(const ObjectId& object) const;
   // Whether no later commit can name the object.

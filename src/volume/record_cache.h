@@ -89,6 +89,10 @@ class RecordCache {
   }
 
   void Flush();
+  // Flushes and evicts everything, after the store has been changed directly.
+  void Clear() {
+    while (total_bytes_ > 0) AdvanceClock();
+  }
   void Trim() {
     while (total_bytes_ > capacity_bytes_) AdvanceClock();
   }

@@ -6,6 +6,7 @@
 
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/volume_move.h"
 
 namespace rowan {
 
@@ -41,10 +42,23 @@ struct ForgetObjects {
   std::vector<ObjectId> objects;
 };
 
-using ShardOperation = std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest,
-                                    DeleteShardVolumeRequest, ResizeShardVolumeRequest, HoldVolumeRequest,
-                                    ResumeVolumeRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ExpireAttachment,
-                                    ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords, ForgetObjects>;
+enum class DepartureStep : uint8_t {
+  kFreeze,  // The volume stops serving here, and keeps its records.
+  kThaw,    // A frozen volume serves again.
+  kFinish,  // A frozen volume's records are deleted, but not its objects.
+};
+
+struct ChangeDeparture {
+  using Response = Empty;
+  VolumeId volume;
+  DepartureStep step = DepartureStep::kFreeze;
+};
+
+using ShardOperation =
+    std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest, DeleteShardVolumeRequest,
+                 ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
+                 DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords,
+                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.

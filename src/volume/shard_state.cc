@@ -6,6 +6,7 @@
 #include "volume/reclamation.h"
 #include "volume/sessions.h"
 #include "volume/snapshots.h"
+#include "volume/volume_exporter.h"
 
 namespace rowan {
 namespace volume {
@@ -20,6 +21,14 @@ struct ShardHeader {
   std::map<VolumeId, std::string> deletion_cursors;
   // Where ReclaimRecords last stopped, so that one volume's backlog does not starve the others.
   VolumeId last_reclaimed_volume;
+  std::set<VolumeId> frozen_volumes;
+};
+
+// Kept for ever, so that a delayed page cannot activate an old copy.
+struct Arrival {
+  MoveAttempt attempt;
+  uint64_t next_page_number = 0;
+  bool is_activated = false;
 };
 
 Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }
@@ -47,10 +56,7 @@ class StoredShardState final : public ShardState {
         urgent_scanner_(options.page_record_count, CompactionMode::kUrgent) {
     if (!InitializeFormat(store)) return;
     header_ = LoadStored<ShardHeader>(store, Key(Table::kShard)).value_or(ShardHeader());
-    for (const VolumeId id : ListStoredVolumes(store)) {
-      auto header = DecodeStored<VolumeHeader>(store, store.Get(MakeVolumeKey(id, VolumeTable::kHeader)).value_or(""));
-      volumes_.try_emplace(id, cache_, id, std::move(header), lifecycle_);
-    }
+    for (const VolumeId id : ListStoredVolumes(store)) LoadVolume(id);
   }
 
   std::any Apply(const ShardCommand& command) override {
@@ -122,6 +128,21 @@ class StoredShardState final : public ShardState {
     return found.ok() && IsOpenFor(LoadSession(**found, session), principal);
   }
 
+  bool IsMovePending(VolumeId id, LogIndex move_id) override {
+    const auto found = volumes_.find(id);
+    if (found != volumes_.end()) return found->second.header.last_move_id < move_id;
+    return header_.frozen_volumes.contains(id) && ReadVolumeHeader(id).last_move_id < move_id;
+  }
+
+  void BeginExport(VolumeId id) override { exporter_.emplace(store_, id); }
+  void EndExport() override { exporter_.reset(); }
+
+  ExportPage ReadExportPage() override {
+    ROWAN_CHECK(exporter_.has_value());
+    if (!exporter_->is_scanning() && exporter_->GetBacklogCount() == 0) FlushCaches();
+    return {exporter_->ReadPage(options_.page_record_count), exporter_->is_scanning(), exporter_->GetBacklogCount()};
+  }
+
   bool HasReclaimableRecords() override { return !header_.deletion_cursors.empty() || FindReclaimableVolume(); }
 
   ObjectState GetObjectState(const ObjectId& object) override {
@@ -129,7 +150,11 @@ class StoredShardState final : public ShardState {
     const Result<LiveVolume*> found = FindVolume(object.volume);
     if (found.ok() && (*found)->map.objects().Load(object).exists()) return ObjectState::kReferenced;
     const bool is_deleted = found.code() == ErrorCode::kStale;
-    const bool is_dead = found.ok() ? lifecycle_.IsSealed(object) : is_deleted && lifecycle_.IsIssued(object);
+    // A generation of the shard that a volume has left can commit nothing to it.
+    const bool is_foreign =
+        found.ok() && (*found)->header.last_move_id && !lifecycle_.IsOwnGeneration(object.generation);
+    const bool is_dead =
+        found.ok() ? is_foreign || lifecycle_.IsSealed(object) : is_deleted && lifecycle_.IsIssued(object);
     // A failed read looks like an absent record, and proves nothing.
     return is_dead && store_.status().ok() ? ObjectState::kDead : ObjectState::kUndecided;
   }
@@ -147,6 +172,33 @@ class StoredShardState final : public ShardState {
   }
 
  private:
+  VolumeHeader ReadVolumeHeader(VolumeId id) {
+    return DecodeStored<VolumeHeader>(store_, store_.Get(MakeVolumeKey(id, VolumeTable::kHeader)).value_or(""));
+  }
+
+  LiveVolume& LoadVolume(VolumeId id) {
+    return volumes_.try_emplace(id, cache_, id, ReadVolumeHeader(id), lifecycle_).first->second;
+  }
+
+  LiveVolume& StartServing(VolumeId id) {
+    store_.Put(Key(Table::kVolumeList, id), {});
+    return LoadVolume(id);
+  }
+
+  // Returns false if the volume is not served here. Afterwards the store has all of its records.
+  bool StopServing(VolumeId id) {
+    if (!volumes_.contains(id)) return false;
+    FlushCaches();
+    is_header_dirty_ = true;
+    volumes_.erase(id);
+    store_.Delete(Key(Table::kVolumeList, id));
+    background_scanner_.ForgetVolume(id);
+    urgent_scanner_.ForgetVolume(id);
+    return true;
+  }
+
+  void BeginRecordDeletion(VolumeId id) { header_.deletion_cursors[id] = Key(Table::kVolumeData, id).view(); }
+
   Result<LiveVolume*> FindVolume(VolumeId id) {
     if (const auto found = volumes_.find(id); found != volumes_.end()) return &found->second;
     if (store_.Get(Key(Table::kDeletedVolumes, id)))
@@ -236,14 +288,61 @@ class StoredShardState final : public ShardState {
   Empty Execute(const DeleteShardVolumeRequest& request) {
     const VolumeId id = request.volume;
     store_.Put(Key(Table::kDeletedVolumes, id), {});
-    if (volumes_.erase(id) == 0) return {};
-    cache_.Flush();
-    store_.Delete(Key(Table::kVolumeList, id));
-    // Whether the header is in the store depends on the last flush, which must not affect the later batches.
-    store_.Delete(MakeVolumeKey(id, VolumeTable::kHeader));
-    header_.deletion_cursors[id] = Key(Table::kVolumeData, id).view();
-    background_scanner_.ForgetVolume(id);
-    urgent_scanner_.ForgetVolume(id);
+    if (StopServing(id)) BeginRecordDeletion(id);
+    return {};
+  }
+
+  Empty Execute(const ChangeDeparture& command) {
+    const VolumeId id = command.volume;
+    if (command.step == DepartureStep::kFreeze) {
+      if (StopServing(id)) header_.frozen_volumes.insert(id);
+    } else if (header_.frozen_volumes.erase(id) > 0) {
+      command.step == DepartureStep::kThaw ? static_cast<void>(StartServing(id)) : BeginRecordDeletion(id);
+    }
+    return {};
+  }
+
+  Result<ArrivalState> Execute(const ReceiveVolumeRequest& request) {
+    const VolumeId id = request.volume;
+    const Key key(Table::kArrivals, id);
+    Arrival arrival = LoadStored<Arrival>(store_, key).value_or(Arrival());
+    if (arrival.is_activated && request.attempt.move_id <= arrival.attempt.move_id) return ArrivalState::kActivated;
+    if (volumes_.contains(id) || header_.frozen_volumes.contains(id) || request.attempt < arrival.attempt) {
+      return MakeError(ErrorCode::kConflict, "move {} of volume {} is superseded", request.attempt.move_id, id);
+    }
+    if (request.attempt > arrival.attempt) {
+      arrival = {request.attempt};
+      BeginRecordDeletion(id);
+    }
+    if (header_.deletion_cursors.contains(id)) DeleteVolumeRecords(id);
+    const bool is_clearing = header_.deletion_cursors.contains(id);
+    if (!is_clearing && request.page_number == arrival.next_page_number) {
+      ROWAN_RETURN_IF_ERROR(ApplyArrivingPage(request));
+      ++arrival.next_page_number;
+      arrival.is_activated = request.is_last;
+    }
+    store_.Put(key, EncodeToString(arrival));
+    return arrival.is_activated ? ArrivalState::kActivated
+           : is_clearing        ? ArrivalState::kClearing
+                                : ArrivalState::kReceiving;
+  }
+
+  Status ApplyArrivingPage(const ReceiveVolumeRequest& request) {
+    const Key prefix(Table::kVolumeData, request.volume);
+    for (const auto& [key, value] : request.changes) {
+      if (!key.starts_with(prefix.view()))
+        return MakeError(ErrorCode::kInvalidArgument, "a record is of another volume");
+      value ? store_.Put(key, *value) : store_.Delete(key);
+    }
+    if (!request.is_last) return {};
+    LiveVolume& volume = StartServing(request.volume);
+    // If the volume has been here before, the cache has its old records, and a delayed commit of a generation from that
+    // time could name an object that the other shard has since found dead (I13).
+    if (std::exchange(volume.header.last_move_id, request.attempt.move_id)) {
+      cache_.Clear();
+      for (const auto& [node, generation] : std::map(header_.lifecycle.generations)) lifecycle_.Detach(node);
+    }
+    volume.is_header_dirty = true;
     return {};
   }
 
@@ -302,7 +401,7 @@ class StoredShardState final : public ShardState {
   }
 
   Empty Execute(const ReclaimRecords&) {
-    if (!header_.deletion_cursors.empty()) DeleteVolumeRecords();
+    if (!header_.deletion_cursors.empty()) DeleteVolumeRecords(header_.deletion_cursors.begin()->first);
     for (size_t work_count = 0; work_count < kReclamationBudget;) {
       LiveVolume* volume = FindReclaimableVolume();
       if (volume == nullptr) break;
@@ -319,20 +418,22 @@ class StoredShardState final : public ShardState {
     return {};
   }
 
-  void DeleteVolumeRecords() {
-    auto& [id, cursor] = *header_.deletion_cursors.begin();
+  void DeleteVolumeRecords(VolumeId id) {
+    std::string& cursor = header_.deletion_cursors[id];
+    // Otherwise the volume lives on another shard, with its objects.
+    const bool is_deleted = store_.Get(Key(Table::kDeletedVolumes, id)).has_value();
     const Key object_prefix = MakeVolumeKey(id, VolumeTable::kObjects);
     const std::vector<StoredPair> pairs =
         ListStored(store_, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget);
     for (const StoredPair& pair : pairs) {
-      if (pair.key.starts_with(object_prefix.view())) {
+      if (is_deleted && pair.key.starts_with(object_prefix.view())) {
         const ObjectUsage usage = DecodeObjectUsage(store_, id, pair);
         lifecycle_.AddDeadObject(usage.object, usage.size);
       }
       store_.Delete(pair.key);
     }
     if (pairs.size() < kReclamationBudget) {
-      header_.deletion_cursors.erase(header_.deletion_cursors.begin());
+      header_.deletion_cursors.erase(id);
     } else {
       cursor = pairs.back().key;
     }
@@ -348,6 +449,7 @@ class StoredShardState final : public ShardState {
   LiveVolumes volumes_;
   CompactionScanner background_scanner_;
   CompactionScanner urgent_scanner_;
+  std::optional<VolumeExporter> exporter_;
   WallTime time_{};  // Of the entry that is being applied.
 };
 

@@ -46,6 +46,12 @@ struct CompactionCandidate {
   std::vector<Extent> extents;
 };
 
+struct ExportPage {
+  std::vector<RecordChange> changes;
+  bool is_scanning = false;
+  size_t backlog_count = 0;  // Records that have changed since they were exported.
+};
+
 class ShardState {
  public:
   static std::unique_ptr<ShardState> Create(GroupId group, WriteBehindStore& store, ShardStateOptions options);
@@ -65,6 +71,13 @@ class ShardState {
   // Each open session, with the version at which it was opened.
   virtual std::map<SessionId, Version> ListSessions(VolumeId volume) = 0;
   virtual bool HasSession(VolumeId volume, SessionId session, PrincipalId principal = {}) = 0;
+
+  // False once the move `move_id` has taken the volume away from this shard.
+  virtual bool IsMovePending(VolumeId volume, LogIndex move_id) = 0;
+  // The source's copy of one volume at a time. It is no part of the replicated state.
+  virtual void BeginExport(VolumeId volume) = 0;
+  virtual ExportPage ReadExportPage() = 0;
+  virtual void EndExport() = 0;
 
   // True while ReclaimRecords has work.
   virtual bool HasReclaimableRecords() = 0;

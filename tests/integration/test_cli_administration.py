@@ -166,3 +166,21 @@ def test_access(cluster):
     cluster.run("access", "revoke", "host-1")
     assert json.loads(cluster.run("access", "list", "--json").stdout) == {
         "grants": [], "revoked_serials": [issued["serial"]]}
+
+
+def test_move_volume_under_a_mount_and_a_release(cluster, fuse):
+    source = cluster.run_json("volume", "create", "assets")["shard"]
+    target = "shard-3" if source == "shard-2" else "shard-2"
+    mount = cluster.mount("assets").path
+    (mount / "texture").write_text("wood")
+    cluster.run("release", "publish", "assets")
+    with (mount / "log").open("wb", buffering=0) as log:
+        log.write(b"before ")
+        assert cluster.run_json("volume", "move", "assets", target)["shard"] == target
+        log.write(b"after")
+    cluster.run("release", "publish", "assets")
+    releases = cluster.mount_release("assets").path / "releases"
+    assert (releases / "1/assets/texture").read_text() == "wood"
+    assert (releases / "2/assets/log").read_text() == "before after"
+    with pytest.raises(CommandError, match="shard-99"):
+        cluster.run("volume", "move", "assets", "shard-99")

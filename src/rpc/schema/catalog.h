@@ -22,6 +22,7 @@ struct TopologyChange {
   std::vector<std::string> added_revoked_serials;
   std::vector<VolumeId> added_deleted_volumes;
   std::vector<VolumeId> removed_deleted_volumes;
+  std::vector<VolumeId> moved_volumes;
 };
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.

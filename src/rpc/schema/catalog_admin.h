@@ -121,6 +121,16 @@ struct DeleteVolumeRequest {
   bool is_permanent = false;
 };
 
+// Starts to move a volume's map to another shard; it keeps serving. kBusy while it is moving or being published.
+struct MoveVolumeRequest {
+  static constexpr Method kMethod{229, "MoveVolume", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string name;
+  GroupId target;
+};
+
 // Restores the most recently deleted volume that had `name`, as `new_name` if that is not empty.
 struct RestoreVolumeRequest {
   static constexpr Method kMethod{223, "RestoreVolume", Role::kAdmin};

@@ -1,0 +1,78 @@
+#include "meta/volume_mover.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kPageTimeout = 10s;
+constexpr Duration kRetryDelay = 1s;
+// The volume is frozen when this few changed records remain, or when the copy has not caught up within the time.
+constexpr size_t kFreezeBacklogCount = 1024;
+constexpr Duration kMaxCatchUpDuration = 30s;
+
+}  // namespace
+
+bool VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
+  if (!shard_.state().IsMovePending(request.volume, request.move_id)) return true;
+  if (tasks_.size() == 0) tasks_.Spawn(RunMove(request));
+  return false;
+}
+
+// After a failure, the catalog's next request starts another attempt.
+Task<> VolumeMover::RunMove(MoveShardVolumeRequest request) {
+  const Status status = co_await RunAttempt(request);
+  if (status.ok()) co_return;
+  LogWarning("moving volume {} to shard {} failed and will be retried: {}", request.volume, request.target, status);
+  co_await context_.runtime.Sleep(kRetryDelay);
+}
+
+Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
+  ++context_.runtime.metrics().GetValue("shard_move_attempts_total");
+  const ReceiveVolumeRequest page{request.target, request.volume, {request.move_id, term_, ++attempt_count_}};
+  ArrivalState state = ArrivalState::kClearing;
+  while (state == ArrivalState::kClearing) {
+    ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page));
+  }
+  if (state != ArrivalState::kActivated) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await SetDeparture({request.volume, DepartureStep::kThaw}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CopyVolume(page));
+  }
+  co_return (co_await SetDeparture({request.volume, DepartureStep::kFinish})).status();
+}
+
+Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
+  shard_.state().BeginExport(page.volume);
+  const absl::Cleanup end_export = [&] { shard_.state().EndExport(); };
+  std::optional<TimePoint> freeze_deadline;
+  bool is_frozen = false;
+  while (!page.is_last) {
+    ExportPage exported = shard_.state().ReadExportPage();
+    ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+    ++page.page_number;
+    page.changes = std::move(exported.changes);
+    page.is_last = is_frozen && exported.backlog_count == 0;
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendPage(page));
+    if (is_frozen || exported.is_scanning) continue;
+    if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
+    if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
+                                                          SetDeparture({page.volume, DepartureStep::kFreeze})));
+      is_frozen = true;
+    }
+  }
+  co_return {};
+}
+
+Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& page) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const ArrivalState state,
+                            co_await context_.cluster.GetGroupClient(page.group).Call(page, kPageTimeout));
+  if (shard_.group().GetLeaderTerm() != term_) co_return shard_.group().MakeNotLeaderError();
+  co_return state;
+}
+
+Task<Result<Empty>> VolumeMover::SetDeparture(ChangeDeparture command) { return shard_.ProposeInTerm(term_, command); }
+
+}  // namespace rowan

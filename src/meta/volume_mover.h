@@ -1,0 +1,36 @@
+// The source leader's side of a volume move (rpc/schema/volume_move.h), one volume at a time. Its progress is soft
+// state: a new leader starts the copy again, and lets a frozen volume serve once the target has confirmed that no
+// earlier attempt has activated it, or still can.
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "lease/lease_authority.h"
+#include "meta/shard.h"
+
+namespace rowan {
+
+class VolumeMover {
+ public:
+  // Lives for one term.
+  VolumeMover(NodeContext context, Shard& shard, LeaseAuthority& leases)
+      : context_(context), shard_(shard), leases_(leases), term_(shard.group().GetLeaderTerm()) {}
+
+  // Call it on confirmed state. Starts the move unless one is running, and returns true if it is complete.
+  bool AdvanceMove(const MoveShardVolumeRequest& request);
+
+ private:
+  Task<> RunMove(MoveShardVolumeRequest request);
+  Task<Status> RunAttempt(MoveShardVolumeRequest request);
+  Task<Status> CopyVolume(ReceiveVolumeRequest page);
+  Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page);
+  Task<Result<Empty>> SetDeparture(ChangeDeparture command);
+
+  NodeContext context_;
+  Shard& shard_;
+  LeaseAuthority& leases_;
+  const Term term_;
+  uint64_t attempt_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
