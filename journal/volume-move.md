@@ -29,6 +29,12 @@ The source deletes its records but not the objects. On the target, an unreferenc
 is dead. That is wrong if the volume returns to that shard while the generation is still current, since a delayed commit
 could then name the object. So the arrival of a volume that has moved before fences the target's attachments.
 
+## What failed
+
+The first simulation of a move returned stale data in 33 of 40 seeds. A gateway has one lease holder per shard and one
+map cache for all. Each holder counted its stamps from 1, so a map cached under the old shard's first lease looked held
+under the new shard's first lease. Stamps are now unique across holders.
+
 ## Limits
 
 One volume leaves a shard at a time, page by page. If writes outrun the copy for 30 s, the volume is frozen anyway and

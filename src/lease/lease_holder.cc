@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kWatchTimeout = 4s;
 
+thread_local uint64_t last_stamp = 0;
+
 }  // namespace
 
 LeaseHolder::LeaseHolder(Sender sender, RevocationHandler on_revocation)
@@ -15,7 +17,7 @@ LeaseHolder::LeaseHolder(Sender sender, RevocationHandler on_revocation)
 std::optional<LeaseTicket> LeaseHolder::Accept(const std::optional<LeaseGrant>& grant) {
   if (!grant) return std::nullopt;
   if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_) return LeaseTicket{};
-  const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp_).first->second : 0; };
+  const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp).first->second : 0; };
   return LeaseTicket{grant->keys, get_stamp(grant->keys.subject), get_stamp(grant->keys.entry)};
 }
 

@@ -16,7 +16,8 @@ namespace rowan {
 
 struct LeaseTicket {
   LeaseKeys keys;
-  // Each identifies one uninterrupted lease of the key.
+  // Each identifies one uninterrupted lease of the key, among all holders of this thread: a gateway's caches outlive a
+  // volume's move to another shard's holder.
   uint64_t subject_stamp = 0;
   uint64_t entry_stamp = 0;
 };
@@ -51,7 +52,6 @@ class LeaseHolder {
   RevocationHandler on_revocation_;
   LeaseHolderId id_;
   uint64_t received_count_ = 0;
-  uint64_t last_stamp_ = 0;
   absl::flat_hash_map<LeaseKey, uint64_t> stamps_;
   // An acknowledgement covers all earlier revocations, so they complete in order.
   Semaphore acknowledgement_order_{1};
