@@ -19,7 +19,8 @@ function(add_layer name)
   endif()
 endfunction()
 
-add_layer(base LIBRARIES Boost::headers fmt::fmt spdlog::spdlog PkgConfig::xxhash PkgConfig::isal
+add_layer(base LIBRARIES Boost::headers fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::xxhash
+          PkgConfig::isal
           absl::btree absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::inlined_vector absl::strings)
 if(NOT ROWAN_SANITIZERS)
   # glibc's allocator returns freed receive buffers to the kernel, and then faults them in again (journal/rpc.md).
@@ -46,12 +47,14 @@ add_layer(gateway DEPENDS lease payload)
 add_layer(site DEPENDS lease payload volume)
 add_layer(client DEPENDS lease)
 add_layer(node DEPENDS gateway meta site store LIBRARIES PkgConfig::toml)
+add_layer(monitor DEPENDS node LIBRARIES PkgConfig::prometheus)
+include(cmake/page_assets.cmake)
 
 add_layer(fuse DEPENDS client LIBRARIES PkgConfig::fuse)
 add_layer(nbd DEPENDS client)
 add_layer(transfer DEPENDS client)
 add_layer(bench DEPENDS client LIBRARIES nlohmann_json::nlohmann_json PkgConfig::nbd)
-add_layer(cli DEPENDS bench fuse nbd node transfer LIBRARIES CLI11::CLI11)
+add_layer(cli DEPENDS bench fuse monitor nbd node transfer LIBRARIES CLI11::CLI11)
 
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)

@@ -13,6 +13,8 @@ namespace rowan {
 enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kOff };
 
 void SetLogLevel(LogLevel level);
+// From now on each line is a JSON object with the keys time, level, node and message. Call it before starting threads.
+void UseJsonLogs(const std::string& node_name);
 // Prepends the result of `get_prefix` to the calling thread's messages. An empty function removes the prefix.
 void SetLogPrefix(std::function<std::string()> get_prefix);
 void WriteLog(LogLevel level, fmt::string_view format, fmt::format_args arguments);

@@ -21,4 +21,6 @@ Status ValidateName(std::string_view description, std::string_view name) {
                    description, name.substr(0, 2 * kMaxNameLength), kMaxNameLength);
 }
 
+std::string GetGroupName(GroupId group) { return group == kCatalogGroup ? "catalog" : fmt::format("shard-{}", group); }
+
 }  // namespace rowan

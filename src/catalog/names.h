@@ -3,11 +3,15 @@
 
 #include <string_view>
 
+#include "base/ids.h"
 #include "base/status.h"
 
 namespace rowan {
 
 // `description` says what is named, such as "volume".
 Status ValidateName(std::string_view description, std::string_view name);
+
+// "catalog" or "shard-N".
+std::string GetGroupName(GroupId group);
 
 }  // namespace rowan

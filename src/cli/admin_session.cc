@@ -10,13 +10,18 @@ constexpr Duration kOpenTimeout = 4s;
 
 }  // namespace
 
-Result<std::unique_ptr<AdminSession>> AdminSession::Open(const GlobalOptions& options) {
+Result<ClientConfig> LoadAdminConfig(const GlobalOptions& options) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   if (config.catalog.empty()) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "this command needs an administrator's configuration, but {} has no key \"catalog\"",
                      options.config_path);
   }
+  return config;
+}
+
+Result<std::unique_ptr<AdminSession>> AdminSession::Open(const GlobalOptions& options) {
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
   ROWAN_ASSIGN_OR_RETURN(auto session, Create(std::move(config)));
   ROWAN_RETURN_IF_ERROR(session->RefreshTopology());
   return session;
@@ -94,7 +99,5 @@ Result<ServerPool*> AdminSession::GetGatewayPool() {
   }
   return gateway_pool_.get();
 }
-
-std::string GetGroupName(GroupId group) { return group == kCatalogGroup ? "catalog" : fmt::format("shard-{}", group); }
 
 }  // namespace rowan

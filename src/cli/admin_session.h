@@ -4,12 +4,16 @@
 #include <memory>
 #include <string>
 
+#include "catalog/names.h"
 #include "cli/connection.h"
 #include "client/view_reader.h"
 #include "rpc/group_client.h"
 #include "rpc/schema/topology.h"
 
 namespace rowan {
+
+// Refuses a configuration that does not name the catalog.
+Result<ClientConfig> LoadAdminConfig(const GlobalOptions& options);
 
 class AdminSession {
  public:
@@ -66,8 +70,5 @@ class AdminSession {
   std::map<GroupId, GroupClient> group_clients_;
   std::unique_ptr<ServerPool> gateway_pool_;
 };
-
-// "catalog" or "shard-N".
-std::string GetGroupName(GroupId group);
 
 }  // namespace rowan

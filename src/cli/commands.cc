@@ -8,6 +8,7 @@ Command CreateRootCommand() {
   AddClusterCommands(root);
   AddServeCommand(root);
   AddStatusCommand(root);
+  AddMonitorCommands(root);
   AddVolumeCommands(root);
   AddSnapshotCommands(root);
   AddReleaseCommands(root);

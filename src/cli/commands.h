@@ -15,6 +15,7 @@ void AddFsckCommand(Command& root);
 void AddGatewayCommands(Command& root);
 void AddGcCommand(Command& root);
 void AddManualCommands(Command& root);
+void AddMonitorCommands(Command& root);
 void AddMountCommands(Command& root);
 void AddNodeCommands(Command& root);
 void AddReleaseCommands(Command& root);

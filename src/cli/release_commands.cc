@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
+#include "monitor/status_json.h"
 #include "rpc/schema/release_admin.h"
 
 namespace rowan {
@@ -28,19 +29,6 @@ std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
   }
   const std::string count = fmt::format("{} of {} sites", sites.size() - late_sites.size(), sites.size());
   return late_sites.empty() ? count : fmt::format("{} ({})", count, fmt::join(late_sites, ", "));
-}
-
-Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
-  Json json = Json::array();
-  for (const SiteReleaseStatus& site : sites) {
-    json.push_back({{"name", site.site_name},
-                    {"live", site.is_live},
-                    {"staged", site.is_staged},
-                    {"staged_bytes", site.progress.staged_bytes},
-                    {"total_bytes", site.progress.total_bytes},
-                    {"problem", site.progress.problem}});
-  }
-  return json;
 }
 
 Status FollowPublish(const GlobalOptions& options, AdminSession& session, RequestId request_id,
@@ -110,12 +98,6 @@ Status RunRollback(const GlobalOptions& options, const RollbackArguments& argume
                                        ReleaseNumber(arguments.number.value_or(0))};
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(request));
   return FollowPublish(options, *session, request.request_id, arguments.channel);
-}
-
-std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview) {
-  if (overview.release.number == channel.current) return "current";
-  if (overview.state == ReleaseState::kStaging) return "staging";
-  return overview.state == ReleaseState::kRetiring ? "retiring" : "active";
 }
 
 struct ListArguments {

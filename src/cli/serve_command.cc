@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/pid_file.h"
 #include "cli/service.h"
+#include "monitor/node_endpoints.h"
 #include "node/config_fields.h"
 #include "node/server_config.h"
 
@@ -17,12 +18,19 @@ struct ServeArguments {
   }
 };
 
-Task<Status> ServeNode(PosixRuntime& runtime, NodeConfig config) {
-  const NodeInfo self = config.self;
-  Node node(runtime, std::move(config));
+Task<Status> ServeNode(PosixRuntime& runtime, const ServerConfig& config) {
+  const NodeInfo& self = config.node.self;
+  Node node(runtime, config.node);
+  bool is_started = false;
+  std::unique_ptr<HttpServer> http_server;
+  if (!config.http_address.empty()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(http_server, HttpServer::Listen(runtime, config.http_address));
+    AddNodeEndpoints(*http_server, node.context(), is_started);
+  }
   if (const Status status = co_await node.Start(); !status.ok()) {
     co_return MakeError(status.code, "cannot start {}: {}", self.name, status);
   }
+  is_started = true;
   LogInfo("{} {} serves on {} (version " ROWAN_VERSION ")", GetNodeKindName(self.kind), self.name, self.address);
   const int signal_number = co_await runtime.WaitForTerminationSignal();
   LogInfo("stopping on signal {}", signal_number);
@@ -33,11 +41,12 @@ Task<Status> ServeNode(PosixRuntime& runtime, NodeConfig config) {
 Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const ServerConfig config, LoadServerConfig(arguments.config_path));
   SetLogLevel(config.log_level);
+  if (config.has_json_logs) UseJsonLogs(config.node.self.name);
   std::signal(SIGPIPE, SIG_IGN);
   ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
   const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
-  return runtime->Run(ServeNode(*runtime, config.node));
+  return runtime->Run(ServeNode(*runtime, config));
 }
 
 }  // namespace

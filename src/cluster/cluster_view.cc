@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "cluster/grant_table.h"
+#include "cluster/load_meter.h"
 #include "cluster/record_saver.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
@@ -35,6 +36,7 @@ struct ClusterView::State {
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
 
   Task<> RunHeartbeats();
+  NodeReport CreateReport() const;
   Task<Status> SendHeartbeat();
   Status ApplyTopologyUpdate(const HeartbeatResponse& response);
   void IndexTopology();
@@ -59,6 +61,8 @@ struct ClusterView::State {
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
+  Address http_address;
+  LoadMeter load_meter{runtime};
   bool is_heartbeat_requested = false;
   WaitQueue heartbeat_requested;
 
@@ -91,6 +95,8 @@ void ClusterView::State::RegisterHandlers() {
     if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
     co_return ListServers();
   });
+  rpc_server.Register<GetLoadRequest>(
+      [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return load_meter.CreateReport(); });
 }
 
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
@@ -145,16 +151,22 @@ Task<> ClusterView::State::RunHeartbeats() {
   }
 }
 
+NodeReport ClusterView::State::CreateReport() const {
+  NodeReport report{.http_address = http_address};
+  if (fill_report) fill_report(report);
+  report.node = self.id;
+  report.disk = disk_id;
+  if (!witness_saver.status().ok()) {
+    report.problems.push_back(
+        fmt::format("cannot save the witness record ({}); check the disk", witness_saver.status()));
+  }
+  return report;
+}
+
 Task<Status> ClusterView::State::SendHeartbeat() {
   HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
   const TimePoint send_time = runtime.Now();
-  if (fill_report) fill_report(request.report);
-  request.report.node = self.id;
-  request.report.disk = disk_id;
-  if (!witness_saver.status().ok()) {
-    request.report.problems.push_back(
-        fmt::format("cannot save the witness record ({}); check the disk", witness_saver.status()));
-  }
+  request.report = CreateReport();
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
   available_bytes = response.available_bytes.value_or(available_bytes);
@@ -221,6 +233,10 @@ DiskId ClusterView::disk_id() const { return state_->disk_id; }
 const Topology& ClusterView::topology() const { return state_->topology; }
 WaitQueue& ClusterView::topology_changed() { return state_->topology_changed; }
 bool ClusterView::is_topology_confirmed() const { return state_->is_topology_confirmed; }
+NodeReport ClusterView::CreateReport() const { return state_->CreateReport(); }
+void ClusterView::SetHttpAddress(Address address) { state_->http_address = std::move(address); }
+bool ClusterView::HasCatalogContact() const { return state_->runtime.Now() < state_->topology_expiry_time; }
+LoadMeter& ClusterView::load_meter() { return state_->load_meter; }
 uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
 GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }
 

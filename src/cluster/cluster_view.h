@@ -13,6 +13,8 @@
 
 namespace rowan {
 
+class LoadMeter;
+
 struct ClusterViewOptions {
   // Used until a topology is known.
   std::vector<Address> catalog_addresses;
@@ -27,8 +29,8 @@ class ClusterView {
               ClusterViewOptions options);
   ~ClusterView();
 
-  // Loads the saved state and starts heartbeats, without waiting for the catalog. Registers GetWitnessRecordRequest
-  // and ListServersRequest.
+  // Loads the saved state and starts heartbeats, without waiting for the catalog. Registers GetWitnessRecordRequest,
+  // ListServersRequest and GetLoadRequest.
   Task<Status> Start();
 
   const NodeInfo& self() const;
@@ -44,6 +46,13 @@ class ClusterView {
   void RequestHeartbeat();
   // Called for each heartbeat.
   void SetReportFiller(std::function<void(NodeReport&)> filler);
+  // What the next heartbeat would say.
+  NodeReport CreateReport() const;
+  // Sets NodeReport::http_address.
+  void SetHttpAddress(Address address);
+  // True if a heartbeat has succeeded within the last 2 s.
+  bool HasCatalogContact() const;
+  LoadMeter& load_meter();
   // Logical bytes that the stores can still take, as of the last heartbeat.
   uint64_t GetAvailableBytes() const;
 

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/overloaded.h"
+#include "cluster/load_meter.h"
 #include "gateway/file_reader.h"
 #include "gateway/squashed_reads.h"
 
@@ -221,11 +222,12 @@ GatewayServer::~GatewayServer() = default;
 
 Task<Status> GatewayServer::Start() {
   RpcServer& server = state_->context.rpc_server;
+  LoadMeter& load_meter = state_->context.cluster.load_meter();
   server.Register(state_.get(), &State::HandleFindVolume);
   server.Register(state_.get(), &State::HandleGetGeneration);
-  server.Register(state_.get(), &State::HandleQuery);
-  server.Register(state_.get(), &State::HandleRead);
-  server.Register(state_.get(), &State::HandleMutate);
+  load_meter.RegisterMetered(server, state_.get(), &State::HandleQuery);
+  load_meter.RegisterMetered(server, state_.get(), &State::HandleRead);
+  load_meter.RegisterMetered(server, state_.get(), &State::HandleMutate);
   server.Register(state_.get(), &State::HandleRenewSession);
   server.Register(state_.get(), &State::HandleSyncLeases);
   co_return {};

@@ -16,6 +16,8 @@ struct ServerConfig {
   std::string data_directory;
   std::string pid_file;  // May be empty.
   LogLevel log_level = LogLevel::kInfo;
+  bool has_json_logs = false;
+  Address http_address;  // If empty, the node serves no HTTP.
 };
 
 Result<ServerConfig> LoadServerConfig(const std::string& path);

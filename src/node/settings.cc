@@ -61,6 +61,12 @@ std::string ConvertToTomlValue(const std::string& text) {
 void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   NodeConfig& node = config.node;
   table.ReadWith("log_level", [&](const std::string& name) { return ParseLogLevel(name, config.log_level); });
+  table.ReadWith("log_format", [&](const std::string& name) {
+    config.has_json_logs = name == "json";
+    if (config.has_json_logs || name == "text") return Status();
+    return MakeError(ErrorCode::kInvalidArgument, "unknown format {:?}: expected text or json", name);
+  });
+  table.Read("http_address", config.http_address);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
   table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);
   table.Read("meta.straggler_timeout", node.meta.catalog.straggler_timeout);

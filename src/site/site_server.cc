@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/load_meter.h"
 #include "payload/block_checksums.h"
 #include "rpc/schema/gateway.h"
 #include "site/channel_reader.h"
@@ -191,12 +192,13 @@ SiteServer::~SiteServer() = default;
 Task<Status> SiteServer::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->storage.Start());
   RpcServer& server = state_->context.rpc_server;
+  LoadMeter& load_meter = state_->context.cluster.load_meter();
   server.Register(state_.get(), &State::HandleReadChannel);
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
   server.Register(state_.get(), &State::HandleSyncLeases);
-  server.Register(state_.get(), &State::HandleQuery);
-  server.Register(state_.get(), &State::HandleRead);
+  load_meter.RegisterMetered(server, state_.get(), &State::HandleQuery);
+  load_meter.RegisterMetered(server, state_.get(), &State::HandleRead);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);
   server.Register(state_.get(), &State::HandleFetchObject);

@@ -89,6 +89,7 @@ struct NodeReport {
   std::vector<FilledEpoch> filled_epochs;
   // What is wrong with this node and what to do about it, one sentence each.
   std::vector<std::string> problems;
+  Address http_address;  // Of the metrics and health endpoints; empty if they are off.
 };
 
 }  // namespace rowan

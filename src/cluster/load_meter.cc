@@ -1,0 +1,59 @@
+#include "cluster/load_meter.h"
+
+namespace rowan {
+namespace {
+
+bool IsServiceFailure(ErrorCode code) {
+  return IsRetryable(code) || code == ErrorCode::kCorrupt || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
+}
+
+void AddSample(const LoadMeter::Sample& sample, bool is_failure, LoadCounters& counters) {
+  if (is_failure) {
+    ++counters.error_count;
+  } else if (sample.kind == LoadKind::kRead) {
+    ++counters.read_count;
+    counters.read_bytes += sample.byte_count;
+  } else if (sample.kind == LoadKind::kWrite) {
+    ++counters.write_count;
+    counters.written_bytes += sample.byte_count;
+  } else {
+    ++counters.metadata_count;
+  }
+}
+
+template <typename Key>
+LoadCounters& FindCounters(absl::flat_hash_map<Key, LoadCounters>& counters, const Key& key, bool may_insert) {
+  if (const auto found = counters.find(key); found != counters.end()) return found->second;
+  return may_insert && counters.size() < LoadMeter::kMaxKeyCount ? counters[key] : counters[Key()];
+}
+
+}  // namespace
+
+LoadMeter::LoadMeter(Runtime& runtime)
+    : runtime_(runtime),
+      start_time_(runtime.Now()),
+      latencies_(kLoadKindNames.size(), {std::vector<uint64_t>(kLatencyBucketCount)}) {}
+
+void LoadMeter::Record(const std::string& client_name, const Sample& sample, ErrorCode outcome, Duration latency) {
+  LatencyCounts& counts = latencies_[static_cast<size_t>(sample.kind)];
+  ++counts.bucket_counts[FindLatencyBucket(latency)];
+  counts.total_latency += latency;
+  const bool is_ok = outcome == ErrorCode::kOk;
+  const bool is_failure = !is_ok && IsServiceFailure(outcome);
+  const Sample counted{sample.kind, sample.volume, is_ok ? sample.byte_count : 0};
+  AddSample(counted, is_failure, total_);
+  // Only a success proves that the volume exists.
+  AddSample(counted, is_failure, FindCounters(volumes_, sample.volume, /*may_insert=*/is_ok));
+  AddSample(counted, is_failure, FindCounters(clients_, client_name, /*may_insert=*/true));
+}
+
+LoadReport LoadMeter::CreateReport() const {
+  return {start_time_,
+          runtime_.Now(),
+          total_,
+          latencies_,
+          {volumes_.begin(), volumes_.end()},
+          {clients_.begin(), clients_.end()}};
+}
+
+}  // namespace rowan

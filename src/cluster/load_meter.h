@@ -1,0 +1,62 @@
+// Counts and times the client requests of a gateway or site, at two clock reads and two hash lookups per request.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/rpc_server.h"
+#include "rpc/schema/gateway.h"
+#include "rpc/schema/load.h"
+
+namespace rowan {
+
+class LoadMeter {
+ public:
+  static constexpr size_t kMaxKeyCount = 16384;
+
+  struct Sample {
+    LoadKind kind = LoadKind::kRead;
+    VolumeId volume;
+    uint64_t byte_count = 0;
+  };
+
+  explicit LoadMeter(Runtime& runtime);
+
+  // Like RpcServer::Register, but each call of `handler` is recorded.
+  template <typename Request, typename Service>
+  void RegisterMetered(RpcServer& server, Service* service,
+                       Task<Result<typename Request::Response>> (Service::*handler)(const PeerIdentity&, Request)) {
+    server.Register<Request>([this, service, handler](const PeerIdentity& peer, Request request) {
+      const Sample sample = Describe(request);
+      return Measure(peer, sample, (service->*handler)(peer, std::move(request)));
+    });
+  }
+
+  void Record(const std::string& client_name, const Sample& sample, ErrorCode outcome, Duration latency);
+  LoadReport CreateReport() const;
+
+ private:
+  static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
+  static Sample Describe(const QueryRequest& request) { return {LoadKind::kQuery, request.query.view.volume}; }
+  static Sample Describe(const MutateRequest& request) {
+    return {request.data.empty() ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,
+            request.data.size()};
+  }
+
+  template <typename Response>
+  Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
+    const TimePoint start_time = runtime_.Now();
+    Result<Response> response = co_await call;
+    if constexpr (std::is_same_v<Response, ReadResponse>) sample.byte_count = response.ok() ? response->data.size() : 0;
+    Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
+    co_return response;
+  }
+
+  Runtime& runtime_;
+  TimePoint start_time_;
+  LoadCounters total_;
+  std::vector<LatencyCounts> latencies_;
+  absl::flat_hash_map<VolumeId, LoadCounters> volumes_;
+  absl::flat_hash_map<std::string, LoadCounters> clients_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,44 @@
+// Polls the catalog, the gateways and the sites, for `rowan top` and the status page. Without the catalog it keeps the
+// last status and still polls the servers that it knows.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "monitor/load_rates.h"
+#include "rpc/group_client.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/release_admin.h"
+
+namespace rowan {
+
+struct ClusterSample {
+  WallTime time{};
+  Status catalog_error;  // If set, `status`, `channels` and `volume_names` are from an earlier sample.
+  ClusterStatus status;
+  std::vector<ChannelOverview> channels;
+  std::map<VolumeId, std::string> volume_names;
+  // Since the previous sample. It lacks the servers that have not answered twice, or not this time.
+  ClusterLoad load;
+};
+
+class ClusterSampler {
+ public:
+  ClusterSampler(RpcClient& rpc_client, std::vector<Address> catalog_addresses);
+
+  // Takes a few seconds at most. sample() may be read meanwhile.
+  Task<> Update();
+  const ClusterSample& sample() const { return sample_; }
+
+ private:
+  Task<Status> ReadCatalog();
+  Task<> ReadLoad(NodeInfo node, ClusterLoad& load);
+
+  RpcClient& rpc_client_;
+  GroupClient catalog_;
+  std::map<NodeId, LoadReport> previous_reports_;
+  ClusterSample sample_;
+};
+
+}  // namespace rowan

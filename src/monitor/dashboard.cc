@@ -1,0 +1,139 @@
+#include "monitor/dashboard.h"
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/names.h"
+#include "monitor/metric_set.h"
+#include "monitor/page_assets.h"
+#include "monitor/status_json.h"
+#include "node/config_fields.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kSampleInterval = 1s;
+constexpr size_t kHistoryLength = 600;
+constexpr size_t kRowLimit = 8;
+
+HttpResponse CreateJsonResponse(const Json& json) {
+  // A problem may quote a file name, which need not be valid UTF-8.
+  return {.content_type = "application/json", .body = json.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+// The releases that are staging, and the current one.
+Json ConvertToJson(const ChannelOverview& channel) {
+  Json releases = Json::array();
+  for (const ReleaseOverview& overview : channel.releases) {
+    if (overview.release.number < channel.current || overview.state == ReleaseState::kRetiring) continue;
+    releases.push_back({{"number", overview.release.number.value()},
+                        {"state", GetStateName(channel, overview)},
+                        {"creation_time", ConvertToSeconds(overview.release.creation_time)},
+                        {"host_count", overview.host_count},
+                        {"sites", ConvertToJson(overview.sites)}});
+  }
+  return {{"name", channel.name}, {"releases", std::move(releases)}};
+}
+
+void AddReleaseMetrics(const ClusterSample& sample, MetricSet& metrics) {
+  for (const ChannelOverview& channel : sample.channels) {
+    WallTime staging_age{};
+    size_t late_site_count = 0;
+    for (const ReleaseOverview& overview : channel.releases) {
+      if (overview.state == ReleaseState::kStaging) {
+        staging_age = std::max(staging_age, sample.time - overview.release.creation_time);
+      } else if (overview.release.number == channel.current) {
+        late_site_count = std::ranges::count(overview.sites, false, &SiteReleaseStatus::is_staged);
+      }
+    }
+    const MetricSet::Labels labels{{"channel", channel.name}};
+    metrics.AddValue("channel_current_release", labels, static_cast<double>(channel.current.value()));
+    metrics.AddValue("channel_staging_seconds", labels, ConvertToSeconds(staging_age));
+    metrics.AddValue("channel_late_sites", labels, static_cast<double>(late_site_count));
+    metrics.AddValue("channel_hosts", labels, channel.host_count);
+  }
+}
+
+HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
+  MetricSet metrics;
+  metrics.AddValue("cluster_catalog_reachable", {}, sample.catalog_error.ok());
+  if (!sample.catalog_error.ok()) return metrics.CreateResponse();
+  const ClusterStatus& status = sample.status;
+  metrics.AddValue("cluster_problems", {}, static_cast<double>(status.problems.size()));
+  metrics.AddValue("cluster_capacity_bytes", {}, static_cast<double>(status.capacity_bytes));
+  metrics.AddValue("cluster_used_bytes", {}, static_cast<double>(status.used_bytes));
+  metrics.AddValue("cluster_available_bytes", {}, static_cast<double>(status.available_bytes));
+  metrics.AddValue("cluster_placement_groups", {}, status.placement_group_count);
+  metrics.AddValue("cluster_degraded_placement_groups", {}, status.degraded_placement_group_count);
+  metrics.AddValue("cluster_changing_placement_groups", {}, status.changing_placement_group_count);
+  for (const NodeStatus& node : status.nodes) {
+    metrics.AddValue("cluster_node_up",
+                     {{"node", node.info.name}, {"role", std::string(GetNodeKindName(node.info.kind))}},
+                     node.info.is_live);
+  }
+  for (const GroupOverview& group : status.groups) {
+    metrics.AddValue("cluster_group_has_leader", {{"group", GetGroupName(group.info.id)}},
+                     static_cast<bool>(group.status.leader));
+  }
+  AddReleaseMetrics(sample, metrics);
+  return metrics.CreateResponse();
+}
+
+HttpResponse CreateHealthResponse(const ClusterSample& sample) {
+  if (!sample.catalog_error.ok()) {
+    return {.status_code = 503, .body = fmt::format("the catalog is unavailable: {}\n", sample.catalog_error)};
+  }
+  if (sample.status.is_healthy) return {.body = "ok\n"};
+  return {.status_code = 503, .body = fmt::format("{}\n", fmt::join(sample.status.problems, "\n"))};
+}
+
+// The format of Prometheus's HTTP service discovery.
+HttpResponse CreateTargetsResponse(const ClusterSample& sample) {
+  Json targets = Json::array();
+  for (const NodeStatus& node : sample.status.nodes) {
+    if (node.report.http_address.empty()) continue;
+    targets.push_back({{"targets", Json::array({node.report.http_address})},
+                       {"labels", {{"node", node.info.name}, {"role", GetNodeKindName(node.info.kind)}}}});
+  }
+  return CreateJsonResponse(targets);
+}
+
+}  // namespace
+
+Dashboard::Dashboard(Runtime& runtime, ClusterSampler& sampler, HttpServer& server)
+    : runtime_(runtime), sampler_(sampler) {
+  for (const PageAsset& asset : kPageAssets) {
+    server.AddHandler(asset.path, [&asset] { return HttpResponse{.content_type = asset.type, .body = asset.content}; });
+  }
+  server.AddHandler("/state.json", [this] { return CreateStateResponse(); });
+  server.AddHandler("/metrics", [this] { return CreateMetricsResponse(sampler_.sample()); });
+  server.AddHandler("/health", [this] { return CreateHealthResponse(sampler_.sample()); });
+  server.AddHandler("/targets", [this] { return CreateTargetsResponse(sampler_.sample()); });
+  tasks_.Spawn(SamplePeriodically());
+}
+
+Task<> Dashboard::SamplePeriodically() {
+  while (true) {
+    co_await runtime_.Sleep(kSampleInterval);
+    co_await sampler_.Update();
+    history_.push_back({sampler_.sample().time, sampler_.sample().load.total});
+    if (history_.size() > kHistoryLength) history_.pop_front();
+  }
+}
+
+HttpResponse Dashboard::CreateStateResponse() const {
+  const ClusterSample& sample = sampler_.sample();
+  Json json{{"time", ConvertToSeconds(sample.time)},
+            {"version", ROWAN_VERSION},
+            {"catalog_error", sample.catalog_error.ok() ? Json() : Json(sample.catalog_error.ToString())},
+            {"status", ConvertToJson(sample.status)},
+            {"load", ConvertLoadToJson(sample, kRowLimit)},
+            {"channels", Json::array()},
+            {"history", Json::array()}};
+  for (const ChannelOverview& channel : sample.channels) json["channels"].push_back(ConvertToJson(channel));
+  for (const HistoryPoint& point : history_) {
+    json["history"].emplace_back(ConvertToJson(point.load))["time"] = ConvertToSeconds(point.time);
+  }
+  return CreateJsonResponse(json);
+}
+
+}  // namespace rowan

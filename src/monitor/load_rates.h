@@ -1,0 +1,43 @@
+// Rates and latency percentiles, from the difference between two LoadReports of each server.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "rpc/schema/load.h"
+
+namespace rowan {
+
+// Per second.
+struct LoadRates {
+  double reads = 0;
+  double read_bytes = 0;
+  double writes = 0;
+  double written_bytes = 0;
+  double metadata_requests = 0;
+  double errors = 0;
+
+  double GetRequestRate() const { return reads + writes + metadata_requests + errors; }
+};
+
+struct ServerLoad {
+  LoadRates rates;
+  std::array<std::array<uint64_t, kLatencyBucketCount>, kLoadKindNames.size()> bucket_counts{};
+
+  // Interpolated within its bucket. Absent if there was no such request.
+  std::optional<Duration> GetPercentile(LoadKind kind, double percent) const;
+};
+
+struct ClusterLoad {
+  ServerLoad total;
+  std::map<std::string, ServerLoad> servers;
+  std::map<VolumeId, LoadRates> volumes;
+  std::map<std::string, LoadRates> clients;
+
+  // Adds what the server did between two of its reports, or since its restart.
+  void AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current);
+};
+
+}  // namespace rowan

@@ -1,0 +1,219 @@
+// Renders state.json. Text enters the page only as text nodes, never as markup.
+"use strict";
+
+const REFRESH_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+const CHART = {width: 400, height: 130, left: 58, top: 6, bottom: 112, minimumSeconds: 60};
+const ROLE_TITLES = {meta: "Meta", store: "Stores", gateway: "Gateways", site: "Sites"};
+
+function formatScaled(value, base, units) {
+  let index = 0;
+  for (; value >= 999.5 && index < units.length - 1; ++index) value /= base;
+  return `${Number(value.toPrecision(3))}${units[index]}`;
+}
+
+const formatCount = (count) => formatScaled(Math.round(count), 1000, ["", "k", "M", "G"]);
+const formatBytes = (bytes) => formatScaled(bytes, 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
+const formatByteRate = (bytes) => `${formatBytes(bytes)}/s`;
+const formatLatency = (milliseconds) => formatScaled(milliseconds * 1000, 1000, [" µs", " ms", " s"]);
+const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString([], {hourCycle: "h23"});
+const formatPlural = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+const getRequestRate = (load) => load.reads_per_second + load.writes_per_second + load.metadata_requests_per_second;
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+function replaceContent(id, ...children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+// `segments` are pairs of a color and a fraction.
+function createBar(...segments) {
+  return createElement("div", "bar", ...segments.map(([color, fraction]) => {
+    const segment = createElement("div", color);
+    segment.style.width = `${100 * (fraction || 0)}%`;
+    return segment;
+  }));
+}
+
+function createTile(color, name, detail, fraction) {
+  const tile = createElement("div", `tile ${color}`, createElement("div", "dot", name));
+  if (fraction !== undefined) tile.append(createBar([color, fraction]));
+  tile.append(createElement("div", "muted", detail));
+  tile.title = `${name}: ${detail}`;
+  return tile;
+}
+
+// The lowest round number, in units of a power of `base`, that is at least `value`.
+function roundUpAxis(value, base) {
+  const unit = base ** Math.floor(Math.log(value) / Math.log(base));
+  return unit * [1, 2, 4, 6, 10, 20, 40, 60, 100, 200, 400, 600, base].find((step) => step * unit >= value);
+}
+
+// `series` are triples of a label, a key of the history points and a color.
+function renderChart(id, history, series, formatValue, base) {
+  const endTime = history.at(-1)?.time ?? Date.now() / 1000;
+  const startTime = Math.min(history[0]?.time ?? endTime, endTime - CHART.minimumSeconds);
+  const values = history.flatMap((point) => series.map(([, key]) => point[key] ?? 0));
+  const maximum = roundUpAxis(Math.max(0, ...values) || 2, base);
+  const getX = (time) => CHART.left + (CHART.width - CHART.left) * (time - startTime) / (endTime - startTime);
+  const getY = (value) => CHART.bottom - (CHART.bottom - CHART.top) * value / maximum;
+
+  const chart = createSvgElement("svg", {viewBox: `0 0 ${CHART.width} ${CHART.height}`, "aria-hidden": true});
+  for (const value of [0, maximum / 2, maximum]) {
+    chart.append(
+        createSvgElement("line", {x1: CHART.left, x2: CHART.width, y1: getY(value), y2: getY(value)}),
+        createSvgElement("text", {x: CHART.left - 6, y: getY(value) + 3, "text-anchor": "end"},
+                         value ? formatValue(value) : "0"));
+  }
+  for (const [time, anchor] of [[startTime, "start"], [(startTime + endTime) / 2, "middle"], [endTime, "end"]]) {
+    chart.append(createSvgElement("text", {x: getX(time), y: CHART.height - 3, "text-anchor": anchor}, formatTime(time)));
+  }
+  const legend = createElement("div", "legend");
+  for (const [label, key, color] of series) {
+    // A latency is null while there is no such request, which interrupts its line.
+    const commands = history.map((point, index) => point[key] === null ? "" :
+        `${(history[index - 1]?.[key] ?? null) === null ? "M" : "L"}${getX(point.time)},${getY(point[key])}h0`);
+    chart.append(createSvgElement("path", {class: color, d: commands.join("")}));
+    const latest = history.at(-1)?.[key] ?? null;
+    legend.append(createElement("div", color, createElement("span", "dot muted", label),
+                                createElement("strong", "", latest === null ? "–" : formatValue(latest))));
+  }
+  replaceContent(id, legend, chart);
+}
+
+function renderCharts(history) {
+  renderChart("request-chart", history, [
+    ["Reads", "reads_per_second", "blue"], ["Writes", "writes_per_second", "orange"],
+    ["Metadata", "metadata_requests_per_second", "violet"], ["Errors", "errors_per_second", "red"],
+  ], formatCount, 1000);
+  renderChart("throughput-chart", history, [
+    ["Read", "read_bytes_per_second", "blue"], ["Written", "written_bytes_per_second", "orange"],
+  ], formatByteRate, 1024);
+  renderChart("latency-chart", history, [
+    ["Read p50", "read_p50_ms", "green"], ["Read p99", "read_p99_ms", "blue"],
+    ["Write p50", "write_p50_ms", "violet"], ["Write p99", "write_p99_ms", "orange"],
+  ], formatLatency, 1000);
+}
+
+function createSiteTile(site) {
+  if (!site.live) return createTile("red", site.name, "down", 0);
+  if (site.staged) return createTile("green", site.name, "staged", 1);
+  const fraction = site.staged_bytes / site.total_bytes;
+  if (site.problem) return createTile("red", site.name, site.problem, fraction);
+  const progress = `${Math.floor(100 * fraction)}% of ${formatBytes(site.total_bytes)}`;
+  return createTile("blue", site.name, site.total_bytes ? progress : "waiting", fraction);
+}
+
+function createRelease(channel, release) {
+  const stagedCount = release.sites.filter((site) => site.staged).length;
+  const facts = [`on ${stagedCount} of ${formatPlural(release.sites.length, "site")}`,
+                 `used by ${formatPlural(release.host_count, "host")}`,
+                 `created ${new Date(release.creation_time * 1000).toLocaleString([], {hourCycle: "h23"})}`];
+  const element = createElement("div", "release", createElement("div", "release-title",
+      createElement("strong", "", `${channel.name} #${release.number}`),
+      createElement("span", `badge ${release.state === "current" ? "green" : "blue"}`, release.state),
+      createElement("span", "muted", facts.join(" · "))));
+  if (stagedCount < release.sites.length) {
+    element.append(createElement("div", "tiles", ...release.sites.map(createSiteTile)));
+  }
+  return element;
+}
+
+function renderReleases(channels) {
+  const releases = channels.flatMap((channel) => channel.releases.map((item) => createRelease(channel, item)).reverse());
+  replaceContent("releases", ...releases.length ? releases : [createElement("p", "muted", "No release is published.")]);
+}
+
+function renderStorage(status) {
+  const usedFraction = status.used_bytes / status.capacity_bytes;
+  replaceContent("capacity", createBar([usedFraction > 0.85 ? "red" : "blue", usedFraction]), createElement("p", "",
+      `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} used, with all copies. `,
+      `There is room for ${formatBytes(status.available_bytes)} of new data.`));
+  const total = status.placement_group_count;
+  const degradedCount = status.degraded_placement_group_count;
+  const changingCount = status.changing_placement_group_count;
+  const summary = degradedCount + changingCount === 0 ? `All ${total} placement groups have 3 live stores.` :
+      `Of ${total} placement groups, ${degradedCount} have a store that is down, and ${changingCount} are being copied.`;
+  const completeFraction = Math.max(0, 1 - (degradedCount + changingCount) / total);
+  replaceContent("repair",
+      createBar(["green", completeFraction], ["orange", changingCount / total], ["red", degradedCount / total]),
+      createElement("p", "", summary));
+}
+
+function createNodeTile(node, state) {
+  if (node.state === "down") return createTile("red", node.name, "down");
+  const color = node.problems.length || node.state === "draining" ? "orange" : "green";
+  const load = state.load.servers.find((server) => server.name === node.name);
+  const ledCount = state.status.groups.filter((group) => group.leader === node.name).length;
+  let detail = load ? `${formatCount(getRequestRate(load))} requests/s` : "up";
+  if (node.role === "meta") detail = `leads ${formatPlural(ledCount, "group")}`;
+  if (node.role === "store") detail = `${formatBytes(node.used_bytes)} used`;
+  const usedFraction = node.role === "store" ? node.used_bytes / node.capacity_bytes : undefined;
+  return createTile(color, node.name, node.problems[0] ?? (node.state === "up" ? detail : node.state), usedFraction);
+}
+
+function renderNodes(state) {
+  replaceContent("nodes", ...Object.entries(ROLE_TITLES).map(([role, title]) => {
+    const nodes = state.status.nodes.filter((node) => node.role === role);
+    const liveCount = nodes.filter((node) => node.state !== "down").length;
+    return createElement("div", "role",
+        createElement("div", "", title, createElement("div", "muted", `${liveCount} of ${nodes.length} up`)),
+        createElement("div", "tiles", ...nodes.map((node) => createNodeTile(node, state))));
+  }));
+}
+
+function renderLoadTable(id, rows) {
+  if (!rows.length) return replaceContent(id, createElement("p", "muted", "No requests."));
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  replaceContent(id, createElement("table", "", createRow("th", ["Name", "Requests/s", "Read/s", "Written/s"]),
+      ...rows.map((row) => createRow("td", [row.name, formatCount(getRequestRate(row)),
+                                            formatBytes(row.read_bytes_per_second),
+                                            formatBytes(row.written_bytes_per_second)]))));
+}
+
+function renderVerdict(verdict, problems, isStale) {
+  replaceContent("verdict", verdict);
+  document.getElementById("verdict").className = problems.length ? "red" : "green";
+  replaceContent("problems", ...problems.map((problem) => createElement("li", "", problem)));
+  document.querySelector("main").classList.toggle("stale", isStale);
+}
+
+function renderState(state) {
+  if (state.catalog_error) {
+    renderVerdict("Catalog unavailable", [`The catalog does not answer (${state.catalog_error}), so the nodes and ` +
+        "releases below are out of date. `rowan status` names the meta servers to start."], true);
+  } else {
+    renderVerdict(state.status.healthy ? "Healthy" : "Needs attention", state.status.problems, false);
+  }
+  replaceContent("update-time", `Version ${state.version} · updated ${formatTime(state.time)}`);
+  renderCharts(state.history);
+  renderReleases(state.channels);
+  renderStorage(state.status);
+  renderNodes(state);
+  renderLoadTable("volumes", state.load.volumes);
+  renderLoadTable("clients", state.load.clients);
+}
+
+async function refreshPage() {
+  try {
+    const response = await fetch("state.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    renderState(await response.json());
+  } catch (error) {
+    renderVerdict("Disconnected", [`Cannot update the page (${error.message}). Is \`rowan dashboard\` running?`], true);
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+refreshPage();

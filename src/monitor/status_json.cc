@@ -1,0 +1,154 @@
+#include "monitor/status_json.h"
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/names.h"
+#include "node/config_fields.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kOtherName[] = "(other)";
+
+Json ConvertToJson(const NodeStatus& node) {
+  Json json{{"name", node.info.name},
+            {"role", GetNodeKindName(node.info.kind)},
+            {"state", GetStateName(node.info)},
+            {"address", node.info.address},
+            {"failure_domain", node.info.failure_domain},
+            {"capacity_bytes", node.report.capacity_bytes},
+            {"used_bytes", node.report.used_bytes},
+            {"problems", node.report.problems}};
+  if (node.info.kind == NodeKind::kMeta) json["cell"] = node.info.cell;
+  if (node.info.kind == NodeKind::kStore) json["placement_group_count"] = node.placement_group_count;
+  if (!node.report.http_address.empty()) json["http_address"] = node.report.http_address;
+  return json;
+}
+
+Json ConvertToJson(const GroupOverview& group, const ClusterStatus& cluster) {
+  const GroupStatus& status = group.status;
+  return {{"name", GetGroupName(group.info.id)},
+          {"cell", group.info.cell},
+          {"leader", status.leader ? Json(GetNodeNames(cluster, {status.leader}).front()) : Json()},
+          {"voters", GetNodeNames(cluster, status.voters)},
+          {"learners", GetNodeNames(cluster, status.learners)},
+          {"term", status.commit_point.term.value()},
+          {"commit_index", status.commit_point.commit_index.value()},
+          {"volume_count", group.volume_count}};
+}
+
+Json ConvertToJson(const LoadRates& rates) {
+  const auto round_rate = [](double rate) { return std::round(rate * 10) / 10; };
+  return {{"reads_per_second", round_rate(rates.reads)},
+          {"read_bytes_per_second", std::llround(rates.read_bytes)},
+          {"writes_per_second", round_rate(rates.writes)},
+          {"written_bytes_per_second", std::llround(rates.written_bytes)},
+          {"metadata_requests_per_second", round_rate(rates.metadata_requests)},
+          {"errors_per_second", round_rate(rates.errors)}};
+}
+
+template <typename Load>
+struct LoadRow {
+  double request_rate = 0;
+  std::string name;
+  const Load* load = nullptr;
+};
+
+template <typename Load>
+Json ListBusiest(std::vector<LoadRow<Load>> rows, size_t row_limit) {
+  std::ranges::stable_sort(rows, std::greater(), &LoadRow<Load>::request_rate);
+  rows.resize(std::min(rows.size(), row_limit));
+  Json json = Json::array();
+  for (const LoadRow<Load>& row : rows) {
+    json.push_back({{"name", row.name}});
+    json.back().update(ConvertToJson(*row.load));
+  }
+  return json;
+}
+
+}  // namespace
+
+std::string_view GetStateName(const NodeInfo& node) {
+  if (!node.is_live) return "down";
+  return node.state == NodeState::kDraining ? "draining" : "up";
+}
+
+std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview) {
+  if (overview.release.number == channel.current) return "current";
+  if (overview.state == ReleaseState::kStaging) return "staging";
+  return overview.state == ReleaseState::kRetiring ? "retiring" : "active";
+}
+
+std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const NodeId id : ids) {
+    const auto found = std::ranges::find(status.nodes, id, [](const NodeStatus& node) { return node.info.id; });
+    names.push_back(found != status.nodes.end() ? found->info.name : fmt::format("#{}", id));
+  }
+  return names;
+}
+
+Json ConvertToJson(const ClusterStatus& status) {
+  Json json{{"healthy", status.is_healthy},
+            {"problems", status.problems},
+            {"capacity_bytes", status.capacity_bytes},
+            {"used_bytes", status.used_bytes},
+            {"available_bytes", status.available_bytes},
+            {"placement_group_count", status.placement_group_count},
+            {"changing_placement_group_count", status.changing_placement_group_count},
+            {"degraded_placement_group_count", status.degraded_placement_group_count},
+            {"nodes", Json::array()},
+            {"groups", Json::array()}};
+  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node));
+  for (const GroupOverview& group : status.groups) json["groups"].push_back(ConvertToJson(group, status));
+  return json;
+}
+
+Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
+  Json json = Json::array();
+  for (const SiteReleaseStatus& site : sites) {
+    json.push_back({{"name", site.site_name},
+                    {"live", site.is_live},
+                    {"staged", site.is_staged},
+                    {"staged_bytes", site.progress.staged_bytes},
+                    {"total_bytes", site.progress.total_bytes},
+                    {"problem", site.progress.problem}});
+  }
+  return json;
+}
+
+Json ConvertToJson(const ServerLoad& load) {
+  Json json = ConvertToJson(load.rates);
+  for (const LoadKind kind : {LoadKind::kRead, LoadKind::kWrite}) {
+    for (const int percent : {50, 99}) {
+      const std::optional<Duration> latency = load.GetPercentile(kind, percent);
+      json[fmt::format("{}_p{}_ms", kLoadKindNames[static_cast<size_t>(kind)], percent)] =
+          latency ? Json(static_cast<double>(*latency / 1us) / 1000) : Json();
+    }
+  }
+  return json;
+}
+
+Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit) {
+  std::vector<LoadRow<ServerLoad>> servers;
+  for (const auto& [name, load] : sample.load.servers) servers.push_back({load.rates.GetRequestRate(), name, &load});
+  std::vector<LoadRow<LoadRates>> volumes;
+  for (const auto& [id, rates] : sample.load.volumes) {
+    const auto found = sample.volume_names.find(id);
+    if (rates.GetRequestRate() == 0) continue;
+    volumes.push_back(
+        {rates.GetRequestRate(), found != sample.volume_names.end() ? found->second : kOtherName, &rates});
+  }
+  std::vector<LoadRow<LoadRates>> clients;
+  for (const auto& [name, rates] : sample.load.clients) {
+    if (rates.GetRequestRate() > 0)
+      clients.push_back({rates.GetRequestRate(), name.empty() ? kOtherName : name, &rates});
+  }
+  return {{"total", ConvertToJson(sample.load.total)},
+          {"volumes", ListBusiest(std::move(volumes), row_limit)},
+          {"servers", ListBusiest(std::move(servers), sample.load.servers.size())},
+          {"clients", ListBusiest(std::move(clients), row_limit)}};
+}
+
+}  // namespace rowan

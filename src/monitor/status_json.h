@@ -1,0 +1,26 @@
+// The JSON forms of the cluster's state, which the commands and the status page share.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "monitor/cluster_sampler.h"
+
+namespace rowan {
+
+using Json = nlohmann::ordered_json;
+
+// "up", "down" or "draining".
+std::string_view GetStateName(const NodeInfo& node);
+// "current", "staging", "active" or "retiring".
+std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview);
+std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids);
+
+Json ConvertToJson(const ClusterStatus& status);
+Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites);
+Json ConvertToJson(const ServerLoad& load);
+// The total, every server, and the `row_limit` busiest volumes and clients; each list is sorted by request rate.
+Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit);
+
+}  // namespace rowan
