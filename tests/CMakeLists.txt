@@ -15,7 +15,7 @@ function(add_test_program name directory)
 endfunction()
 
 foreach(layer base runtime rpc simulator cluster lease raft volume payload catalog store meta gateway site client node
-              fuse nbd bench cli)
+              monitor fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
 target_link_libraries(catalog_test PRIVATE rowan_meta)  # The catalog is tested against real shards.

@@ -34,6 +34,14 @@ void AddNodeStatus(const NodeInfo& node, uint32_t group_count, const NodeMonitor
   }
 }
 
+void MarkFencedNodes(std::vector<NodeStatus>& nodes) {
+  std::set<NodeId> fenced_nodes;
+  for (const NodeStatus& node : nodes) {
+    if (node.info.is_live) fenced_nodes.insert(node.report.fenced_nodes.begin(), node.report.fenced_nodes.end());
+  }
+  for (NodeStatus& node : nodes) node.is_fenced = fenced_nodes.contains(node.info.id);
+}
+
 void AddGroupProblems(const Topology& topology, const GroupOverview& group, const NodeMonitor& monitor,
                       std::vector<std::string>& problems) {
   const GroupId id = group.info.id;
@@ -93,6 +101,7 @@ ClusterStatus BuildClusterStatus(const CatalogReplica& replica, NodeMonitor& mon
   for (const auto& [id, node] : state.topology.nodes) {
     if (node.state != NodeState::kRemoved) AddNodeStatus(node, group_counts[id], monitor, status);
   }
+  MarkFencedNodes(status.nodes);
 
   std::map<GroupId, uint32_t> volume_counts;
   for (const auto& [name, id] : state.volume_names) ++volume_counts[state.volumes.at(id).info.group];

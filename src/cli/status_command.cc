@@ -17,12 +17,30 @@ struct StatusArguments {
   }
 };
 
+// Lines about states that are deliberate or that end by themselves.
+std::string FormatNotes(const ClusterStatus& status) {
+  std::string notes;
+  if (status.changing_placement_group_count > 0) {
+    notes += fmt::format("The stores are copying {} of {} placement groups, to repair or rebalance them.\n",
+                         status.changing_placement_group_count, status.placement_group_count);
+  }
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_fenced) {
+      notes += fmt::format("{0} accepts no writes until you run `rowan gateway unfence {0}`.\n", node.info.name);
+    }
+    if (node.info.state == NodeState::kDraining && node.placement_group_count == 0) {
+      notes += fmt::format("{0} has been taken out of service; finish with `rowan node remove {0}`.\n", node.info.name);
+    }
+  }
+  return notes;
+}
+
 std::string FormatStatus(const ClusterStatus& status) {
   Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "USED"}};
   for (const NodeStatus& node : status.nodes) {
     const NodeReport& report = node.report;
     const std::string usage = fmt::format("{} of {}", FormatSize(report.used_bytes), FormatSize(report.capacity_bytes));
-    nodes.push_back({node.info.name, std::string(GetStateName(node.info)), node.info.address, node.info.failure_domain,
+    nodes.push_back({node.info.name, std::string(GetStateName(node)), node.info.address, node.info.failure_domain,
                      report.capacity_bytes > 0 ? usage : ""});
   }
   Table groups{{"GROUP", "LEADER", "VOTERS", "VOLUMES"}};
@@ -36,9 +54,9 @@ std::string FormatStatus(const ClusterStatus& status) {
   const std::string verdict =
       status.is_healthy ? "The cluster is healthy."
                         : fmt::format("The cluster needs attention:\n- {}", fmt::join(status.problems, "\n- "));
-  return fmt::format("{}\n\n{}\n\nThe stores use {} of {}, and have room for {} of new data.\n{}", FormatTable(nodes),
+  return fmt::format("{}\n\n{}\n\nThe stores use {} of {}, and have room for {} of new data.\n{}{}", FormatTable(nodes),
                      FormatTable(groups), FormatSize(status.used_bytes), FormatSize(status.capacity_bytes),
-                     FormatSize(status.available_bytes), verdict);
+                     FormatSize(status.available_bytes), FormatNotes(status), verdict);
 }
 
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {

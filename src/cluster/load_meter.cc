@@ -48,12 +48,8 @@ void LoadMeter::Record(const std::string& client_name, const Sample& sample, Err
 }
 
 LoadReport LoadMeter::CreateReport() const {
-  return {start_time_,
-          runtime_.Now(),
-          total_,
-          latencies_,
-          {volumes_.begin(), volumes_.end()},
-          {clients_.begin(), clients_.end()}};
+  return {start_time_.time_since_epoch(),     runtime_.Now().time_since_epoch(), total_, latencies_,
+          {volumes_.begin(), volumes_.end()}, {clients_.begin(), clients_.end()}};
 }
 
 }  // namespace rowan

@@ -93,9 +93,14 @@ struct MetaServer::State {
     if (found != infos.end() && context.cluster.is_topology_confirmed()) group.SetDesiredMembers(found->second.members);
   }
 
-  void FillReport(NodeReport& report) const {
+  void FillReport(NodeReport& report) {
     for (const auto& [id, group] : groups) report.groups.push_back(group->GetStatus());
     report.problems.insert(report.problems.end(), open_errors.begin(), open_errors.end());
+    if (std::ranges::any_of(groups, [](const auto& entry) { return entry.second->IsSpaceLow(); })) {
+      report.problems.emplace_back(
+          "its disk is nearly full, so the shards that it leads refuse writes; free disk space");
+    }
+    report.fenced_nodes = shard_service.ListFencedNodes();
   }
 
   NodeContext context;

@@ -106,6 +106,15 @@ void ShardService::AddShard(RaftGroup& group) {
   tasks_.Spawn(FollowLeadership(hosted));
 }
 
+std::set<NodeId> ShardService::ListFencedNodes() {
+  std::set<NodeId> nodes;
+  for (auto& [id, hosted] : shards_) {
+    if (!FindLedShard(id).ok()) continue;
+    for (const NodeId node : hosted.shard.state().GetFencedNodes()) nodes.insert(node);
+  }
+  return nodes;
+}
+
 Task<> ShardService::FollowLeadership(HostedShard& hosted) {
   RaftGroup& group = hosted.shard.group();
   for (Term term;; co_await group.leadership_changed().Wait()) {

@@ -14,6 +14,8 @@ class ShardService {
   ShardService(NodeContext context, ShardOptions options);
 
   void AddShard(RaftGroup& group);
+  // For NodeReport::fenced_nodes.
+  std::set<NodeId> ListFencedNodes();
 
  private:
   // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.

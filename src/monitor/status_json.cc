@@ -13,7 +13,7 @@ constexpr char kOtherName[] = "(other)";
 Json ConvertToJson(const NodeStatus& node) {
   Json json{{"name", node.info.name},
             {"role", GetNodeKindName(node.info.kind)},
-            {"state", GetStateName(node.info)},
+            {"state", GetStateName(node)},
             {"address", node.info.address},
             {"failure_domain", node.info.failure_domain},
             {"capacity_bytes", node.report.capacity_bytes},
@@ -68,9 +68,10 @@ Json ListBusiest(std::vector<LoadRow<Load>> rows, size_t row_limit) {
 
 }  // namespace
 
-std::string_view GetStateName(const NodeInfo& node) {
-  if (!node.is_live) return "down";
-  return node.state == NodeState::kDraining ? "draining" : "up";
+std::string_view GetStateName(const NodeStatus& node) {
+  if (!node.info.is_live) return "down";
+  if (node.is_fenced) return "fenced";
+  return node.info.state == NodeState::kDraining ? "draining" : "up";
 }
 
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview) {

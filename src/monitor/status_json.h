@@ -11,8 +11,8 @@ namespace rowan {
 
 using Json = nlohmann::ordered_json;
 
-// "up", "down" or "draining".
-std::string_view GetStateName(const NodeInfo& node);
+// "up", "down", "draining" or "fenced".
+std::string_view GetStateName(const NodeStatus& node);
 // "current", "staging", "active" or "retiring".
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview);
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids);

@@ -78,7 +78,13 @@ void SiteStorage::FillNodeReport(NodeReport& report) {
   report.capacity_bytes = usage.capacity_bytes;
   report.used_bytes = usage.live_bytes;
   if (const Status status = CheckMaps(); !status.ok()) {
-    report.problems.push_back(fmt::format("The site cannot read its maps ({}); check its disk.", status));
+    report.problems.push_back(fmt::format("cannot read its maps ({}); check its disk", status));
+    return;
+  }
+  for (const StagingProgress& progress : staging_->stager.GetProgress()) {
+    if (progress.problem.empty()) continue;
+    report.problems.push_back(fmt::format("cannot stage release {} of {}, and keeps trying: {}",
+                                          progress.release.number, progress.release.channel, progress.problem));
   }
 }
 

@@ -105,6 +105,7 @@ class StoredShardState final : public ShardState {
   }
 
   const std::map<NodeId, Generation>& GetAttachments() override { return header_.lifecycle.generations; }
+  const std::set<NodeId>& GetFencedNodes() override { return header_.lifecycle.fenced_nodes; }
 
   std::vector<VolumeId> ListVolumes() override {
     std::vector<VolumeId> ids;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "runtime/write_behind_store.h"
@@ -65,6 +66,7 @@ class ShardState {
   virtual Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) = 0;
 
   virtual const std::map<NodeId, Generation>& GetAttachments() = 0;
+  virtual const std::set<NodeId>& GetFencedNodes() = 0;
   virtual std::vector<VolumeId> ListVolumes() = 0;
   // Cheap enough for every commit.
   virtual Result<VolumeSummary> GetVolumeSummary(VolumeId volume) = 0;

@@ -154,7 +154,7 @@ function renderStorage(status) {
 
 function createNodeTile(node, state) {
   if (node.state === "down") return createTile("red", node.name, "down");
-  const color = node.problems.length || node.state === "draining" ? "orange" : "green";
+  const color = node.problems.length || node.state !== "up" ? "orange" : "green";
   const load = state.load.servers.find((server) => server.name === node.name);
   const ledCount = state.status.groups.filter((group) => group.leader === node.name).length;
   let detail = load ? `${formatCount(getRequestRate(load))} requests/s` : "up";

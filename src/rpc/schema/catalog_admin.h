@@ -20,6 +20,7 @@ struct NodeStatus {
   Duration report_age{};  // Without a report, the time for which the leader has led.
   NodeReport report;
   uint32_t placement_group_count = 0;  // Of a store, including the groups that it is leaving.
+  bool is_fenced = false;              // By an administrator, on any shard.
 };
 
 struct GroupOverview {

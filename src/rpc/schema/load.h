@@ -45,9 +45,9 @@ struct LoadCounters {
 };
 
 struct LoadReport {
-  // Both on the node's clock. Another `start_time` means that the counters have restarted.
-  TimePoint start_time;
-  TimePoint time;
+  // Both since the node's boot. Another `start_time` means that the counters have restarted.
+  Duration start_time{};
+  Duration time{};
   LoadCounters total;
   std::vector<LatencyCounts> latencies;  // By LoadKind.
   // Beyond a limit on their number, volumes share the key VolumeId(), and clients the empty name.

@@ -89,7 +89,8 @@ struct NodeReport {
   std::vector<FilledEpoch> filled_epochs;
   // What is wrong with this node and what to do about it, one sentence each.
   std::vector<std::string> problems;
-  Address http_address;  // Of the metrics and health endpoints; empty if they are off.
+  std::set<NodeId> fenced_nodes;  // Of a meta server: those that an administrator has fenced on a shard that it leads.
+  Address http_address;           // Of the metrics and health endpoints; empty if they are off.
 };
 
 }  // namespace rowan

@@ -1,0 +1,191 @@
+"""Metrics, health endpoints, JSON logs, `rowan top`, and the status page in a browser."""
+
+import json
+import os
+import re
+import shutil
+import socket
+import subprocess
+import threading
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from harness import wait_until
+from harness.processes import ROWAN_BINARY
+
+ALERTS_PATH = Path(__file__).resolve().parents[2] / "deploy/alerts.yml"
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster("--gateways", 2, "--sites", 2, "--set", "http_address=127.0.0.1:0",
+                             "--set", "log_format=json")
+    cluster.run("volume", "create", "assets")
+    (cluster.root / "texture").write_bytes(os.urandom(3 * MIB))
+    return cluster
+
+
+@pytest.fixture
+def dashboard(cluster):
+    process = subprocess.Popen([ROWAN_BINARY, "--config", cluster.config, "dashboard", "--listen", "127.0.0.1:0"],
+                               stdout=subprocess.PIPE, text=True)
+    process.url = re.search(r"http://\S+/", process.stdout.readline())[0]
+    yield process
+    process.terminate()
+    assert process.wait(timeout=30) == 0
+
+
+@pytest.fixture
+def import_load(cluster):
+    """Writes to the volume "assets" through gateway-1 until the test ends."""
+    is_stopping = threading.Event()
+
+    def import_repeatedly():
+        while not is_stopping.is_set():
+            cluster.run("import", "--ignore-times", "--gateway", "gateway-1", cluster.root / "texture", "assets")
+
+    thread = threading.Thread(target=import_repeatedly)
+    thread.start()
+    yield
+    is_stopping.set()
+    thread.join()
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
+                 "disable-component-update", "disable-sync", "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                 *(["no-sandbox"] if os.geteuid() == 0 else [])):
+        options.add_argument(f"--{flag}")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+def fetch(url, **options):
+    """Returns the status code and the body."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(urllib.request.Request(url, **options), timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def fetch_metrics(url):
+    lines = [line.rsplit(" ", 1) for line in fetch(url + "metrics")[1].splitlines() if not line.startswith("#")]
+    return {series: float(value) for series, value in lines}
+
+
+def list_node_urls(dashboard):
+    return {group["labels"]["node"]: f"http://{group['targets'][0]}/"
+            for group in json.loads(fetch(dashboard.url + "targets")[1])}
+
+
+def get_text(browser, element_id):
+    return browser.execute_script("return document.getElementById(arguments[0]).innerText", element_id)
+
+
+def test_node_metrics_count_requests_and_cover_alert_rules(cluster, dashboard):
+    cluster.run("import", "--gateway", "gateway-0", "--ignore-times", cluster.root / "texture", "assets")
+    cluster.run("release", "publish", "assets")
+    urls = list_node_urls(dashboard)
+    assert sorted(urls) == cluster.list_nodes()
+    gateways = [fetch_metrics(urls[name]) for name in cluster.list_nodes("gateway")]
+    assert sum(metrics["rowan_gateway_written_bytes_total"] for metrics in gateways) == 3 * MIB
+    for metrics in gateways:
+        write_count = metrics['rowan_request_duration_seconds_count{operation="write"}']
+        assert write_count == metrics['rowan_request_duration_seconds_bucket{operation="write",le="+Inf"}']
+        assert metrics["rowan_gateway_writes_total"] <= write_count <= metrics['rowan_rpc_requests_total{method="Mutate"}']
+    wait_until(lambda: fetch_metrics(dashboard.url).get('rowan_channel_current_release{channel="assets"}') == 1)
+    names = {series.split("{")[0] for url in (dashboard.url, *urls.values()) for series in fetch_metrics(url)}
+    assert set(re.findall(r"rowan_\w+", ALERTS_PATH.read_text())) <= names
+
+
+def test_health_endpoints_follow_failures(cluster, dashboard):
+    urls = list_node_urls(dashboard)
+    wait_until(lambda: all(fetch(url + "ready")[0] == 200 for url in urls.values()), "every node is ready")
+    wait_until(lambda: fetch(dashboard.url + "health") == (200, "ok\n"))
+    cluster.kill_nodes("site-1")
+    wait_until(lambda: fetch_metrics(dashboard.url).get('rowan_cluster_node_up{node="site-1",role="site"}') == 0)
+    status_code, body = fetch(dashboard.url + "health")
+    assert status_code == 503 and "site-1" in body
+    cluster.kill_nodes("meta-0", "meta-1")
+    wait_until(lambda: fetch_metrics(dashboard.url) == {"rowan_cluster_catalog_reachable": 0})
+    wait_until(lambda: fetch(urls["gateway-0"] + "ready") == (503, "the node has no contact with the catalog\n"))
+    assert fetch(urls["gateway-0"] + "health") == (200, "ok\n")
+    cluster.start()
+    wait_until(lambda: fetch(dashboard.url + "health")[0] == 200, "the dashboard has reconnected")
+
+
+def test_http_server_refuses_bad_requests(cluster, dashboard):
+    assert fetch(dashboard.url + "absent")[0] == 404
+    assert fetch(dashboard.url, method="POST")[0] == 405
+    assert fetch(dashboard.url, method="HEAD") == (200, "")
+    assert fetch(dashboard.url, headers={"Host": "studio.example"})[0] == 403
+    address = dashboard.url.split("/")[2]
+    host, port = address.split(":")
+    with socket.create_connection((host, port)) as idle, socket.create_connection((host, port)) as malformed:
+        malformed.sendall(b"\0 not HTTP\r\n\r\n")
+        assert malformed.recv(100).startswith(b"HTTP/1.1 400")
+        assert fetch(dashboard.url + "?query")[0] == 200
+        assert idle.recv(1) == b""
+    assert "in use" in cluster.run("dashboard", "--listen", address, check=False).stderr
+    assert "HOST:PORT" in cluster.run("dashboard", "--listen", "7080", check=False).stderr
+
+
+def test_logs_are_json_lines(cluster):
+    for name, lines in cluster.read_logs().items():
+        records = [json.loads(line) for line in lines]
+        assert all(list(record) == ["time", "level", "node", "message"] for record in records)
+        assert any(record["node"] == name and "serves on" in record["message"] for record in records)
+
+
+def test_top_attributes_load(cluster, import_load):
+    load = wait_until(lambda: (result := cluster.run_json("top"))["total"]["writes_per_second"] and result)
+    written_rate = load["total"]["written_bytes_per_second"]
+    assert [(row["name"], row["written_bytes_per_second"]) for row in load["volumes"]] == [("assets", written_rate)]
+    assert [(row["name"], row["written_bytes_per_second"]) for row in load["clients"]] == [("admin", written_rate)]
+    assert load["servers"][0]["name"] == "gateway-1" and len(load["servers"]) == 4
+    assert 0 < load["total"]["write_p50_ms"] <= load["total"]["write_p99_ms"]
+    assert re.search(r"^gateway-1 .*^VOLUME .*^CLIENT ", cluster.run("top", "--once").stdout, re.M | re.S)
+
+
+def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, browser):
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy" and "assets" in get_text(browser, "volumes"))
+    assert "admin" in get_text(browser, "clients")
+    assert all(name in get_text(browser, "nodes") for name in cluster.list_nodes())
+    wait_until(lambda: browser.execute_script(
+        "return document.querySelector('#throughput-chart path.orange').getBBox().height") > 0, "the chart has a line")
+    cluster.kill_nodes("site-1")
+    wait_until(lambda: "site-1" in get_text(browser, "problems"))
+    assert get_text(browser, "verdict") == "Needs attention"
+    cluster.run("snapshot", "create", "assets", "approved")
+    cluster.run("release", "publish", "nightly", "assets@approved")
+    wait_until(lambda: re.search(r"nightly #1\s+current\s+on 1 of 2 sites.*site-1\s+down", get_text(browser, "releases"),
+                                 re.S))
+    assert browser.get_log("browser") == []
+    resources = browser.execute_script("return performance.getEntriesByType('resource').map((entry) => entry.name)")
+    assert all(url.startswith(dashboard.url) for url in resources)
+    dashboard.terminate()
+    wait_until(lambda: get_text(browser, "verdict") == "Disconnected")
+
+
+def test_page_shows_markup_as_text(dashboard, browser):
+    markup = '<img src="data:,">&amp;'
+    state = json.loads(fetch(dashboard.url + "state.json")[1])
+    state["status"]["problems"] = [markup]
+    state["status"]["nodes"][0].update(name=markup, problems=[markup])
+    state["load"]["clients"] = [{**state["load"]["total"], "name": markup}]
+    browser.get(dashboard.url)
+    text, image_count = browser.execute_script(
+        "renderState(arguments[0]); return [document.body.textContent, document.images.length]", state)
+    assert (text.count(markup), image_count) == (4, 0)
