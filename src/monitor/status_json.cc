@@ -56,7 +56,9 @@ struct LoadRow {
 
 template <typename Load>
 Json ListBusiest(std::vector<LoadRow<Load>> rows, size_t row_limit) {
-  std::ranges::stable_sort(rows, std::greater(), &LoadRow<Load>::request_rate);
+  std::ranges::sort(rows, {}, [](const LoadRow<Load>& row) {
+    return std::pair<double, std::string_view>(-row.request_rate, row.name);
+  });
   rows.resize(std::min(rows.size(), row_limit));
   Json json = Json::array();
   for (const LoadRow<Load>& row : rows) {

@@ -102,7 +102,7 @@ Task<Result<Buffer>> ObjectRepairer::ReadBlocks(ObjectId object, uint32_t first_
   const bool is_damaged = blocks.code() == ErrorCode::kCorrupt || blocks.code() == ErrorCode::kIoError;
   if (is_damaged && corrupt_objects_.size() < kMaxCorruptObjects && corrupt_objects_.insert(object).second) {
     LogWarning("repairing object {}: {}", object, blocks.status());
-    ++context_.runtime.metrics().GetValue("store_corrupt_objects_total");
+    ++found_corruption_count_;
     corruption_found_.NotifyAll();
   }
   co_return blocks;

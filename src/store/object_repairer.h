@@ -28,6 +28,7 @@ class ObjectRepairer {
   Task<> RepairCorruptObjects();
 
   const StoreContext& context_;
+  uint64_t& found_corruption_count_ = context_.runtime.metrics().GetValue("store_corrupt_objects_total");
   Semaphore copy_permits_;
   // Several peers usually offer the same objects, so a group is pulled from one at a time.
   std::set<PlacementGroupId> busy_groups_;

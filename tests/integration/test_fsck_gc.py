@@ -31,17 +31,14 @@ def count_errors(report):
 
 
 def damage_copies(cluster, store_names):
-    cluster.stop()
     for name in store_names:
         paths = [path for path in (cluster.get_node_directory(name) / "data/objects").rglob("*")
                  if path.is_file() and MARKER in path.read_bytes()]
         assert paths
         for path in paths:
-            path.write_bytes(path.read_bytes().replace(MARKER, MARKER.upper()))
-    for name in cluster.list_nodes():
-        cluster.start_node(name)
-    wait_until(lambda: (result := cluster.run("--json", "fsck", "--quick", check=False)).returncode == 0
-               and not json.loads(result.stdout)["problems"], "every store answers")
+            with path.open("r+b") as file:
+                file.seek(file.read().index(MARKER))
+                file.write(MARKER.upper())
 
 
 def test_damaged_copy_is_reported_and_repaired(cluster):

@@ -103,7 +103,8 @@ def test_node_metrics_count_requests_and_cover_alert_rules(cluster, dashboard):
     for metrics in gateways:
         write_count = metrics['rowan_request_duration_seconds_count{operation="write"}']
         assert write_count == metrics['rowan_request_duration_seconds_bucket{operation="write",le="+Inf"}']
-        assert metrics["rowan_gateway_writes_total"] <= write_count <= metrics['rowan_rpc_requests_total{method="Mutate"}']
+        mutation_count = metrics['rowan_rpc_requests_total{method="Mutate"}']
+        assert metrics["rowan_gateway_writes_total"] <= write_count <= mutation_count
     wait_until(lambda: fetch_metrics(dashboard.url).get('rowan_channel_current_release{channel="assets"}') == 1)
     names = {series.split("{")[0] for url in (dashboard.url, *urls.values()) for series in fetch_metrics(url)}
     assert set(re.findall(r"rowan_\w+", ALERTS_PATH.read_text())) <= names
@@ -170,8 +171,8 @@ def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, br
     assert get_text(browser, "verdict") == "Needs attention"
     cluster.run("snapshot", "create", "assets", "approved")
     cluster.run("release", "publish", "nightly", "assets@approved")
-    wait_until(lambda: re.search(r"nightly #1\s+current\s+on 1 of 2 sites.*site-1\s+down", get_text(browser, "releases"),
-                                 re.S))
+    expected_pattern = r"nightly #1\s+current\s+on 1 of 2 sites.*site-1\s+down"
+    wait_until(lambda: re.search(expected_pattern, get_text(browser, "releases"), re.S))
     assert browser.get_log("browser") == []
     resources = browser.execute_script("return performance.getEntriesByType('resource').map((entry) => entry.name)")
     assert all(url.startswith(dashboard.url) for url in resources)
