@@ -131,10 +131,12 @@ void MapStore::RemoveStagedRelease(const ReleaseKey& key) {
   if (staged_releases_.erase(key) > 0) IndexViews();
 }
 
-void MapStore::AddPendingObject(const ObjectId& object, BlockSet blocks) {
-  const std::string key = MakePendingKey(object);
-  blocks.Add(DecodeValue<PendingObject>(store_.Get(key)).blocks);
-  store_.Put(key, EncodeToString(PendingObject{object, std::move(blocks)}));
+void MapStore::AddPendingObject(PendingObject pending) {
+  const std::string key = MakePendingKey(pending.object);
+  auto earlier = DecodeValue<PendingObject>(store_.Get(key));
+  pending.blocks.Add(earlier.blocks);
+  pending.chunks.merge(earlier.chunks);
+  store_.Put(key, EncodeToString(pending));
 }
 
 bool MapStore::IsObjectPending(const ObjectId& object) { return store_.Get(MakePendingKey(object)).has_value(); }

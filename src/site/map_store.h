@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "rpc/schema/release_site.h"
 #include "runtime/batcher.h"
@@ -31,6 +32,7 @@ struct CursorSource {
 struct PendingObject {
   ObjectId object;
   BlockSet blocks;
+  std::set<ChunkId> chunks;  // Those that named the blocks.
 };
 
 class MapStore {
@@ -59,8 +61,8 @@ class MapStore {
   Task<Status> AddStagedRelease(Release release);
   void RemoveStagedRelease(const ReleaseKey& key);
 
-  // Adds to the blocks that are pending already.
-  void AddPendingObject(const ObjectId& object, BlockSet blocks);
+  // Adds to what is pending for the object already.
+  void AddPendingObject(PendingObject pending);
   bool IsObjectPending(const ObjectId& object);
   void RemovePendingObject(const ObjectId& object);
   // In the order in which the objects were written, which is the same at every site.

@@ -1,5 +1,7 @@
 #include "site/volume_transfer.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "payload/block_checksums.h"
 #include "rpc/schema/site.h"
@@ -140,27 +142,50 @@ Task<Result<DifferencePage>> VolumeTransfer::ReadPage(const Address& peer, Curso
 }
 
 Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source) {
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectRange> ranges, replica_.ApplyPage(view_.volume, page));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<MappedRange> ranges, replica_.ApplyPage(view_.volume, page));
   context_.maps.SetCursorSource(view_.volume, source);
-  std::map<ObjectId, BlockSet> needed_blocks;
-  for (const ObjectRange& range : ranges) needed_blocks[range.object].Add(GetBlockRun(range));
-  for (const auto& [object, blocks] : needed_blocks) {
-    if (!context_.payload.HasPrefix(object, blocks)) context_.maps.AddPendingObject(object, blocks);
+  std::map<ObjectId, PendingObject> objects;
+  for (const auto& [chunk, range] : ranges) {
+    PendingObject& pending = objects.try_emplace(range.object, PendingObject{range.object}).first->second;
+    pending.blocks.Add(GetBlockRun(range));
+    pending.chunks.insert(chunk);
+  }
+  for (auto& [object, pending] : objects) {
+    if (!context_.payload.HasPrefix(object, pending.blocks)) context_.maps.AddPendingObject(std::move(pending));
   }
   metrics_.GetValue("site_staged_records_total") += page.changes.size();
   progress_.problem.clear();
   return context_.maps.status();
 }
 
+// The object may be pending for a cancelled release, or for another channel's.
+bool VolumeTransfer::IsNeeded(const PendingObject& pending) {
+  const std::vector<Version> snapshots = replica_.ListSnapshots(view_.volume);
+  for (const Version snapshot : std::views::reverse(snapshots)) {
+    const View view{view_.volume, snapshot};
+    if (!context_.follower.ContainsView(view)) continue;
+    for (const ChunkId& chunk : pending.chunks) {
+      if (replica_.IsObjectReadable(view, chunk, pending.object)) return true;
+    }
+  }
+  return false;
+}
+
 Task<Status> VolumeTransfer::PullObjects() {
   MapStore& maps = context_.maps;
+  const auto list_first_page = [&] { return maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize); };
   const auto list_next_page = [&](const std::vector<PendingObject>& page) {
     return maps.ListPendingObjects(view_.volume, page.back().object, kPendingPageSize);
   };
-  const std::vector<PendingObject> first_page = maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize);
   uint64_t pending_bytes = 0;
-  for (auto page = first_page; !page.empty(); page = list_next_page(page)) {
-    for (const PendingObject& pending : page) pending_bytes += pending.blocks.GetByteCount();
+  for (auto page = list_first_page(); !page.empty(); page = list_next_page(page)) {
+    for (const PendingObject& pending : page) {
+      if (IsNeeded(pending)) {
+        pending_bytes += pending.blocks.GetByteCount();
+      } else {
+        maps.RemovePendingObject(pending.object);
+      }
+    }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
   }
   progress_.total_bytes += pending_bytes;
@@ -168,14 +193,12 @@ Task<Status> VolumeTransfer::PullObjects() {
   if (pending_bytes > 0) ROWAN_CO_RETURN_IF_ERROR(co_await EvictObjects(pending_bytes + pending_bytes / 4));
 
   TaskGroup object_tasks;
-  for (auto page = first_page; !page.empty() && object_error_.ok(); page = list_next_page(page)) {
+  for (auto page = list_first_page(); !page.empty() && object_error_.ok(); page = list_next_page(page)) {
     for (const PendingObject& pending : page) {
       const uint32_t length = pending.blocks.GetByteCount();
       Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(length, kMinObjectCost));
       if (!object_error_.ok()) break;
-      if (context_.payload.HasSpaceFor(length) && replica_.IsObjectReferenced(pending.object)) {
-        co_await context_.rate_limiter.Acquire(length);
-      }
+      if (context_.payload.HasSpaceFor(length)) co_await context_.rate_limiter.Acquire(length);
       object_tasks.Spawn(RunObjectTask(pending, std::move(permit)));
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());

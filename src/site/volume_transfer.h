@@ -49,6 +49,7 @@ class VolumeTransfer {
   Task<Result<DifferencePage>> ReadPage(const Address& peer, CursorSource source, const ReadDifferenceRequest& request);
   Status ApplyPage(const DifferencePage& page, CursorSource source);
 
+  bool IsNeeded(const PendingObject& pending);
   Task<Status> PullObjects();
   // Deletes objects that only earlier snapshots name, until `byte_count` more bytes fit or none is left.
   Task<Status> EvictObjects(uint64_t byte_count);

@@ -1,5 +1,7 @@
 #include "volume/snapshot_replica.h"
 
+#include <algorithm>
+
 #include "volume/difference.h"
 #include "volume/map_reader.h"
 #include "volume/replica_volume.h"
@@ -9,7 +11,7 @@ namespace volume {
 namespace {
 
 // Appends the payload ranges of `chunk` that `base` does not map at the same offsets.
-void AppendNewRanges(VolumeId volume, Chunk chunk, const Chunk* base, std::vector<ObjectRange>& ranges) {
+void AppendNewRanges(VolumeId volume, ChunkId id, Chunk chunk, const Chunk* base, std::vector<MappedRange>& ranges) {
   for (const ChunkExtent& old : base != nullptr ? std::span(base->extents) : std::span<const ChunkExtent>()) {
     Chunk unchanged;
     for (const ChunkExtent& extent : chunk.FindExtents(old.offset, old.GetEndOffset())) {
@@ -20,15 +22,7 @@ void AppendNewRanges(VolumeId volume, Chunk chunk, const Chunk* base, std::vecto
     }
     for (const ChunkExtent& part : unchanged.extents) chunk.RemoveRange(part.offset, part.GetEndOffset(), [](auto&) {});
   }
-  for (const ChunkExtent& extent : chunk.extents) {
-    const ObjectRange range = extent.GetSource(volume);
-    if (!ranges.empty() && ranges.back().object == range.object &&
-        ranges.back().offset + ranges.back().length == range.offset) {
-      ranges.back().length += range.length;
-    } else {
-      ranges.push_back(range);
-    }
-  }
+  for (const ChunkExtent& extent : chunk.extents) ranges.push_back({id, extent.GetSource(volume)});
 }
 
 class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserver {
@@ -92,18 +86,18 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     return volume != nullptr ? volume->header.partial : std::nullopt;
   }
 
-  Result<std::vector<ObjectRange>> ApplyPage(VolumeId id, const DifferencePage& page) override {
+  Result<std::vector<MappedRange>> ApplyPage(VolumeId id, const DifferencePage& page) override {
     if (!GetPartialSnapshot(id)) return MakeError(ErrorCode::kConflict, "volume {} has no partial snapshot", id);
     ROWAN_ASSIGN_OR_RETURN(std::vector<DecodedChange> changes, DecodeChanges(page));
     ReplicaVolume& volume = *FindVolume(id);
     PartialSnapshot& partial = *volume.header.partial;
     const Version local_base = volume.FindLocalSnapshot(partial.base).value_or(Version());
-    std::vector<ObjectRange> ranges;
+    std::vector<MappedRange> ranges;
     for (DecodedChange& change : changes) {
       if (const auto* chunk = std::get_if<Chunk>(&change.record); chunk != nullptr && !change.is_deletion) {
         const Chunk* base =
             local_base ? volume.map.Find<Chunk>(local_base, change.key.inode, change.key.index) : nullptr;
-        AppendNewRanges(id, *chunk, base, ranges);
+        AppendNewRanges(id, {change.key.inode, change.key.index}, *chunk, base, ranges);
       }
       volume.ApplyChange(change);
     }
@@ -191,6 +185,20 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     cache_.Trim();
     ReplicaVolume* volume = FindVolume(object.volume);
     return volume != nullptr && volume->map.objects().Load(object).exists();
+  }
+
+  bool IsObjectReadable(const View& view, const ChunkId& id, const ObjectId& object) override {
+    cache_.Trim();
+    if (!HasSnapshot(view)) return false;
+    ReplicaVolume& volume = *FindVolume(view.volume);
+    const Version local_snapshot = *volume.FindLocalSnapshot(view.snapshot);
+    const Inode* inode = volume.map.Find<Inode>(local_snapshot, id.inode);
+    const Chunk* chunk = volume.map.Find<Chunk>(local_snapshot, id.inode, id.index);
+    return inode != nullptr && chunk != nullptr && inode->attributes.link_count > 0 &&
+           !inode->IsChunkRemoved(id.index, *chunk) &&
+           std::ranges::any_of(chunk->extents, [&](const ChunkExtent& extent) {
+             return extent.GetSource(view.volume).object == object;
+           });
   }
 
   std::vector<ObjectId> ListSupersededObjects(VolumeId id, SupersededObjectScan& scan) override {

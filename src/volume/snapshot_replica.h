@@ -25,6 +25,18 @@ struct PartialSnapshot {
   bool has_last_page = false;
 };
 
+struct ChunkId {
+  InodeId inode;
+  uint64_t index = 0;
+
+  auto operator<=>(const ChunkId&) const = default;
+};
+
+struct MappedRange {
+  ChunkId chunk;
+  ObjectRange range;
+};
+
 // The state of a sequence of ListSupersededObjects calls.
 struct SupersededObjectScan {
   std::string next_key;
@@ -53,7 +65,7 @@ class SnapshotReplica {
   // Returns the payload ranges that the page's records name and the same records of `base` do not. Applying a page
   // again returns the same ranges, so the difference may be restarted from an empty cursor, at any source.
   // A malformed page is kInvalidArgument and has no effect.
-  virtual Result<std::vector<ObjectRange>> ApplyPage(VolumeId volume, const DifferencePage& page) = 0;
+  virtual Result<std::vector<MappedRange>> ApplyPage(VolumeId volume, const DifferencePage& page) = 0;
   // kConflict unless the page that was applied last had an empty `next_cursor`.
   virtual Status FinishSnapshot(VolumeId volume) = 0;
   virtual void AbortSnapshot(VolumeId volume) = 0;
@@ -74,6 +86,9 @@ class SnapshotReplica {
 
   // True if a complete, partial or not yet reclaimed snapshot names `object`.
   virtual bool IsObjectReferenced(const ObjectId& object) = 0;
+  // Whether a read of the complete snapshot `view` can reach `object` through `chunk`. A snapshot also has the chunks
+  // of files that were unlinked or truncated shortly before it.
+  virtual bool IsObjectReadable(const View& view, const ChunkId& chunk, const ObjectId& object) = 0;
   // The next objects that only earlier snapshots name, not the one that was staged last; oldest first. Each call does
   // bounded work.
   virtual std::vector<ObjectId> ListSupersededObjects(VolumeId volume, SupersededObjectScan& scan) = 0;

@@ -156,6 +156,15 @@ TEST_F(SiteTest, MostlyOverwrittenObjectIsStagedWithoutItsDeadBlocks) {
   EXPECT_EQ(cluster().GetMetric("site_store_reads_total"), 0);
 }
 
+TEST_F(SiteTest, FileThatIsUnlinkedJustBeforeThePublishIsNotStaged) {
+  StartCluster(2);
+  WriteFiles(3);
+  ASSERT_THAT(Run(writer().volume().Mutate(RemoveEntry{kRootInode, "file-1"})), IsOk());
+  content_.erase("file-1");
+  EXPECT_EQ(ExpectCurrentRelease("site-0", Publish()), 0);
+  EXPECT_EQ(GetStagedBytes("site-0"), 2 * kFileBytes);
+}
+
 TEST_F(SiteTest, StagingDoesNotHedgeReadsFromSlowStores) {
   StartCluster(3);
   WriteFiles(20);

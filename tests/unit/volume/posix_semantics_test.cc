@@ -9,8 +9,8 @@ namespace rowan {
 namespace {
 
 constexpr uint32_t kDirectoryMode = S_IFDIR | 0755;
-const std::string kAccessAcl(volume::kAccessAclName);
-const std::string kDefaultAcl(volume::kDefaultAclName);
+const std::string kAccessAcl(kAccessAclName);
+const std::string kDefaultAcl(kDefaultAclName);
 
 // From pairs of tag and permissions.
 std::string EncodeAcl(std::vector<std::pair<char, char>> entries) {

@@ -167,8 +167,7 @@ std::vector<ObjectRange> TestReplica::Stage(const DifferenceFunction& source, Ve
   std::vector<ObjectRange> ranges;
   for (std::string cursor; max_page_count > 0; --max_page_count) {
     const DifferencePage page = *source({kGroup, kVolume, base, target, cursor});
-    const std::vector<ObjectRange> page_ranges = *replica->ApplyPage(kVolume, page);
-    ranges.insert(ranges.end(), page_ranges.begin(), page_ranges.end());
+    for (const MappedRange& mapped : *replica->ApplyPage(kVolume, page)) ranges.push_back(mapped.range);
     cursor = page.next_cursor;
     if (cursor.empty()) {
       EXPECT_EQ(replica->FinishSnapshot(kVolume), Status());
