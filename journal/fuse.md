@@ -99,6 +99,20 @@ Only the last option was built.
 
 The walk runs only while a pin exists, and once per thread.
 
+Two ways to lose a pin silently remained, and each let a frame mix releases. SIGKILL of `release exec` orphaned the
+command's descendants: it is now two nested subreapers in different process groups, and the survivor kills the tree. And
+a restarted mount knew no pins, while the job's absolute paths worked again: pins are now saved with the boot id and the
+root's start time. Reasoned and rejected: carrying the release in an unused resource limit, which every descendant
+inherits, because one value cannot describe pins on several mounts and PAM resets it.
+
+## A killed mount must close its device
+
+The kernel ends a dead daemon's requests only when `/dev/fuse` is closed, which needs every thread to have exited. A thread
+that invalidates `releases/N` waits uninterruptibly for the directory's lock, which a lookup holds while it waits for the
+daemon. After SIGKILL neither could end. Such calls now run on a thread with its own descriptor table and a clone of the
+device, so the other threads' exit ends the requests that they had read. A lookup that had not been read yet still
+blocks, until its caller gets a fatal signal.
+
 ## NBD
 
 Negotiation and transmission are pure functions of bytes, so they are fuzzed without sockets. Each structured reply is

@@ -57,6 +57,10 @@ activated on a bare majority. With every site dead nothing is activated.
 | The same with one site just paused; 1 run | 2.9 s, the liveness timeout |
 | The same with the catalog's leader just killed; 1 run | 0.73 s |
 
+`release cancel` removes the releases that are not activated in one log entry, so it and an activation are ordered, and
+whichever comes second has no effect. Sites see a cancelled release as a retired one. Its number is not reused: a site may
+still report it as staged.
+
 ## Retirement
 
 | Option | Verdict |

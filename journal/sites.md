@@ -34,8 +34,10 @@ files spans pages, and would be fetched in pieces; the total would be unknown un
 before its parent had finished both. So a page records its objects as *pending*, in the same atomic write as its
 records. That one table gives resumption, the progress total, and the condition for announcing a release. All sites
 drain it in the same order, and a parent holds a child's request while the object is pending, so payload moves down the
-tree object by object. Maps do not: each level waits for its parent's complete map, which is why the first release of a
-million files takes 61 s at the leaves and 14 s at a root. Streaming a partial map is the next gain there.
+tree object by object. At first maps did not: each level waited for its parent's complete map, which is why the first
+release of a million files took 61 s at the leaves and 14 s at a root. A difference from the empty volume arrives in key
+order, so the records below a partial map's cursor are final, and a parent now serves them while it receives the rest.
+A difference between two snapshots has no such order, and still moves level by level.
 
 ## A staged copy is a prefix of its object (reasoned)
 
@@ -48,7 +50,21 @@ million files takes 61 s at the leaves and 14 s at a root. Streaming a partial m
 
 A prefix keeps the writer's block checksums from the gateway to the host's read, and whatever its length, it is either
 right or too short. The cost: a mostly overwritten object, as in a block volume with small random writes, is transferred
-nearly whole, which can exceed the 3x bound. That case has not been measured.
+nearly whole, which can exceed the 3x bound. Measured later, on a block volume whose 4 KiB blocks were each overwritten about
+five times in random order: the stores sent 6.45x, 6.56x and 6.23x the volume's size.
+
+So an object of which less than 80% of the prefix is named now becomes a *sparse copy*: a bitmap and the named blocks,
+stored as one object of the log. The blocks keep the writer's checksums inside it, which removes the objection to the
+second option: a copy that does not match its bitmap fails them. The same workload then gave 2.06x.
+
+## A snapshot has records that nobody can read (found by a test)
+
+A test cancelled a throttled publish, truncated its large file and published again, and the second publish staged the
+large file too. Truncation and unlinking only mark the inode; the chunks are deleted later, so a snapshot that follows at
+once still has them. Leaving those records out of the difference looked simplest, but is wrong: a later difference back
+to an older snapshot omits a chunk that is equal in both, and the site would read zeros. So the records are staged, and a
+pending object is dropped unless a planned snapshot can read it through one of the chunks that named it. The same test
+showed that the rate limiter kept the cancelled object's debt, which delayed the next release by a minute.
 
 ## Damage is handled by discarding (reasoned; tested in simulation)
 
@@ -56,8 +72,11 @@ Everything on a site can be staged again, so there is no repair of maps. A corru
 payload index was rebuilt, because nothing else lists which objects should be present. Staging skips objects that it
 has, so this costs the map transfer only; for that reason orphans are swept only after the plan is fully staged.
 
-A site that is too small skips what does not fit. I did not build eviction: such a site keeps its older releases' payload
-and reads the newest through. When space returns, a read that misses stages its object.
+A site that lacks space for a release first evicts the objects that only replaced records name, oldest first: an object
+qualifies when those records account for all its referenced bytes. That scan is proportional to the retained changes,
+whereas marking what the newest map names would read the whole map. Evicting by age alone would drop the unchanged files,
+which are the oldest and the most read. What still does not fit is read through. When space returns, a read that misses
+stages its object.
 
 ## Two hazards found by reading and testing
 
@@ -68,8 +87,9 @@ and reads the newest through. When space returns, a read that misses stages its 
   unchanged" is not a quorum read either. So a site says ESTALE only after a full plan that it requested after the
   host's request arrived, and otherwise makes the host fail over.
 
-## Comparing releases (reasoned)
+## Comparing releases
 
-`release diff` walks both trees through a gateway, so its time grows with the tree. The record difference would be
-proportional to the change, but an inode records only its most recent link, so it cannot name all paths of a changed
-file, and a renamed directory needs a walk anyway.
+The first `release diff` walked both trees, in 15 s for a million files. Building paths from the record difference alone
+fails for hard links, since an inode records only its latest link, and a renamed directory needs a walk anyway. So the
+difference now only prunes the walk: it yields the directories above each changed inode, and the walk enters no other
+directory that both sides share. A changed file whose recorded link is not its only one turns the pruning off.

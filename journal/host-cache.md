@@ -1,0 +1,24 @@
+# The host's disk cache
+
+The problem: a host that remounts or reboots loses the kernel's caches, and 6,000 of them would fetch the same unchanged
+textures again. A cache on disk must never be the source of a wrong byte, and must not slow the read that fills it.
+
+| Option | Verdict |
+|---|---|
+| The stores' object log | Reasoned: it flushes every batch, brings a RocksDB into each mount, and has no eviction order. |
+| One file per cached file | Reasoned: a creation and a directory update per small file, and partly read files need a map of valid ranges that survives a crash. |
+| Keyed by payload object, as at a site | Reasoned: a hit would still need the file's extents from a site, and compaction would end the entry. |
+| Segments with an index file, keyed by volume, inode, content version and offset (built) | The key is the one that already gives an unchanged file one inode across releases. |
+
+Nothing is synced, and there is no recovery. Each entry's checksum is seeded with the cluster id and the entry's key, so a
+torn write, a damaged index record and another cluster's state directory all give the same result: a miss.
+
+Entries are whatever ranges the kernel asked for, cut at 128 KiB. Aligned blocks would simplify the lookup, but would turn
+a cold 4 KiB read into a larger one. The reply does not wait for the write, a queue of 64 MiB drops what the disk cannot
+take, and the write bypasses the page cache, which has the same bytes already as pages of the mount.
+
+Eviction deletes the oldest of 32 segments. A hit in that segment copies the entry forward, so that a texture which every
+frame reads outlives any number of one-time reads.
+
+Names and attributes are not cached on disk. Measured with 2,000 files of 64 KiB: comparing the whole tree after a remount
+receives 0.12 MiB instead of 125 MiB.
