@@ -31,7 +31,8 @@ void CatalogReplica::SetServingTerm(Term term) {
   serving_term_ = term;
   // A channel changes rarely, so it is leased again at once.
   leases_ =
-      term ? std::make_shared<LeaseAuthority>(runtime(), LeaseOptions{.quiet_period = {}}, term != kFirstLeaderTerm)
+      term ? std::make_shared<LeaseAuthority>(runtime(), LeaseOptions{.quiet_period = {}},
+                                              term == kFirstLeaderTerm ? kLeaseTerm : group().GetPredecessorSilence())
            : nullptr;
   changed_->NotifyAll();
 }

@@ -11,11 +11,11 @@ constexpr Duration kRevocationRetention = 60s;
 
 }  // namespace
 
-LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, bool has_predecessor)
+LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence)
     : runtime_(runtime),
       options_(options),
       grantor_(runtime),
-      predecessor_expiry_time_(runtime.Now() + (has_predecessor ? kLeaseTerm : Duration::zero())),
+      predecessor_expiry_time_(runtime.Now() + kLeaseTerm - predecessor_silence),
       histories_(kHistorySlotCount) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {

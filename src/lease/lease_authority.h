@@ -23,8 +23,8 @@ class LeaseAuthority {
   // The keys that a change affects, judging by the applied state. It is called again after each wait.
   using KeyLister = std::function<std::vector<LeaseKey>()>;
 
-  // Create it when the term begins.
-  LeaseAuthority(Runtime& runtime, LeaseOptions options, bool has_predecessor = true);
+  // Create it when the term begins. Earlier leaders have granted and renewed nothing for `predecessor_silence`.
+  LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence = {});
 
   // For an answer that was just read from confirmed state.
   std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);

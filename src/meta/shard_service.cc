@@ -67,7 +67,9 @@ Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>>
 
 ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options)
     : term(shard.group().GetLeaderTerm()),
-      leases(std::make_shared<LeaseAuthority>(context.runtime, options.leases, term != kFirstLeaderTerm)),
+      leases(std::make_shared<LeaseAuthority>(
+          context.runtime, options.leases,
+          term == kFirstLeaderTerm ? kLeaseTerm : shard.group().GetPredecessorSilence())),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
       compactor(context, shard, payload, options),

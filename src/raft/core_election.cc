@@ -18,6 +18,11 @@ void RaftCore::ResetElectionTimer() {
   election_deadline_ = timeout + Duration(random_() % (timeout.count() / 2 + 1));
 }
 
+// The first tick may have come at once.
+Duration RaftCore::GetLeaderlessDuration() const {
+  return std::max<int64_t>(leaderless_tick_count_ - 1, 0) * GetTickInterval(config_.options);
+}
+
 void RaftCore::TickElection() {
   // A candidate's requests have not left until its write completes.
   if (!campaign_ || campaign_->is_pre_vote || !is_writing_) silence_ += GetTickInterval(config_.options);
@@ -93,7 +98,9 @@ void RaftCore::Handle(const RaftMessage& message, const VoteRequest& request) {
   }
   state_.vote = message.sender.node;
   ResetElectionTimer();
-  SendAfterWrite(message.sender, VoteResponse{.is_granted = true, .restart_epoch = restart_epoch_});
+  SendAfterWrite(message.sender, VoteResponse{.is_granted = true,
+                                              .restart_epoch = restart_epoch_,
+                                              .leaderless_duration = GetLeaderlessDuration()});
 }
 
 void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) {
@@ -115,6 +122,7 @@ void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) 
       election_deadline_ = std::min(election_deadline_, silence_ + delay);
       return;
     }
+    campaign_->leaderless_duration = std::min(campaign_->leaderless_duration, response.leaderless_duration);
   }
   campaign_->votes.insert(voter);
   CountVotes();

@@ -12,6 +12,8 @@ constexpr uint64_t kMaxCommandBytes = kMaxMessageBytes - 4 * kMiB;
 
 void RaftCore::BecomeLeader() {
   replicator_.emplace(config_.options, log_, config_.self.node, campaign_->restart_epochs);
+  predecessor_silence_ = std::min(campaign_->leaderless_duration, GetLeaderlessDuration());
+  leaderless_tick_count_ = 0;
   campaign_.reset();
   leader_ = config_.self;
   failed_election_count_ = 0;

@@ -44,6 +44,7 @@ class GroupRunner : public RaftGroup {
   Status GetStorageStatus() const override;
   bool IsSpaceLow() const override { return host_.reserve.is_space_low(); }
   Term GetLeaderTerm() const override;
+  Duration GetPredecessorSilence() const override { return core_->predecessor_silence(); }
   WaitQueue& leadership_changed() override { return leadership_changed_; }
   Status MakeNotLeaderError() const override;
   Task<Result<std::any>> Propose(Buffer command) override;

@@ -55,6 +55,7 @@ void RaftCore::Tick() {
   if (recovery_) recovery_->Tick(elapsed);
   UpdateRecovery();
   SendRecoveryRequests();
+  leaderless_tick_count_ = is_leader() ? 0 : leaderless_tick_count_ + 1;
   is_leader() ? TickLeader() : TickElection();
   CompactLog();
 }
@@ -64,6 +65,7 @@ void RaftCore::Receive(RaftMessage message) {
   const auto* vote_request = std::get_if<VoteRequest>(&message.body);
   const bool is_inquiry =
       std::holds_alternative<RecoveryRequest>(message.body) || (vote_request && vote_request->is_pre_vote);
+  if (std::holds_alternative<AppendRequest>(message.body)) leaderless_tick_count_ = 0;
   if (message.term > state_.term && !is_inquiry) AdoptTerm(message.term);
   std::visit([&](auto& body) { Handle(message, body); }, message.body);
 }

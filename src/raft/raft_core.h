@@ -72,6 +72,8 @@ class RaftCore {
   Replicator& replicator() { return *replicator_; }
 
   bool is_leader() const { return replicator_.has_value(); }
+  // As RaftGroup::GetPredecessorSilence.
+  Duration predecessor_silence() const { return predecessor_silence_; }
   Term term() const { return state_.term; }
   // Empty if unknown.
   const GroupMember& leader() const { return leader_; }
@@ -87,6 +89,8 @@ class RaftCore {
     std::set<NodeId> votes;
     // From the pre-votes. A vote counts only if no restart has changed the voter's epoch since.
     std::map<NodeId, uint64_t> restart_epochs;
+    // The least that a voter has reported.
+    Duration leaderless_duration = Duration::max();
   };
 
   void Send(const GroupMember& receiver, RaftMessage::Body body);
@@ -103,6 +107,7 @@ class RaftCore {
 
   void TickElection();
   void ResetElectionTimer();
+  Duration GetLeaderlessDuration() const;
   void CampaignIfDue();
   void StartPreVote(bool is_transfer);
   void SendVoteRequests();
@@ -155,6 +160,9 @@ class RaftCore {
 
   GroupMember leader_;
   Duration silence_{};
+  // Since this member last led or received a leader's message, or since it started.
+  int64_t leaderless_tick_count_ = 0;
+  Duration predecessor_silence_{};
   Duration election_deadline_{};
   std::optional<Campaign> campaign_;
   unsigned failed_election_count_ = 0;

@@ -29,6 +29,9 @@ class RaftGroup {
 
   // The current term if this member leads and has applied an entry of that term; otherwise Term().
   virtual Term GetLeaderTerm() const = 0;
+  // While this member leads: every confirmation that an earlier leader obtained began at least this long before the
+  // election. It is the shortest time for which a voter had heard no leader, and any two quorums share a member.
+  virtual Duration GetPredecessorSilence() const = 0;
   // Notified when GetLeaderTerm() changes, before any state machine replacement.
   virtual WaitQueue& leadership_changed() = 0;
   // kNotLeader with the leader's address, if known.

@@ -61,6 +61,8 @@ struct VoteResponse {
   bool is_granted = false;
   // As in AppendResponse.
   uint64_t restart_epoch = 0;
+  // Of a granted vote: for at least this long, the voter has neither led nor answered a leader.
+  Duration leaderless_duration{};
 };
 
 // Without entries, it is a heartbeat.
