@@ -14,7 +14,7 @@
 #include "raft/raft_host.h"
 #include "raft/segmented_log.h"
 #include "raft/snapshot_transfer.h"
-#include "raft/space_reserve.h"
+#include "runtime/space_reserve.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {

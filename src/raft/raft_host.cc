@@ -45,7 +45,7 @@ struct RaftHost::State {
 RaftHost::RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self,
                    RaftOptions options, WitnessLister list_witnesses)
     : state_(new State{{runtime, rpc_client, std::move(self), options, std::move(list_witnesses),
-                        SpaceReserve(runtime, options.reserve_bytes)}}) {
+                        SpaceReserve(runtime, "raft", options.reserve_bytes)}}) {
   rpc_server.Register<RaftMessage>(state_.get(), &State::HandleMessage);
   rpc_server.Register<SnapshotChunkRequest>(state_.get(), &State::HandleSnapshotChunk);
   state_->tasks.Spawn(state_->RunTicks());

@@ -1,5 +1,6 @@
 #include "store/store_server.h"
 
+#include "runtime/space_reserve.h"
 #include "store/garbage_sweeper.h"
 #include "store/replicator.h"
 #include "store/scrubber.h"
@@ -7,6 +8,9 @@
 namespace rowan {
 namespace {
 
+constexpr char kLogDirectory[] = "objects";
+// Opening the index writes a few small files, and a store must serve reads even if another program has filled its disk.
+constexpr uint64_t kReserveBytes = 512 * kKiB;
 // How long a put waits for this store to learn its epoch.
 constexpr Duration kTopologyTimeout = 1s;
 
@@ -178,6 +182,8 @@ struct StoreServer::State {
   StoreOptions options;
   std::unique_ptr<ObjectLog> log;
   std::optional<StoreService> service;
+  SpaceReserve reserve{context.runtime, kLogDirectory, kReserveBytes};
+  TaskGroup tasks;
 };
 
 StoreServer::StoreServer(NodeContext context, StoreOptions options) : state_(new State{context, options}) {
@@ -188,7 +194,14 @@ StoreServer::~StoreServer() = default;
 
 Task<Status> StoreServer::Start() {
   State& state = *state_;
-  ROWAN_CO_ASSIGN_OR_RETURN(state.log, co_await ObjectLog::Open(state.context.runtime, "objects", state.options.log));
+  Result<std::unique_ptr<ObjectLog>> log =
+      co_await ObjectLog::Open(state.context.runtime, kLogDirectory, state.options.log);
+  if (log.code() == ErrorCode::kNoSpace) {
+    co_await state.reserve.Release();
+    log = co_await ObjectLog::Open(state.context.runtime, kLogDirectory, state.options.log);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(state.log, std::move(log));
+  state.tasks.Spawn(state.reserve.Maintain());
   co_return co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start();
 }
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 from harness import wait_until
@@ -42,12 +43,12 @@ def test_write_back_data_survives_once_it_is_synced(cluster):
     files = {}
     for role in ("gateway", "store", "meta"):
         files[role] = content = generate_data(role, 16 * MIB)
-        with open(mount.path / role, "wb", buffering=0) as file:
-            file.write(content[:MIB])
-            for offset in range(MIB, len(content), 65536):
-                file.write(content[offset:offset + 65536])
-            restart_nodes(cluster, *cluster.list_nodes(role))
-            os.fsync(file.fileno())
+        # In a process of its own: if this one had the file open, starting a node would wait for a flush of it.
+        writer = subprocess.Popen(["dd", f"of={mount.path / role}", "bs=64K", "conv=fsync"], stdin=subprocess.PIPE)
+        writer.stdin.write(content)
+        restart_nodes(cluster, *cluster.list_nodes(role))
+        writer.stdin.close()
+        assert writer.wait(TIMEOUT) == 0
         mount.stop(signal.SIGKILL)
         clear_caches(cluster)
         mount.start()

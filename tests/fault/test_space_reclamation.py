@@ -194,6 +194,7 @@ def test_file_systems_that_another_program_fills(cluster, mount_tmpfs, role):
     cluster.run("volume", "create", "files")
     directory = cluster.mount("files", *WAIT_FOREVER).path
     files = write_files(directory, 24)
+    wait_until(lambda: all(any(path.glob("*/reserve")) for path in data_directories), "the nodes have reserves")
     for data_directory in data_directories:
         fill_file_system(data_directory)
     with pytest.raises(OSError) as error:

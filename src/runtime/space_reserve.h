@@ -1,4 +1,4 @@
-// A file of zeros that is deleted when the disk fills, so that the log and the checkpoints of deletions still fit.
+// A file of zeros that is deleted when the disk fills, so that the node can still start, and record deletions.
 #pragma once
 
 #include "runtime/disk.h"
@@ -8,7 +8,12 @@ namespace rowan {
 
 class SpaceReserve {
  public:
-  SpaceReserve(Runtime& runtime, uint64_t reserve_bytes) : runtime_(runtime), reserve_bytes_(reserve_bytes) {}
+  // The file is `directory`/reserve.
+  SpaceReserve(Runtime& runtime, const std::string& directory, uint64_t reserve_bytes)
+      : runtime_(runtime),
+        path_(directory + "/reserve"),
+        release_count_(runtime.metrics().GetValue(directory + "_full_disk_errors_total")),
+        reserve_bytes_(reserve_bytes) {}
 
   // Never completes. Watches the free space, and creates the file whenever there is room for it.
   Task<> Maintain();
@@ -22,6 +27,8 @@ class SpaceReserve {
   Task<Status> Allocate();
 
   Runtime& runtime_;
+  const std::string path_;
+  uint64_t& release_count_;
   const uint64_t reserve_bytes_;
   bool is_allocated_ = false;
   bool is_space_low_ = false;

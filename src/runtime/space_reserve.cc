@@ -1,4 +1,4 @@
-#include "raft/space_reserve.h"
+#include "runtime/space_reserve.h"
 
 #include <algorithm>
 
@@ -7,7 +7,6 @@
 namespace rowan {
 namespace {
 
-constexpr char kReservePath[] = "raft/reserve";
 constexpr Duration kRefreshInterval = 2s;
 constexpr uint64_t kWriteBytes = 1 * kMiB;
 
@@ -17,7 +16,7 @@ Task<> SpaceReserve::Maintain() {
   while (true) {
     // Waiting first keeps the allocation out of a cluster's start.
     co_await runtime_.Sleep(kRefreshInterval);
-    if (const Status status = co_await Refresh(); !status.ok()) LogWarning("{}: {}", kReservePath, status);
+    if (const Status status = co_await Refresh(); !status.ok()) LogWarning("{}: {}", path_, status);
   }
 }
 
@@ -33,7 +32,7 @@ Task<Status> SpaceReserve::Refresh() {
 
 Task<Status> SpaceReserve::Allocate() {
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                            co_await runtime_.disk().OpenFile(kReservePath, Disk::OpenMode::kCreateIfMissing));
+                            co_await runtime_.disk().OpenFile(path_, Disk::OpenMode::kCreateIfMissing));
   const Buffer zeros = Buffer::AllocateZeroed(std::min(kWriteBytes, reserve_bytes_));
   for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += zeros.size()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, zeros, Durability::kBuffered));
@@ -42,11 +41,11 @@ Task<Status> SpaceReserve::Allocate() {
 }
 
 Task<> SpaceReserve::Release() {
-  ++runtime_.metrics().GetValue("raft_full_disk_errors_total");
-  if (!std::exchange(is_space_low_, true) || is_allocated_) LogWarning("the disk is full; deleting {}", kReservePath);
+  ++release_count_;
+  if (!std::exchange(is_space_low_, true) || is_allocated_) LogWarning("the disk is full; deleting {}", path_);
   is_allocated_ = false;
-  if (const Status status = co_await runtime_.disk().Remove(kReservePath); !status.ok()) {
-    LogWarning("{}: {}", kReservePath, status);
+  if (const Status status = co_await runtime_.disk().Remove(path_); !status.ok()) {
+    LogWarning("{}: {}", path_, status);
   }
 }
 
