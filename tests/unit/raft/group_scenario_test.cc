@@ -62,6 +62,21 @@ TEST_P(GroupScenarioTest, FailsOverAfterAPause) {
   ExpectRecovery();
 }
 
+TEST_P(GroupScenarioTest, PredecessorSilenceIsThatOfTheVoterThatHeardTheOldLeaderLast) {
+  group_.SetLoadEnabled(false);
+  RunFor(1s);
+  // Either follower may win: the one that has been isolated for long, or the one that heard the leader until its end.
+  group_.SetIsolated(1, true);
+  RunFor(3s);
+  group_.GetHost(0).Kill();
+  const TimePoint kill_time = group_.simulator().Now();
+  group_.SetIsolated(1, false);
+  ASSERT_TRUE(WaitForLeaderOtherThan(0, 3s));
+  const Duration silence = group_.GetGroup(*group_.FindLeader())->GetPredecessorSilence();
+  EXPECT_GE(silence, kSmallLogOptions.election_timeout / 2);
+  EXPECT_LE(silence, group_.simulator().Now() - kill_time + kSmallLogOptions.heartbeat_interval);
+}
+
 TEST_P(GroupScenarioTest, StallOfTheWholeMachineCausesNoElection) {
   const uint64_t election_count = group_.SumMetric("raft_elections_total");
   for (const size_t index : {0, 1, 2}) group_.GetHost(index).Pause(/*freezes_clock=*/false);

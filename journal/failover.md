@@ -1,0 +1,76 @@
+# Failover, and what real processes showed
+
+The fault tests in `tests/fault/` and `tools/measure_stalls.py` run what the simulator cannot: RocksDB, the kernel's FUSE
+and TCP, and real time. They found no wrong answer and no lost write. They found one stall above the target, and two
+failures on full disks. Current figures are in `docs/guarantees.md`.
+
+## Where a stall comes from
+
+| Failure | Who notices | Time |
+|---|---|---|
+| Store killed or paused | Nobody has to: a put needs 2 of 3, and a read asks a second store after 30 ms of silence | Not distinguishable from no fault (44-130 ms, which is disk flushes) |
+| Gateway killed | The client, by the connection reset | Likewise |
+| Gateway paused | The client, after 700 ms without a reply to a ping | 0.73 s |
+| Meta leader killed or paused | The followers, after 0.5-0.75 s; writes then wait for the old leader's leases | Below |
+
+## A new leader's wait for old leases
+
+At first a new leader waited one whole lease term (0.8 s) after its election. On idle 8-core virtual machines, with
+10,000 operations per second, reads then stalled for 0.54-0.82 s, and writes for 1.31-1.77 s in 66 pauses of the
+leader. One more run reached 2.18 s, above the target of 2 s. The long ones began with a late election. The stall then
+passes the 1.5 s timeout of a gateway's commit batch, and every waiting client sends its payload again through another
+gateway. (That explanation is reasoned from the election times in the logs; the 2.18 s run did not recur.)
+
+| Option | Result |
+|---|---|
+| A shorter election timeout | Reasoned: more false elections on a loaded machine, each of which costs a full stall. |
+| A shorter lease term | Reasoned: renewals from 6,400 hosts grow in proportion. |
+| Start the wait at the candidate's own last contact with the old leader | Wrong. The old leader may have renewed leases with the third member's acknowledgement while the candidate was cut off. |
+| Each vote reports how long the voter has heard no leader, and the wait starts at the latest contact of any voter | Chosen. A renewal needs a quorum round that began after the client's request, and that quorum shares a member with the voters. |
+
+Measured with both builds side by side on a heavily loaded machine, 8 pauses each: writes stalled for 1.39-1.48 s
+before, and 0.86-0.92 s after. Reads were unchanged. The time is counted in Raft ticks, less one, so a voter that was
+paused or restarted reports too little, which is safe. A planned transfer of leadership gains nothing, since its voters
+have just heard the leader: a meta server that takes its shards back 5 s after its return still delays writes by 0.8 s.
+`specs/read_leases.pml` models the full wait only; a unit test and the simulation cover the shorter one.
+
+## Overwriting a nearly full cluster
+
+With stores of 64 MiB that were 80% full, random overwrites got ENOSPC within 7 s. The simulated test passed, because
+its writer is slow in virtual time. Real writers outrun the 5 s grace period of dead objects, and the compactor, which
+runs every 10 s, had no space for its copies.
+
+| Step | 1 MiB writes | 64 KiB writes |
+|---|---|---|
+| Before | ENOSPC | ENOSPC |
+| A gateway that finds the stores full asks the shard to free space, and fails the write only if it cannot. The shard deletes without the grace period, and then compacts into the repair reserve. | Steady | ENOSPC in 2 of 4 runs |
+| Relocations get a reserve that repairs cannot use (93%, 95%, 98%) | Steady | Steady in 4 of 4 runs of 25 s (3.7 MiB/s from one thread), and with 16 KiB writes in 2 of 2 |
+
+The wrong guess was that the repair reserve would be free. A put succeeds with two copies when the third store is full,
+and anti-entropy then brings the third copy into that store's reserve.
+
+The urgent pass differs from the background one in two ways, both reasoned. It takes objects below the volume's mean
+utilization instead of below 0.8, since at 80% full all of them can be just above 0.8. And it chooses victims worth 2%
+of the volume and moves only their extents. A pass goes in file order, so without that bound it can fill the reserve with
+parts of many objects and empty none. The cost is one scan of the map per 2%, which is slow on a large volume; an index
+from objects to extents would remove it, at a cost to every write.
+
+Not chosen: telling the shards how full the stores are, so that they hurry by themselves. Heartbeats are a second late,
+and a small cluster fills faster than that.
+
+## A file system that another program fills
+
+A store that was restarted with 0 bytes free exited, because RocksDB writes a manifest when it opens. With three such
+stores, data was unreadable. Stores now keep 512 KiB in a reserve file, as meta servers already did with 16 MiB.
+
+A meta server creates its reserve 2 s after it starts. If the disk fills before that, its log cannot grow, and writes
+wait instead of failing with ENOSPC. This is left as it is.
+
+## Writing the tests
+
+- Gateways cache what they write, so a read-back proves nothing about the stores until the gateways have restarted.
+- Clients run with `--io-timeout 0`. An error is then always a defect, however slow the machine is.
+- A test must not start a process while it has a file open on a mount that cannot answer. The child closes its copy of
+  the descriptor, that waits for FLUSH, and the parent waits for the child's `exec`.
+- `ip netns exec` also makes a mount namespace, which hides a FUSE mount from the test. `nsenter --net` does not.
+- A partition moves a port to another bridge, so that packets vanish without an error.
