@@ -1,8 +1,8 @@
 # Failover, and what real processes showed
 
-The fault tests in `tests/fault/` and `tools/measure_stalls.py` run what the simulator cannot: RocksDB, the kernel's FUSE
-and TCP, and real time. They found no wrong answer and no lost write. They found one stall above the target, and two
-failures on full disks. Current figures are in `docs/guarantees.md`.
+The fault tests in `tests/fault/` and `tools/measure_stalls.py` run what the simulator cannot: RocksDB, the kernel's
+FUSE and TCP, and real time. They found no wrong answer and no lost write. They found one stall above the target, and
+two failures on full disks. Current figures are in `docs/guarantees.md`.
 
 ## Where a stall comes from
 
@@ -16,7 +16,7 @@ failures on full disks. Current figures are in `docs/guarantees.md`.
 ## A new leader's wait for old leases
 
 At first a new leader waited one whole lease term (0.8 s) after its election. On idle 8-core virtual machines, with
-10,000 operations per second, reads then stalled for 0.54-0.82 s, and writes for 1.31-1.77 s in 66 pauses of the
+10,000 operations per second, reads then stalled for 0.54-0.82 s, and writes for 1.31-1.77 s in 67 pauses of the
 leader. One more run reached 2.18 s, above the target of 2 s. The long ones began with a late election. The stall then
 passes the 1.5 s timeout of a gateway's commit batch, and every waiting client sends its payload again through another
 gateway. (That explanation is reasoned from the election times in the logs; the 2.18 s run did not recur.)
@@ -51,9 +51,9 @@ and anti-entropy then brings the third copy into that store's reserve.
 
 The urgent pass differs from the background one in two ways, both reasoned. It takes objects below the volume's mean
 utilization instead of below 0.8, since at 80% full all of them can be just above 0.8. And it chooses victims worth 2%
-of the volume and moves only their extents. A pass goes in file order, so without that bound it can fill the reserve with
-parts of many objects and empty none. The cost is one scan of the map per 2%, which is slow on a large volume; an index
-from objects to extents would remove it, at a cost to every write.
+of the volume and moves only their extents. A pass goes in file order, so without that bound it can fill the reserve
+with parts of many objects and empty none. The cost is one scan of the map per 2%, which is slow on a large volume; an
+index from objects to extents would remove it, at a cost to every write.
 
 Not chosen: telling the shards how full the stores are, so that they hurry by themselves. Heartbeats are a second late,
 and a small cluster fills faster than that.

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 from collections.abc import Callable
-from typing import Any
+from pathlib import Path
 
 from harness import Cluster, Recorder, wait_until
 
@@ -89,7 +89,7 @@ def measure_stalls(cluster: Cluster, arguments: argparse.Namespace) -> None:
         raise SystemExit("\n".join(["the history has violations:", *violations]))
 
 
-def write_files(cluster: Cluster, mebibyte_count: int) -> list[Any]:
+def write_files(cluster: Cluster, mebibyte_count: int) -> list[Path]:
     cluster.run("volume", "create", "files")
     directory = cluster.mount("files").path
     paths = [directory / f"file-{index}" for index in range(mebibyte_count)]
@@ -103,9 +103,9 @@ def measure_repair(cluster: Cluster, arguments: argparse.Namespace) -> None:
     cluster.kill_nodes("store-0")
     start_time = time.monotonic()
 
-    def count_groups_of_dead_store() -> Any:
+    def count_groups_of_dead_store() -> int:
         nodes = cluster.run_json("status")["nodes"]
-        return next(node["placement_group_count"] for node in nodes if node["name"] == "store-0")
+        return int(next(node["placement_group_count"] for node in nodes if node["name"] == "store-0"))
 
     def is_repaired() -> bool:
         return not count_groups_of_dead_store() and not cluster.run_json("status")["changing_placement_group_count"]

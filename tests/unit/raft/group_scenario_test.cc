@@ -69,12 +69,12 @@ TEST_P(GroupScenarioTest, PredecessorSilenceIsThatOfTheVoterThatHeardTheOldLeade
   group_.SetIsolated(1, true);
   RunFor(3s);
   group_.GetHost(0).Kill();
-  const TimePoint kill_time = group_.simulator().Now();
+  const TimePoint kill_time = group_.GetHost(2).runtime().Now();
   group_.SetIsolated(1, false);
   ASSERT_TRUE(WaitForLeaderOtherThan(0, 3s));
   const Duration silence = group_.GetGroup(*group_.FindLeader())->GetPredecessorSilence();
   EXPECT_GE(silence, kSmallLogOptions.election_timeout / 2);
-  EXPECT_LE(silence, group_.simulator().Now() - kill_time + kSmallLogOptions.heartbeat_interval);
+  EXPECT_LE(silence, group_.GetHost(2).runtime().Now() - kill_time + kSmallLogOptions.heartbeat_interval);
 }
 
 TEST_P(GroupScenarioTest, StallOfTheWholeMachineCausesNoElection) {
