@@ -31,6 +31,8 @@ def count_errors(report):
 
 
 def damage_copies(cluster, store_names):
+    # Checkpoints the indexes. A restart discards a damaged record after the last checkpoint as a torn write.
+    cluster.run("gc")
     for name in store_names:
         paths = [path for path in (cluster.get_node_directory(name) / "data/objects").rglob("*")
                  if path.is_file() and MARKER in path.read_bytes()]
