@@ -56,6 +56,12 @@ struct ShardLink {
   std::map<VolumeId, ObjectPacker> packers;
 };
 
+struct VolumeRoute {
+  ShardLink* link = nullptr;
+  // Decided together with the grant, because a volume that was just looked up need not be in the cache.
+  bool is_root_squashed = false;
+};
+
 }  // namespace
 
 struct GatewayServer::State {
@@ -67,16 +73,17 @@ struct GatewayServer::State {
         file_reader(context.runtime, payload, options.map_cache_bytes - options.map_cache_bytes / 4) {}
 
   // Checks the peer's grant, and finds the volume's shard.
-  Task<Result<ShardLink*>> Route(const PeerIdentity& peer, VolumeId volume_id, Access access) {
+  Task<Result<VolumeRoute>> Route(const PeerIdentity& peer, VolumeId volume_id, Access access) {
     if (const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id))
-      co_return GetLink(peer, *volume, access);
+      co_return GetRoute(peer, *volume, access);
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(volume_id));
-    co_return GetLink(peer, volume, access);
+    co_return GetRoute(peer, volume, access);
   }
 
-  Result<ShardLink*> GetLink(const PeerIdentity& peer, const VolumeInfo& volume, Access access) {
+  Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access) {
     ROWAN_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
-    return &links.try_emplace(volume.group, context, volume.group, options).first->second;
+    return VolumeRoute{&links.try_emplace(volume.group, context, volume.group, options).first->second,
+                       !volume.is_block && context.cluster.IsRootSquashed(peer, volume.name)};
   }
 
   // A block volume is read by the host that wrote it. A large write to a file is read through other gateways.
@@ -88,13 +95,6 @@ struct GatewayServer::State {
         .try_emplace(volume_id, context.runtime, payload, link.attachment, volume_id, max_cached_write_bytes,
                      options.packing)
         .first->second;
-  }
-
-  // Call it right after Route, which leaves the volume in the cache.
-  bool IsRootSquashed(const PeerIdentity& peer, VolumeId volume_id) {
-    if (peer.role != Role::kClient) return false;
-    const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id);
-    return volume == nullptr || (!volume->is_block && context.cluster.IsRootSquashed(peer, volume->name));
   }
 
   Task<Result<Empty>> CheckSquashedRead(ShardLink& link, QueryRequest request) {
@@ -118,17 +118,18 @@ struct GatewayServer::State {
   }
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.volume, Access::kRead));
-    co_return co_await link->attachment.GetGeneration();
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.volume, Access::kRead));
+    co_return co_await route.link->attachment.GetGeneration();
   }
 
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {
     const VolumeId volume = request.query.view.volume;
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
-    if (IsRootSquashed(peer, volume)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*link, request));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, volume, Access::kRead));
+    if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*route.link, request));
     ++query_count;
-    ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, ForgetIfMoved(volume, co_await link->validator.AnswerClient(
-                                                                                  answers, std::move(request))));
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        VersionedAnswer response,
+        ForgetIfMoved(volume, co_await route.link->validator.AnswerClient(answers, std::move(request))));
     if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
       usage->cluster_available_bytes = context.cluster.GetAvailableBytes();
     }
@@ -136,13 +137,14 @@ struct GatewayServer::State {
   }
 
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.view.volume, Access::kRead));
-    if (IsRootSquashed(peer, request.view.volume)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.view.volume, Access::kRead));
+    if (route.is_root_squashed) {
       const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
-      ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*link, query));
+      ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*route.link, query));
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response,
-                              ForgetIfMoved(request.view.volume, co_await file_reader.Read(link->validator, request)));
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        ReadResponse response,
+        ForgetIfMoved(request.view.volume, co_await file_reader.Read(route.link->validator, request)));
     ++read_count;
     read_bytes += response.data.size();
     co_return response;
@@ -152,25 +154,25 @@ struct GatewayServer::State {
     const VolumeId volume = request.mutation.volume;
     request.mutation.principal = GetPrincipal(peer);
     ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link,
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
                               co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
     Privilege& privilege = request.mutation.privilege;
-    if (IsRootSquashed(peer, volume) && privilege != Privilege::kNobody) privilege = Privilege::kAnyUserButRoot;
+    if (route.is_root_squashed && privilege != Privilege::kNobody) privilege = Privilege::kAnyUserButRoot;
     if (privilege > Privilege::kNobody) privilege = Privilege::kNobody;
     PackedData packed;
     if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
       // A generation of this gateway's previous process stays current until the next attachment fences it.
-      if (!link->attachment.generation()) {
-        const Status attached = (co_await link->attachment.GetGeneration()).status();
+      if (!route.link->attachment.generation()) {
+        const Status attached = (co_await route.link->attachment.GetGeneration()).status();
         if (!attached.ok() && attached.code != ErrorCode::kFenced) {
           co_return Status{ErrorCode::kUnavailable, attached.message};
         }
       }
       // Under another generation the payload stays empty: the shard can only deduplicate or refuse the write.
-      if (request.generation && request.generation == link->attachment.generation()) {
-        Result<PackedData> stored = co_await GetPacker(*link, volume).Store(std::move(request.data));
+      if (request.generation && request.generation == route.link->attachment.generation()) {
+        Result<PackedData> stored = co_await GetPacker(*route.link, volume).Store(std::move(request.data));
         if (stored.code() == ErrorCode::kNoSpace &&
-            (co_await link->attachment.ReclaimSpace()).code != ErrorCode::kNoSpace) {
+            (co_await route.link->attachment.ReclaimSpace()).code != ErrorCode::kNoSpace) {
           co_return MakeError(ErrorCode::kUnavailable, "the stores are full, and space is being freed");
         }
         ROWAN_CO_ASSIGN_OR_RETURN(packed, std::move(stored));
@@ -179,7 +181,7 @@ struct GatewayServer::State {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(
         MutationResult result,
-        ForgetIfMoved(volume, co_await link->attachment.Commit(request.generation, std::move(request.mutation))));
+        ForgetIfMoved(volume, co_await route.link->attachment.Commit(request.generation, std::move(request.mutation))));
     ++(packed.reservation ? write_count : mutation_count);
     written_bytes += packed.payload.range.length;
     co_return result;
@@ -192,13 +194,13 @@ struct GatewayServer::State {
       co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
                           kMaxHeldInodeCount);
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, volume, Access::kRead));
-    co_return ForgetIfMoved(volume, co_await link->attachment.RenewSession(std::move(request.report)));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, volume, Access::kRead));
+    co_return ForgetIfMoved(volume, co_await route.link->attachment.RenewSession(std::move(request.report)));
   }
 
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(ShardLink * link, co_await Route(peer, request.volume, Access::kRead));
-    co_return co_await link->validator.leases().HandleSync(request.sync);
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.volume, Access::kRead));
+    co_return co_await route.link->validator.leases().HandleSync(request.sync);
   }
 
   NodeContext context;
