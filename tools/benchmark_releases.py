@@ -88,7 +88,7 @@ def measure_publish(samples: Samples, file_count: int, site_count: int, run_coun
     with start_cluster("--sites", str(site_count)) as cluster:
         import_tree(cluster, file_count, 0)
         start_time = time.monotonic()
-        time_command(cluster, "release", "publish", "assets")
+        cluster.run("release", "publish", "assets", timeout=COMMAND_TIMEOUT)
         wait_until_staged(cluster)
         samples[f"First release of {file_count:,} files, s"].append(time.monotonic() - start_time)
         source = cluster.mount("assets").path
@@ -153,6 +153,13 @@ def measure_host(samples: Samples, run_count: int) -> None:
             return count_tcp_bytes("bytes_received", client.get_pid()) - initial_bytes
 
         measure_received_bytes()
+        for cache_size in ["0", "1G"] * run_count:
+            cold_client = cluster.mount_release("assets", "--disk-cache-size", cache_size, "--site", "site-0")
+            start_time = time.monotonic()
+            subprocess.run(["diff", "-r", tree, cold_client.path / "releases/1/assets"], check=True)
+            samples[f"Cold read of the whole tree, disk cache size {cache_size}, s"].append(
+                time.monotonic() - start_time)
+            cold_client.stop()
         source = cluster.mount("assets").path
         for _ in range(run_count):
             for path in change_files(source, file_count):

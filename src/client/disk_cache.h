@@ -24,6 +24,8 @@ struct ContentKey {
   VolumeId volume;
   InodeId inode;
   Version content_version;
+  // A cluster that was restored from a backup uses its versions again.
+  WallTime change_time{};
 
   auto operator<=>(const ContentKey&) const = default;
 };

@@ -7,9 +7,11 @@ import contextlib
 import errno
 import os
 import random
+import shutil
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -308,6 +310,43 @@ def test_site_is_removed_under_warm_hosts(cluster, fuse):
             show.publish()
         assert file.read() == show.make_content(1, "props/0")
     assert [site["name"] for site in show.list_sites(3)] == ["site-1", "site-2"]
+
+
+def test_floor_outlives_a_killed_mount_and_refuses_a_restored_cluster(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    cluster.run("release", "publish", "assets")
+    backup_directory = cluster.root / "backup"
+    cluster.stop()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, backup_directory], check=True)
+    cluster.start()
+    cluster.run("release", "publish", "assets")
+    client = cluster.mount_release("assets", "--io-timeout", 5)
+    wait_until(lambda: os.path.lexists(client.path / "current"), "the host resolves")
+    assert os.readlink(client.path / "current") == "releases/2"
+    client.stop(signal.SIGKILL)
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
+    backup_directory.rename(cluster.directory)
+    cluster.start()
+    assert os.readlink(cluster.mount_release("assets").path / "current") == "releases/1"
+    client.start()
+    with pytest.raises(OSError) as raised:
+        os.readlink(client.path / "current")
+    assert raised.value.errno == errno.EIO
+
+
+def test_site_that_is_smaller_than_a_release_serves_all_of_it(create_cluster, fuse):
+    cluster = create_cluster("--set", "site.capacity=64M")
+    cluster.run("volume", "create", "assets")
+    source = cluster.mount("assets").path
+    contents = [random.randbytes(80 * 2**20) for _ in range(2)]
+    for content in contents:
+        (source / "large").write_bytes(content)
+        cluster.run("release", "publish", "assets")
+    root = cluster.mount_release("assets", "--site", "site-2", "--no-failover").path
+    for number, content in enumerate(contents, start=1):
+        is_equal = (root / f"releases/{number}/assets/large").read_bytes() == content
+        assert is_equal, number
 
 
 def test_rollback_and_hold_keep_numbers_increasing(cluster, fuse):
