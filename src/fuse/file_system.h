@@ -34,6 +34,7 @@ class FileSystem {
   virtual Task<Result<BufferList>> ReadRange(fuse_ino_t /*node*/, const InodeLocation& location, ByteRange range) {
     return location.reader->Read(location.inode, range);
   }
+  virtual Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
   virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
 
@@ -73,7 +74,6 @@ class FileSystem {
   Runtime& runtime() const { return session_.runtime(); }
 
  private:
-  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
   Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file);

@@ -121,6 +121,12 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int
   co_return handle.Reply(request, entry_attributes);
 }
 
+Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
+  // Only a direct read has a lock owner.
+  if (const auto open_file = file.lock_owner == 0 ? FindOpenFile(node) : nullptr) open_file->MarkPageCached();
+  return FileSystem::Read(request, node, size, offset, file);
+}
+
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
                                    fuse_file_info file) {
   const size_t size = data.size();
@@ -220,8 +226,14 @@ Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_
 Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
                                          bool waits) {
   const auto open_file = FindOpenFile(node);
+  // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
+  // holder's changes are in the mapping once a lock is granted.
+  if (lock.type != LockType::kExclusive && open_file->is_page_cached()) co_await session().InvalidateContent(node);
   while (true) {
     const Status status = co_await open_file->SetLock(lock, handle);
+    if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
+      co_await session().InvalidateContent(node);
+    }
     if (status.ok()) co_return ReplySuccess(request);
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
     ROWAN_CO_RETURN_IF_ERROR(

@@ -1,5 +1,6 @@
 // A live volume. A FUSE node id is the inode id. Neither the kernel nor this class caches names, attributes or data, so
-// every answer is a fresh read (I5); only mmap and splice go through the page cache, which each open empties.
+// every answer is a fresh read (I5); only mmap and splice go through the page cache, which each open and each lock
+// operation empties.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -57,6 +58,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> OpenExisting(fuse_req_t request, InodeId inode, int flags, std::optional<Attributes> entry_attributes);
+  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
   Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,

@@ -31,6 +31,10 @@ class OpenFile {
   // Drains, and returns the error of any write that was acknowledged early.
   Task<Status> Flush();
 
+  void MarkPageCached() { is_page_cached_ = true; }
+  // Whether the kernel may have pages of the file, as for a mapping.
+  bool is_page_cached() const { return is_page_cached_; }
+
   // kWouldBlock on a conflict.
   Task<Status> SetLock(FileLock lock, uint64_t handle);
   Task<Result<FileLock>> TestLock(FileLock lock);
@@ -54,6 +58,7 @@ class OpenFile {
   size_t handle_count_ = 0;
   size_t writable_handle_count_ = 0;
   bool is_unfinished_ = false;
+  bool is_page_cached_ = false;
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};
 
