@@ -40,7 +40,7 @@ Also rejected, by reasoning:
 
 OPEN needs no server either, unless it truncates. FSYNC is answered with ENOSYS without write-back. A `direct_io` write
 sends no GETXATTR for `security.capability` (measured: two writes, two requests), but then the kernel does not clear
-setuid bits, so the mount does it in a second commit before `write` returns.
+setuid bits, so the mount asks the write's own commit to do it.
 
 pjdfstest passes as root on a live mount: 238 files, 8,798 checks.
 

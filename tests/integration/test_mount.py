@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -10,6 +11,7 @@ import random
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 import time
 
@@ -287,3 +289,56 @@ def test_mount_of_a_killed_process_is_replaced(cluster):
     stop_process(client.get_pid())
     client.start()
     assert (client.path / "file").read_text() == "saved"
+
+
+@pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
+def test_locks_make_shared_mappings_coherent(mounts, lock_function):
+    (mounts[0] / "counter").write_bytes(bytes(4096))
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(open(mount / "counter", "r+b")) for mount in mounts]
+        mappings = [stack.enter_context(mmap.mmap(file.fileno(), 0)) for file in files]
+        for count in range(10):
+            file, mapping = files[count % 2], mappings[count % 2]
+            lock_function(file, fcntl.LOCK_EX)
+            assert mapping[0] == count
+            mapping[0] += 1
+            lock_function(file, fcntl.LOCK_UN)
+
+
+def test_directory_offsets_stay_valid_across_changes_and_mounts(mounts):
+    library = ctypes.CDLL(None)
+
+    def list_from(directory, offset):
+        """Returns each name with the offset of the entry after it."""
+        descriptor, buffer, entries = os.open(directory, os.O_RDONLY), ctypes.create_string_buffer(1024), []
+        os.lseek(descriptor, offset, os.SEEK_SET)
+        while (size := library.getdents64(descriptor, buffer, len(buffer))) > 0:
+            records = buffer.raw[:size]
+            while records:
+                _, next_offset, length = struct.unpack_from("QqH", records)
+                entries.append((records[19:length].split(b"\0")[0].decode(), next_offset))
+                records = records[length:]
+        os.close(descriptor)
+        return entries
+
+    for index in range(100):
+        os.mknod(mounts[0] / str(index))
+    entries = list_from(mounts[0], 0)
+    assert len(entries) == 102
+    for name, _ in entries[30:60]:
+        os.unlink(mounts[0] / name)
+    assert list_from(mounts[1], entries[45][1]) == entries[60:]
+
+
+def test_write_back_mapping_survives_a_lookup(cluster):
+    client = cluster.mount("shots", "--write-back")
+    script = """import mmap, os, sys
+file = open(sys.argv[1], "w+b", 0)
+file.truncate(8192)
+mapping = mmap.mmap(file.fileno(), 8192)
+for _ in range(20):
+    file.truncate(0)
+    os.pwrite(file.fileno(), b"x" * 8192, 0)
+    os.close(os.open(sys.argv[1], os.O_PATH))
+    assert mapping[8191] == ord("x")"""
+    assert start_python(script, client.path / "file").wait(120) == 0

@@ -44,6 +44,43 @@ TEST_F(PosixSemanticsTest, NamesAreAnyBytesExceptSlashAndNul) {
   EXPECT_EQ(Ask(LookupQuery{kRootInode, name})->inode, inode);
 }
 
+TEST_F(PosixSemanticsTest, DataChangesClearPrivilegeBitsInTheirOwnCommit) {
+  const std::vector<Operation> changes{
+      WriteData{.inode = file_, .payload = MakePayload(100), .clears_privilege_bits = true},
+      AllocateRange{.inode = file_, .range = {0, 10}, .punches_hole = true, .clears_privilege_bits = true},
+      CopyRange{file_, {10, 10}, file_, 50, /*clears_privilege_bits=*/true},
+      SetAttributes{.inode = file_, .size = 5, .clears_privilege_bits = true}};
+  for (const Operation& change : changes) {
+    ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 06777}).ok());
+    EXPECT_EQ(Mutate(change)->attributes->mode, S_IFREG | 0777);
+  }
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 06666}).ok());
+  Write(file_, 0, 1);
+  EXPECT_EQ(GetAttributes(file_).mode, S_IFREG | 06666);
+  EXPECT_EQ(Mutate(changes.back())->attributes->mode, S_IFREG | 02666);
+}
+
+TEST_F(PosixSemanticsTest, SquashedHostCannotMakeOrKeepAProgramOfRoot) {
+  const auto mutate_squashed = [&](Operation operation) {
+    Mutation mutation = MakeMutation(std::move(operation));
+    mutation.privilege = Privilege::kAnyUserButRoot;
+    return Commit(std::move(mutation));
+  };
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = directory_, .mode = 02777}).ok());
+  const Attributes created = *mutate_squashed(CreateInode{directory_, "program", S_IFREG | 06755})->attributes;
+  EXPECT_EQ(created.user_id, kNobodyId);
+  EXPECT_EQ(created.group_id, 0);
+  EXPECT_EQ(created.mode, S_IFREG | 04755);
+  EXPECT_EQ(mutate_squashed(SetAttributes{.inode = created.inode, .mode = 02755})->attributes->mode, S_IFREG | 0755);
+  EXPECT_EQ(mutate_squashed(SetAttributes{.inode = created.inode, .user_id = 0}).code(), ErrorCode::kNotPermitted);
+
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 0660}).ok());
+  EXPECT_EQ(mutate_squashed(CopyRange{file_, {0, 1}, created.inode}).code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(mutate_squashed(WriteData{file_, 0, false, MakePayload(1)}).code(), ErrorCode::kPermissionDenied);
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 04777}).ok());
+  EXPECT_EQ(mutate_squashed(WriteData{file_, 0, false, MakePayload(1)})->attributes->mode, S_IFREG | 0777);
+}
+
 TEST_F(PosixSemanticsTest, NamespaceErrorsAreThoseOfLinux) {
   const InodeId child = Create("child", kDirectoryMode, directory_);
   Create("leaf", S_IFREG, child);
