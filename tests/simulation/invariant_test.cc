@@ -226,7 +226,10 @@ TEST_F(InvariantTest, I5NewLeaderWaitsOutTheLeasesOfItsPredecessor) {
   const std::string leader = cluster_->FindLeader(volume_.group);
   AcquireLease(reader, file);
   GetHost(leader).Kill();
+  // The reader cannot learn of the new leader, so only the end of its term ends its lease.
+  cluster_->SetPartitioned({reader.host().name()}, true);
   ASSERT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
+  cluster_->SetPartitioned({reader.host().name()}, false);
   EXPECT_THAT(Read(reader, file), IsOkAndHolds(2));
 }
 

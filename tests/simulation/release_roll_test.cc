@@ -151,19 +151,21 @@ TEST_F(ReleaseRollTest, PinnedJobOutlivesRetentionCollectionAndTheRemovalOfItsSi
   EXPECT_TRUE(cluster_->WaitUntil([&] { return Run(host.channel().ListReleases())->size() == 1; }));
 }
 
-// Each small record is padded, so the log is full long before its live bytes reach the limit.
+// Padding fills the log before its live bytes reach the limit. How far depends on the size of the objects.
 TEST_F(ReleaseRollTest, SiteThatIsFilledWithSmallObjectsKeepsStaging) {
-  StartReleases({.site_count = 1, .configure = [](NodeConfig& config) {
-                   config.site.capacity_bytes = 128 * kKiB;
-                   config.site.staging_window_bytes = 4 * kKiB;
-                 }});
-  SimulatedClient& writer = MountVolume();
-  for (int index = 0; index < 100; ++index) {
-    const InodeId file = *Run(writer.CreateFile(std::to_string(index)));
-    ASSERT_THAT(Run(writer.WritePattern(file, {0, 2400}, 1)), IsOk());
-    ASSERT_THAT(Run(writer.volume().Mutate(CloseFile{file})), IsOk());
+  for (const uint64_t object_size : {304, 2400, 5000, 12000, 24000}) {
+    StartCluster({.site_count = 1, .configure = [](NodeConfig& config) {
+                    config.site.capacity_bytes = 128 * kKiB;
+                    config.site.staging_window_bytes = 4 * kKiB;
+                  }});
+    SimulatedClient& writer = MountVolume();
+    for (uint64_t index = 0; index * object_size < 128 * kKiB; ++index) {
+      const InodeId file = *Run(writer.CreateFile(std::to_string(index)));
+      ASSERT_THAT(Run(writer.WritePattern(file, {0, object_size}, 1)), IsOk());
+      ASSERT_THAT(Run(writer.volume().Mutate(CloseFile{file})), IsOk());
+    }
+    EXPECT_THAT(cluster_->Publish(kVolumeName), IsOkAndHolds(1)) << object_size;
   }
-  EXPECT_THAT(cluster_->Publish(kVolumeName), IsOkAndHolds(1));
 }
 
 TEST_F(ReleaseRollTest, SiteDoesNotWaitForAnObjectThatOnlyARetiredReleaseNames) {
