@@ -26,6 +26,8 @@ class LeaseAuthority {
   // Create it when the term begins. Earlier leaders have granted and renewed nothing for `predecessor_silence`.
   LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence = {});
 
+  // True if `key` has been unchanged for long enough to be leased.
+  bool IsQuiet(LeaseKey key);
   // For an answer that was just read from confirmed state.
   std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
@@ -67,7 +69,6 @@ class LeaseAuthority {
 
   Task<> RevokeKeys(const KeyLister& list_keys);
   void MarkChanged(const std::vector<LeaseKey>& keys);
-  bool IsQuiet(LeaseKey key);
   KeyHistory& GetHistory(LeaseKey key) { return histories_[key.value() % histories_.size()]; }
 
   Runtime& runtime_;

@@ -11,6 +11,7 @@ namespace {
 // No directory entry has these names.
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
+constexpr std::string_view kRemoval = "/removal";
 
 LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
   return LeaseKey(ComputeChecksum(name, volume.value() + inode.value() * 0x9e3779b97f4a7c15) | 1);
@@ -36,7 +37,10 @@ class ChangedKeyList {
                      AddEntry(link.directory, link.name);
                      AddContent(link.inode);
                    },
-                   [&](const RemoveEntry& remove) { AddEntry(remove.directory, remove.name); },
+                   [&](const RemoveEntry& remove) {
+                     AddEntry(remove.directory, remove.name);
+                     keys_.push_back(MakeKey(volume_, remove.directory, kRemoval));
+                   },
                    [&](const RenameEntry& rename) {
                      AddEntry(rename.source_directory, rename.source_name);
                      AddEntry(rename.target_directory, rename.target_name);
@@ -111,6 +115,12 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
           [](const auto&) { return LeaseKeys{}; },
       },
       query.query);
+}
+
+LeaseKey GetRemovalKey(const ViewQuery& query, const Result<Answer>& answer) {
+  const auto* lookup = std::get_if<LookupQuery>(&query.query);
+  if (lookup == nullptr || !answer.ok() || S_ISDIR(std::get<Attributes>(*answer).mode)) return {};
+  return MakeKey(query.view.volume, lookup->directory, kRemoval);
 }
 
 std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {

@@ -12,6 +12,9 @@ namespace rowan {
 
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased.
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer);
+// A key that is never leased, and that changes when a name is removed from the directory of a lookup which has found a
+// file. LeaseKey() for any other answer.
+LeaseKey GetRemovalKey(const ViewQuery& query, const Result<Answer>& answer);
 // Relocations end no lease: a reader whose objects are gone validates again.
 std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations);
 

@@ -176,10 +176,13 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
   co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<ValidateResponse> {
     ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
     ValidateResponse response{hosted->shard.GetCommitPoint()};
+    LeaseAuthority& leases = *hosted->leadership->leases;
     response.answers.reserve(request.queries.size());
     for (const ViewQuery& query : request.queries) {
       VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
-      answer.lease = hosted->leadership->leases->Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
+      // The kernel looks a name up before it unlinks it, so in `rm -r` each unlink would have to revoke a new lease.
+      if (const LeaseKey key = GetRemovalKey(query, answer.answer); key && !leases.IsQuiet(key)) continue;
+      answer.lease = leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
     }
     return response;
   });
