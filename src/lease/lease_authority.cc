@@ -6,8 +6,6 @@ namespace rowan {
 namespace {
 
 constexpr size_t kHistorySlotCount = 65521;  // Prime, so that every bit of a key counts.
-// For this long after a revocation, a key needs the full quiet period.
-constexpr Duration kRevocationRetention = 60s;
 
 }  // namespace
 
@@ -28,9 +26,8 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
 bool LeaseAuthority::IsQuiet(LeaseKey key) {
   const KeyHistory& history = GetHistory(key);
   const TimePoint applied_time = change_start_times_.empty() ? runtime_.Now() : *change_start_times_.begin();
-  const Duration quiet_period = history.revocation_time < applied_time - kRevocationRetention
-                                    ? std::min(options_.first_quiet_period, options_.quiet_period)
-                                    : options_.quiet_period;
+  const Duration quiet_period =
+      std::min(std::max(history.quiet_period, options_.first_quiet_period), options_.quiet_period);
   return std::max(history.change_time, last_total_change_time_) < applied_time - quiet_period;
 }
 
@@ -39,7 +36,7 @@ Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
     const std::vector<LeaseKey> keys = list_keys();
     MarkChanged(keys);
     for (const LeaseKey key : keys) {
-      if (grantor_.Revoke(key)) GetHistory(key).revocation_time = runtime_.Now();
+      if (grantor_.Revoke(key)) MarkRevoked(key);
     }
     if (const Duration remaining = predecessor_expiry_time_ - runtime_.Now();
         !keys.empty() && remaining > Duration::zero()) {
@@ -50,6 +47,14 @@ Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
       co_return;
     }
   }
+}
+
+void LeaseAuthority::MarkRevoked(LeaseKey key) {
+  KeyHistory& history = GetHistory(key);
+  const TimePoint now = runtime_.Now();
+  const bool is_repeated = std::exchange(history.revocation_time, now) > now - 2 * options_.quiet_period;
+  history.quiet_period =
+      is_repeated ? std::min(2 * history.quiet_period, options_.quiet_period) : options_.first_quiet_period;
 }
 
 void LeaseAuthority::MarkChanged(const std::vector<LeaseKey>& keys) {

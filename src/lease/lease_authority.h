@@ -12,10 +12,10 @@
 namespace rowan {
 
 struct LeaseOptions {
-  // How long a key must have been unchanged to be leased.
+  // How long a key must have been unchanged to be leased, if changes keep revoking it.
   Duration quiet_period = 2s;
-  // Suffices for a key that no change has had to revoke lately. Most files are written once and then read.
-  Duration first_quiet_period = 200ms;
+  // Most keys change in one burst and are then read, so the period starts here and doubles with repeated revocations.
+  Duration first_quiet_period = 100ms;
 };
 
 class LeaseAuthority {
@@ -50,6 +50,7 @@ class LeaseAuthority {
   struct KeyHistory {
     TimePoint change_time = TimePoint::min();
     TimePoint revocation_time = TimePoint::min();
+    Duration quiet_period{};  // As of `revocation_time`.
   };
 
   // Registers a change as unapplied while it exists.
@@ -68,6 +69,7 @@ class LeaseAuthority {
   };
 
   Task<> RevokeKeys(const KeyLister& list_keys);
+  void MarkRevoked(LeaseKey key);
   void MarkChanged(const std::vector<LeaseKey>& keys);
   KeyHistory& GetHistory(LeaseKey key) { return histories_[key.value() % histories_.size()]; }
 

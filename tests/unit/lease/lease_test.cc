@@ -99,13 +99,20 @@ TEST_F(LeaseTest, ClosedHolderDelaysNothing) {
   EXPECT_LT(MeasureChangeDelay(kKey), 10ms);
 }
 
-TEST_F(LeaseTest, KeyNeedsTheFullQuietPeriodOnlyAfterARevocation) {
-  for (const bool is_first_change : {true, false}) {
+TEST_F(LeaseTest, QuietPeriodDoublesWhileRevocationsRepeat) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  const auto expect_quiet_period = [&](Duration period) {
     MeasureChangeDelay(kKey);
+    simulator_.RunFor(period - 1ms);
     EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
-    simulator_.RunFor(LeaseOptions().first_quiet_period + 1ms);
-    EXPECT_EQ(client_.Holds(AcquireLease(kKey)), is_first_change);
-  }
+    simulator_.RunFor(2ms);
+    Renew();
+    EXPECT_TRUE(client_.Holds(AcquireLease(kKey)));
+  };
+  const Duration first_period = LeaseOptions().first_quiet_period;
+  for (const int factor : {1, 2, 4, 8, 16, 32, 64}) expect_quiet_period(std::min(factor * first_period, kQuietPeriod));
+  simulator_.RunFor(2 * kQuietPeriod);
+  expect_quiet_period(first_period);
 }
 
 TEST_F(LeaseTest, KeyIsLeasedAgainOnlyWhenQuiet) {
