@@ -81,18 +81,20 @@ Task<> NodeMonitor::WaitForTopologyPropagation() {
 }
 
 uint64_t NodeMonitor::UpdateAvailableBytes() {
-  uint64_t free_bytes = 0;
+  std::map<std::string, uint64_t> free_bytes_by_domain;
   bool is_complete = true;
   for (const auto& [id, node] : replica_.state().topology.nodes) {
     if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
     is_complete &= !node.is_live || FindHeartbeat(id) != nullptr;
     if (const NodeHeartbeat* heartbeat = FindRecentHeartbeat(id)) {
       const NodeReport& report = heartbeat->report;
-      free_bytes += report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
+      free_bytes_by_domain[node.failure_domain] +=
+          report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
     }
   }
-  if (is_complete) available_bytes_ = free_bytes / kCopyCount;
-  return free_bytes / kCopyCount;
+  const uint64_t available_bytes = ComputeAvailableBytes(free_bytes_by_domain);
+  if (is_complete) available_bytes_ = available_bytes;
+  return available_bytes;
 }
 
 }  // namespace rowan

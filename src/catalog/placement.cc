@@ -227,4 +227,19 @@ size_t CountDownFailureDomains(const Topology& topology) {
   return std::ranges::count_if(live_store_surplus, [](const auto& entry) { return entry.second < 0; });
 }
 
+uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain) {
+  std::vector<uint64_t> sizes;
+  uint64_t total_bytes = 0;
+  for (const auto& [domain, free_bytes] : free_bytes_by_domain) total_bytes += sizes.emplace_back(free_bytes);
+  std::ranges::sort(sizes, std::greater());
+  // While a third domain is down, writes continue with two copies.
+  const size_t copy_count = std::min<size_t>(kCopyCount, sizes.size());
+  uint64_t available_bytes = copy_count > 1 ? total_bytes : 0;
+  // The `index` largest domains hold one copy each, and the others must hold the remaining copies.
+  for (size_t index = 0; index < copy_count; total_bytes -= sizes[index++]) {
+    available_bytes = std::min(available_bytes, total_bytes / (copy_count - index));
+  }
+  return available_bytes;
+}
+
 }  // namespace rowan

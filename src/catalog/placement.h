@@ -47,4 +47,7 @@ std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology);
 // more likely a partition or a power failure than lost disks, so automatic replacement stops.
 size_t CountDownFailureDomains(const Topology& topology);
 
+// The most new data that fits if each failure domain takes at most one copy, so one large domain adds little.
+uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain);
+
 }  // namespace rowan

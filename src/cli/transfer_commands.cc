@@ -43,8 +43,8 @@ struct ExportArguments : TransferArguments {
 
 std::string FormatProgress(const CopyProgress& progress, Duration elapsed_time) {
   const double seconds = std::max(ConvertToSeconds(elapsed_time), 1e-3);
-  return fmt::format("{} files and {} in {:.1f} s ({:.0f} files/s, {}/s); {} files unchanged",
-                     progress.copied_file_count, FormatSize(progress.copied_bytes), seconds,
+  return fmt::format("{} {} and {} in {:.1f} s ({:.0f} files/s, {}/s); {} unchanged", progress.copied_file_count,
+                     progress.copied_file_count == 1 ? "file" : "files", FormatSize(progress.copied_bytes), seconds,
                      static_cast<double>(progress.copied_file_count) / seconds,
                      FormatSize(static_cast<uint64_t>(static_cast<double>(progress.copied_bytes) / seconds)),
                      progress.unchanged_file_count);

@@ -202,5 +202,14 @@ TEST(FanOut, AtMostTwoSitesUseTheStoresAndSourcesFormNoCycle) {
   }));
 }
 
+TEST(AvailableBytesTest, CountsOneCopyPerFailureDomain) {
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 30}, {"b", 30}, {"c", 30}, {"d", 30}}), 40);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 10}, {"b", 9000}, {"c", 10}, {"d", 10}}), 15);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 9000}, {"b", 9000}, {"c", 10}}), 10);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 9000}, {"b", 10}}), 10);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 9000}}), 0);
+  EXPECT_EQ(ComputeAvailableBytes({}), 0);
+}
+
 }  // namespace
 }  // namespace rowan
