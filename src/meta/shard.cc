@@ -17,6 +17,7 @@ class ShardStateMachine final : public StateMachine {
   }
 
   void FlushCaches() override { state_->FlushCaches(); }
+  bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
   ShardState& state() { return *state_; }
 
  private:

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinReopenDelay = 100ms;
 constexpr Duration kMaxReopenDelay = 5s;
 constexpr Duration kFullDiskRetryDelay = 100ms;
+// Ends the flushing in advance of a checkpoint if new entries make records dirty as fast.
+constexpr size_t kMaxPartialFlushCount = 512;
 
 }  // namespace
 
@@ -142,6 +144,10 @@ Task<> GroupRunner::RunCheckpoints() {
 Task<Status> GroupRunner::WriteCheckpoint() {
   const Semaphore::Permit permit = co_await store_mutex_.Acquire();
   if (!is_running() || !IsCheckpointDue()) co_return Status();
+  for (size_t count = 0; count < kMaxPartialFlushCount && state_->machine->FlushCachesPartly(); ++count) {
+    co_await host_.runtime.Yield();
+    if (!is_running()) co_return Status();
+  }
   LogBase checkpoint = core_->log().MakeBase(state_->applied.index);
   state_->machine->FlushCaches();
   state_->cache.Put(kCheckpointKey, EncodeCheckpoint(checkpoint));

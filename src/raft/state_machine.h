@@ -18,6 +18,8 @@ class StateMachine {
   virtual std::any Apply(LogIndex index, const Buffer& command) = 0;
   // Called between entries, before each checkpoint: puts state that is so far only in typed caches into the store.
   virtual void FlushCaches() {}
+  // Does about a millisecond of the work of FlushCaches in advance. Returns true if more is left.
+  virtual bool FlushCachesPartly() { return false; }
 };
 
 }  // namespace rowan

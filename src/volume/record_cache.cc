@@ -33,8 +33,9 @@ void RecordCache::Write(CacheEntry& entry) {
   entry.dirty_index_ = CacheEntry::kClean;
 }
 
-void RecordCache::Flush() {
-  while (!dirty_entries_.empty()) Write(*dirty_entries_.back());
+bool RecordCache::Flush(size_t max_count) {
+  for (; max_count > 0 && !dirty_entries_.empty(); --max_count) Write(*dirty_entries_.back());
+  return !dirty_entries_.empty();
 }
 
 CacheEntry& RecordCache::Insert(std::unique_ptr<CacheEntry> entry) {

@@ -88,11 +88,12 @@ class RecordCache {
     Write(entry);
   }
 
-  void Flush();
   // Flushes and evicts everything, after the store has been changed directly.
   void Clear() {
     while (total_bytes_ > 0) AdvanceClock();
   }
+  // Writes up to `max_count` dirty entries. Returns true if some are left.
+  bool Flush(size_t max_count = SIZE_MAX);
   void Trim() {
     while (total_bytes_ > capacity_bytes_) AdvanceClock();
   }

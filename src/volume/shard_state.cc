@@ -12,6 +12,8 @@ namespace rowan {
 namespace volume {
 namespace {
 
+constexpr size_t kRecordsPerPartialFlush = 512;
+
 constexpr size_t kMaxListedObjects = 4096;
 
 struct ShardHeader {
@@ -78,6 +80,8 @@ class StoredShardState final : public ShardState {
       store_.Put(volume.MakeKey(VolumeTable::kHeader), EncodeToString(volume.header));
     }
   }
+
+  bool FlushCachesPartly() override { return cache_.Flush(kRecordsPerPartialFlush); }
 
   VersionedAnswer AnswerQuery(const ViewQuery& query) override {
     cache_.Trim();

@@ -61,6 +61,8 @@ class ShardState {
   // A volume that this shard does not hold is kStale if it was deleted here, and otherwise kVolumeMoved.
   virtual std::any Apply(const ShardCommand& command) = 0;
   virtual void FlushCaches() = 0;
+  // As StateMachine::FlushCachesPartly.
+  virtual bool FlushCachesPartly() = 0;
 
   virtual VersionedAnswer AnswerQuery(const ViewQuery& query) = 0;
   virtual Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) = 0;
