@@ -13,7 +13,6 @@ namespace {
 
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
-constexpr size_t kMaxCachedFileWriteBytes = 64 * kKiB;
 
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
@@ -89,11 +88,9 @@ struct GatewayServer::State {
   // A block volume is read by the host that wrote it. A large write to a file is read through other gateways.
   ObjectPacker& GetPacker(ShardLink& link, VolumeId volume_id) {
     const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id);
-    const size_t max_cached_write_bytes =
-        volume != nullptr && volume->is_block ? kMaxIoBytes : kMaxCachedFileWriteBytes;
-    return link.packers
-        .try_emplace(volume_id, context.runtime, payload, link.attachment, volume_id, max_cached_write_bytes,
-                     options.packing)
+    PackingOptions packing = options.packing;
+    if (volume != nullptr && volume->is_block) packing.max_cached_write_bytes = kMaxIoBytes;
+    return link.packers.try_emplace(volume_id, context.runtime, payload, link.attachment, volume_id, packing)
         .first->second;
   }
 

@@ -14,7 +14,7 @@ struct GatewayOptions {
   PayloadOptions payload;
   AttachmentOptions attachment;
   BatcherOptions validation = kDefaultValidationOptions;
-  BatcherOptions packing = kDefaultPackingOptions;
+  PackingOptions packing;
 };
 
 class GatewayServer {

@@ -8,17 +8,18 @@ constexpr size_t kMaxPutAttempts = 3;
 }  // namespace
 
 ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-                           size_t max_cached_write_bytes, BatcherOptions options)
+                           const PackingOptions& options)
     : runtime_(runtime),
       payload_client_(payload_client),
       attachment_(attachment),
       volume_(volume),
-      max_cached_write_bytes_(max_cached_write_bytes),
-      objects_(runtime, options, std::bind_front(&ObjectPacker::StoreObject, this)) {}
+      max_cached_write_bytes_(options.max_cached_write_bytes),
+      small_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
+      large_writes_(runtime, options.large_writes, std::bind_front(&ObjectPacker::StoreObject, this)) {}
 
 Task<Result<PackedData>> ObjectPacker::Store(BufferList data) {
   const size_t size = data.size();
-  return objects_.Submit(std::move(data), size);
+  return (size <= kMaxSmallWriteBytes ? small_writes_ : large_writes_).Submit(std::move(data), size);
 }
 
 Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vector<BufferList> pieces,
@@ -34,7 +35,7 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
     reservation = co_await PutUnderFreshId(data);
   }
   ROWAN_CO_RETURN_IF_ERROR(reservation);
-  if (data.size() <= pieces.size() * max_cached_write_bytes_) payload_client_.CacheObject(**reservation, data);
+  if (pieces.front().size() <= max_cached_write_bytes_) payload_client_.CacheObject(**reservation, data);
 
   std::vector<Result<PackedData>> results;
   results.reserve(pieces.size());

@@ -12,13 +12,21 @@ struct PackedData {
   Attachment::ObjectReservation reservation;
 };
 
-inline constexpr BatcherOptions kDefaultPackingOptions{.max_in_flight = 8, .max_batch_cost = kMaxObjectBytes};
+inline constexpr size_t kMaxSmallWriteBytes = 64 * kKiB;
+
+struct PackingOptions {
+  // A store has one flush in progress, so further small objects in flight would only be smaller, and each costs
+  // records on three stores and three meta servers.
+  BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB};
+  BatcherOptions large_writes{.max_in_flight = 16, .max_batch_cost = kMiB};
+  // Writes of up to this size also enter the payload cache.
+  size_t max_cached_write_bytes = kMaxSmallWriteBytes;
+};
 
 class ObjectPacker {
  public:
-  // An object is cached if its pieces have at most `max_cached_write_bytes` on average.
   ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-               size_t max_cached_write_bytes = 0, BatcherOptions options = kDefaultPackingOptions);
+               const PackingOptions& options = {.max_cached_write_bytes = 0});
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);
@@ -32,7 +40,8 @@ class ObjectPacker {
   Attachment& attachment_;
   VolumeId volume_;
   size_t max_cached_write_bytes_;
-  Batcher<BufferList, Result<PackedData>> objects_;
+  Batcher<BufferList, Result<PackedData>> small_writes_;
+  Batcher<BufferList, Result<PackedData>> large_writes_;
 };
 
 }  // namespace rowan

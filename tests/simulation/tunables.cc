@@ -75,7 +75,7 @@ void RandomizeGateway(GatewayOptions& gateway, RandomSource& random) {
   gateway.attachment.commits.max_in_flight = random.DrawInteger(1, 4);
   gateway.attachment.commits.max_batch_cost = random.DrawLogUniform(1, 64);
   gateway.validation.max_in_flight = random.DrawInteger(1, 4);
-  gateway.packing.max_in_flight = random.DrawLogUniform(1, 8);
+  gateway.packing.small_writes.max_in_flight = gateway.packing.large_writes.max_in_flight = random.DrawLogUniform(1, 8);
 }
 
 void RandomizeSite(SiteOptions& site, RandomSource& random) {
