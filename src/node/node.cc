@@ -9,11 +9,23 @@ namespace {
 
 constexpr Duration kHandOverTimeout = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
+constexpr size_t kMaxGatewayRequestCount = 1024;
+constexpr size_t kReservedGatewayRequestCount = 16;
 
 ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
   ClusterViewOptions options = config.cluster_view;
   options.catalog_addresses.clear();
   for (const GroupMember& member : config.catalog_members) options.catalog_addresses.push_back(member.address);
+  return options;
+}
+
+// The requests that a gateway has admitted share its queues in arrival order, so it admits only enough to stay busy:
+// about 1,000. The others wait in their own connections, where they delay no other client (journal/overload.md).
+RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
+  RpcServerOptions options = config.rpc_server;
+  if (config.self.kind != NodeKind::kGateway) return options;
+  options.request_overhead_bytes = options.request_budget_bytes / kMaxGatewayRequestCount;
+  options.reserved_bytes_per_connection = kReservedGatewayRequestCount * options.request_overhead_bytes;
   return options;
 }
 
@@ -25,7 +37,7 @@ Node::Node(Runtime& runtime, NodeConfig config)
     : runtime_(runtime),
       config_(std::move(config)),
       rpc_client_(runtime, config_.rpc_client),
-      rpc_server_(runtime, config_.rpc_server),
+      rpc_server_(runtime, GetRpcServerOptions(config_)),
       cluster_view_(runtime, rpc_client_, rpc_server_, config_.self, GetClusterViewOptions(config_)) {}
 
 Node::~Node() { rpc_server_.Stop(); }
