@@ -24,7 +24,7 @@ Task<> Compactor::Run() {
     co_await context_.runtime.Sleep(options_.compaction_interval);
     Result<GarbageReport> report;
     do {
-      report = co_await Compact(CompactionMode::kBackground);
+      report = co_await Compact(CompactionMode::kPeriodic);
     } while (report.ok() && report->has_more_work);
     if (!report.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), report.status());
   }
@@ -35,6 +35,7 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   PayloadClient& target = mode == CompactionMode::kUrgent ? reserve_payload_ : payload_;
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
+    const TimePoint start_time = context_.runtime.Now();
     std::optional<std::vector<CompactionCandidate>> candidates = shard_.state().FindCompactionCandidates(mode);
     ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
     if (!candidates) {
@@ -53,7 +54,9 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
       if (byte_count.ok()) report.relocated_bytes += *byte_count;
     }
-    co_await context_.runtime.Yield();
+    // Commits and validations share this loop, and get it to themselves for half of the time.
+    co_await (mode == CompactionMode::kPeriodic ? context_.runtime.Sleep(context_.runtime.Now() - start_time)
+                                                : context_.runtime.Yield());
   }
   context_.runtime.metrics().GetValue("shard_relocated_bytes_total") += report.relocated_bytes;
   co_return report;

@@ -9,6 +9,10 @@ namespace {
 constexpr double kMinObjectUtilization = 0.8;
 // Above this, the volume as a whole is within the same bound, and a pass is not worth its reads.
 constexpr double kMinVolumeUtilization = 0.85;
+// A volume with this many commits between two passes is busy. It may take twice its live bytes, and is not
+// defragmented.
+constexpr uint64_t kMinBusyCommitCount = 20'000;
+constexpr double kMinBusyUtilization = 0.5;
 // An urgent pass copies at most 19 bytes for each that it frees, and about half of the stores' reserve in total.
 constexpr double kMaxUrgentUtilization = 0.95;
 constexpr uint64_t kStoredBytesPerVictimByte = 50;
@@ -53,12 +57,14 @@ std::optional<RecordKey> ParseLiveChunkKey(LiveVolume& volume, std::string_view 
 
 }  // namespace
 
-std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes) {
+std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes,
+                                                                                  bool spares_busy_volumes) {
+  is_volume_busy_ &= spares_busy_volumes;
   auto position = next_key_.empty() ? volumes.end() : volumes.find(*current_volume_);
   if (position == volumes.end()) {
     next_key_.clear();
     position = current_volume_ ? volumes.upper_bound(*current_volume_) : volumes.begin();
-    while (position != volumes.end() && !BeginPass(position->second)) ++position;
+    while (position != volumes.end() && !BeginPass(position->second, spares_busy_volumes)) ++position;
     if (position == volumes.end()) {
       current_volume_.reset();
       return std::nullopt;
@@ -78,7 +84,7 @@ std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidate
   return candidates;
 }
 
-bool CompactionScanner::BeginPass(LiveVolume& volume) {
+bool CompactionScanner::BeginPass(LiveVolume& volume, bool spares_busy_volumes) {
   const VolumeHeader& header = volume.header;
   const ObjectTotals& totals = header.map.objects;
   const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
@@ -86,13 +92,16 @@ bool CompactionScanner::BeginPass(LiveVolume& volume) {
   const bool is_urgent = mode_ == CompactionMode::kUrgent;
   const double utilization =
       totals.stored_bytes == 0 ? 1 : static_cast<double>(totals.referenced_bytes) / totals.stored_bytes;
-  const bool is_compact = !newest_snapshot && !header.has_shared_extents &&
-                          utilization >= (is_urgent ? kMaxUrgentUtilization : kMinVolumeUtilization);
-  if (is_compact && (is_urgent || header.fragmented_chunk_count == 0)) return false;
-  const std::tuple fingerprint(header.version, totals.referenced_bytes, newest_snapshot);
   Pass& pass = passes_[volume.map.volume()];
+  const uint64_t commit_count = header.version - std::exchange(pass.checked_version, header.version);
+  is_volume_busy_ = spares_busy_volumes && commit_count >= kMinBusyCommitCount;
+  const double min_utilization = is_volume_busy_ ? kMinBusyUtilization : kMinVolumeUtilization;
+  const bool is_compact = !newest_snapshot && !header.has_shared_extents &&
+                          utilization >= (is_urgent ? kMaxUrgentUtilization : min_utilization);
+  if (is_compact && (is_urgent || is_volume_busy_ || header.fragmented_chunk_count == 0)) return false;
+  const std::tuple fingerprint(header.version, totals.referenced_bytes, newest_snapshot);
   if (!pass.needs_repeat && pass.fingerprint == fingerprint) return false;
-  pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/false};
+  pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/is_volume_busy_, header.version};
   max_victim_utilization_ = std::min(utilization, kMaxUrgentUtilization);
   victims_.clear();
   victim_budget_bytes_ = std::max(totals.stored_bytes / kStoredBytesPerVictimByte, kMinVictimBudgetBytes);
@@ -126,7 +135,7 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
       mode_ == CompactionMode::kBackground && CountMergeableExtents(movable_extents) >= kMaxUnfragmentedExtents;
   if (is_fragmented || !sparse_object_extents.empty()) pass.needs_repeat = true;
   // A chunk that is still being written would only fragment again.
-  const bool should_merge = is_fragmented && chunk->version <= pass.previous_version;
+  const bool should_merge = is_fragmented && !is_volume_busy_ && chunk->version <= pass.previous_version;
   for (const Extent& extent : should_merge ? movable_extents : sparse_object_extents) {
     AddExtent(candidates, key.inode, extent);
   }
@@ -135,7 +144,9 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
 
 bool CompactionScanner::ShouldEmptyObject(const ObjectId& id, const ObjectRecord& object) {
   const double utilization = static_cast<double>(object.referenced_bytes) / object.size;
-  if (mode_ == CompactionMode::kBackground) return utilization < kMinObjectUtilization;
+  if (mode_ == CompactionMode::kBackground) {
+    return utilization < (is_volume_busy_ ? kMinBusyUtilization : kMinObjectUtilization);
+  }
   if (victim_budget_bytes_ == 0 || victims_.size() == kMaxVictimCount || utilization > max_victim_utilization_) {
     return victims_.contains(id);
   }

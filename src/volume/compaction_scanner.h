@@ -18,7 +18,7 @@ class CompactionScanner {
       : page_record_count_(std::max<size_t>(page_record_count, 1)), mode_(mode) {}
 
   // As ShardState::FindCompactionCandidates.
-  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes);
+  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes, bool spares_busy_volumes);
   void ForgetVolume(VolumeId volume) { passes_.erase(volume); }
 
  private:
@@ -27,10 +27,11 @@ class CompactionScanner {
     std::tuple<Version, uint64_t, Version> fingerprint;
     Version previous_version;  // When the previous pass began.
     bool needs_repeat = true;
+    Version checked_version;  // When a pass was last considered.
   };
 
   // Returns false if a pass could find nothing.
-  bool BeginPass(LiveVolume& volume);
+  bool BeginPass(LiveVolume& volume, bool spares_busy_volumes);
   // Returns the number of extents examined.
   size_t ExamineChunk(LiveVolume& volume, const RecordKey& key, std::vector<CompactionCandidate>& candidates);
   bool ShouldEmptyObject(const ObjectId& id, const ObjectRecord& object);
@@ -42,6 +43,7 @@ class CompactionScanner {
   // The keys that the pass over `current_volume_` has yet to visit. `next_key_` is empty after its last.
   std::string next_key_;
   Key end_key_;
+  bool is_volume_busy_ = false;
   // Of an urgent pass: the limit on an object's utilization, the objects chosen, and the bytes left for further ones.
   double max_victim_utilization_ = 0;
   absl::flat_hash_set<ObjectId> victims_;

@@ -173,7 +173,8 @@ class StoredShardState final : public ShardState {
 
   std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode) override {
     cache_.Trim();
-    return (mode == CompactionMode::kUrgent ? urgent_scanner_ : background_scanner_).FindCandidates(volumes_);
+    return (mode == CompactionMode::kUrgent ? urgent_scanner_ : background_scanner_)
+        .FindCandidates(volumes_, mode == CompactionMode::kPeriodic);
   }
 
  private:

@@ -36,6 +36,8 @@ struct DeadObject {
 
 enum class CompactionMode : uint8_t {
   kBackground,
+  // As kBackground, except that a volume under heavy writes keeps more garbage, much of which is about to die.
+  kPeriodic,
   // For full stores. A pass empties a small share of the objects, those with more garbage than the volume's mean, so
   // that its copies fit into the stores' reserve.
   kUrgent,

@@ -25,9 +25,9 @@ class CompactionTest : public testing::Test, public TestShard {
   }
 
   // Returns the relocated bytes.
-  uint64_t RunPass() {
+  uint64_t RunPass(CompactionMode mode = CompactionMode::kBackground) {
     uint64_t relocated_bytes = 0;
-    while (const auto candidates = state->FindCompactionCandidates(CompactionMode::kBackground)) {
+    while (const auto candidates = state->FindCompactionCandidates(mode)) {
       for (const CompactionCandidate& candidate : *candidates) {
         EXPECT_EQ(Relocate(candidate), Status());
         for (const Extent& extent : candidate.extents) relocated_bytes += extent.source.length;
@@ -59,6 +59,21 @@ TEST_F(CompactionTest, RandomOverwritesConvergeWithinTheSpaceBound) {
     EXPECT_LE(GetStoredBytes(), 1.3 * kSize);
     EXPECT_EQ(GetAttributes(file_), attributes);
   }
+}
+
+TEST_F(CompactionTest, BusyVolumeTakesUpToTwiceItsSizeUntilItIsIdle) {
+  constexpr uint64_t kSize = 128 * kMiB;
+  Fill(kSize);
+  const auto overwrite = [&](uint64_t byte_count) {
+    for (const uint64_t end = GetStoredBytes() + byte_count; GetStoredBytes() < end;) OverwriteAtRandom(kSize, 50);
+  };
+  overwrite(90 * kMiB);
+  EXPECT_EQ(RunPass(CompactionMode::kPeriodic), 0u);
+  overwrite(90 * kMiB);
+  EXPECT_GT(RunPass(CompactionMode::kPeriodic), 0u);
+  EXPECT_LE(GetStoredBytes(), 2 * kSize);
+  RunPass(CompactionMode::kPeriodic);
+  EXPECT_LE(GetStoredBytes(), 1.3 * kSize);
 }
 
 TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {
