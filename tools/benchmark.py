@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the render wave, the file workloads and the peak load, each on a new local cluster, and prints Markdown tables.
+"""Runs the render wave, the file and block workloads and the peak load on new local clusters, and prints tables.
 
 The clusters are below $TMPDIR, which needs about 15 GiB. $ROWAN_BINARY selects another build, and --systems other file
 systems, which take turns. The exit status is 1 if any run on Rowan had a wrong answer or an error.
@@ -8,18 +8,21 @@ systems, which take turns. The exit status is 1 if any run on Rowan had a wrong 
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
 from harness import ROWAN_BINARY, Cluster, CommandError, run_rowan, wait_until
+from harness.block_workloads import VOLUME_MIB, run_block_workloads
 from harness.file_workloads import FileWorkloads
 from harness.peers import start_peer
 
@@ -28,22 +31,30 @@ Report = dict[str, Any]
 ROWAN = "rowan"
 HOST_COUNT = 4
 COMMAND_TIMEOUT = 3600
-# Three gateways then cache less than half of the load's 2 GiB, as a farm's caches hold a fraction of its working set.
-LOAD_CACHE_SIZE = "256M"
+# The gateways together cache less than half of the load's 2 GiB, as a farm's caches hold a fraction of its working set.
+LOAD_CACHE_MIB = 1024
+LOAD_GATEWAY_COUNT = max(3, len(os.sched_getaffinity(0)) // 4)
+LOAD_STORE_COUNT = max(4, len(os.sched_getaffinity(0)) // 6)
+LOAD_THREAD_COUNT = LOAD_GATEWAY_COUNT * 3 // 4
+LOAD_OPTIONS = {"--threads": LOAD_THREAD_COUNT, "--sessions": LOAD_THREAD_COUNT * LOAD_GATEWAY_COUNT,
+                "--depth": 512 * LOAD_GATEWAY_COUNT}
+LIGHT_CLIENT_OPTIONS = {"--threads": 1, "--sessions": 1, "--rate": 200, "--warmup": 0}
 OPEN_LOOP_UTILIZATION = 0.7
+OVERLOAD_FACTOR = 2
 RENDER_COLUMNS = ["Render wave", "Tasks/s", "Cold start p50 / p99, ms", "Machine CPU per task, ms",
                   "Tasks on release 1 / 2", "Publish, s", "Wrong answers", "Errors", "Steal cores"]
 FILE_COLUMNS = ["Files", "Workload", "Operations/s", "Wrong answers", "Errors"]
+BLOCK_COLUMNS = ["NBD", "Workload", "Operations/s", "p50 / p99, ms", "Wrong answers", "Errors"]
 LOAD_COLUMNS = ["Peak load", "Reads/s", "Writes/s", "Read p50 / p99, ms", "Write p50 / p99, ms", "Longest stall, ms",
                 "Server CPU per operation, µs", "Wrong answers", "Errors", "Steal cores"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--only", choices=["render", "file", "load"], help="run one workload instead of all")
+    parser.add_argument("--only", choices=["render", "file", "block", "load"], help="run one workload instead of all")
     parser.add_argument("--runs", type=int, default=1, help="repetitions of each workload (default: 1)")
     parser.add_argument("--duration", type=int, default=20, metavar="SECONDS",
-                        help="of each run; a timed file workload takes a quarter (default: 20)")
+                        help="of each run; a timed file or block workload takes a quarter (default: 20)")
     parser.add_argument("--max-tasks", type=int, default=1000, metavar="COUNT",
                         help="ends a wave earlier; each task writes 12 MiB to the disk (default: 1000)")
     for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("render", "bench render"),
@@ -55,7 +66,7 @@ def parse_arguments() -> argparse.Namespace:
                              "(hour-long asset caches), or a program that takes `start DIRECTORY`, `mount DIRECTORY "
                              "MOUNT_POINT` and `stop DIRECTORY`; MooseFS needs root and tools/packages-peers.txt")
     parser.add_argument("--file-scale", type=float, default=1, metavar="FACTOR",
-                        help="multiplies the sizes and file counts of the file workloads (default: 1)")
+                        help="multiplies the sizes of the file and block workloads (default: 1)")
     parser.add_argument("--mount-options", type=str.split, default=[], metavar="OPTIONS",
                         help="more options for `rowan mount`")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the complete reports to FILE")
@@ -170,21 +181,52 @@ def measure_file_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
                 yield {"name": Path(system).stem, **asdict(measurement), "errors": 0}
 
 
-def measure_peak_load(arguments: argparse.Namespace) -> list[Report]:
-    with start_cluster("--set", f"cache_size={LOAD_CACHE_SIZE}", *arguments.cluster_options) as cluster:
-        def run_load(name: str, *options: object) -> Report:
-            result = cluster.run("bench", "load", "--json", "--duration", arguments.duration, "--cluster-directory",
-                                 cluster.directory, *options, *arguments.load_options, check=False,
-                                 timeout=COMMAND_TIMEOUT)
+def measure_block_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
+    size = f"{max(16, round(VOLUME_MIB * arguments.file_scale))}M"
+    with start_cluster(*arguments.cluster_options) as cluster:
+        cluster.run("volume", "create", "disk", "--block", size)
+        for report in run_block_workloads(cluster.serve_nbd("disk").uri, size, arguments.duration / 4):
+            yield {"name": ROWAN, **report}
+
+
+def merge_options(*option_sets: Mapping[str, object] | list[str]) -> list[str]:
+    """A later set overrides an earlier one, because `rowan` refuses a repeated option. --set may be repeated."""
+    merged: list[tuple[str, str]] = []
+    for options in option_sets:
+        text = " ".join(options if isinstance(options, list) else [f"{key} {value}" for key, value in options.items()])
+        pairs = re.findall(r"(--[\w-]+)(?:[ =](?!--)(\S+))?", text)
+        merged = [pair for pair in merged if pair[0] == "--set" or pair[0] not in dict(pairs)] + pairs
+    return [word for pair in merged for word in pair if word]
+
+
+def measure_peak_load(arguments: argparse.Namespace) -> Iterator[Report]:
+    cluster_options = {"--gateways": LOAD_GATEWAY_COUNT, "--stores": LOAD_STORE_COUNT, "--sites": 0,
+                       "--set": f"cache_size={LOAD_CACHE_MIB // LOAD_GATEWAY_COUNT}M"}
+    with start_cluster(*merge_options(cluster_options, arguments.cluster_options)) as cluster:
+        def run_load(name: str, options: Mapping[str, object]) -> Report:
+            result = cluster.run("bench", "load", "--json", "--cluster-directory", cluster.directory,
+                                 *merge_options({**LOAD_OPTIONS, "--duration": arguments.duration},
+                                                arguments.load_options, options), check=False, timeout=COMMAND_TIMEOUT)
             return parse_report(name, result.stdout, result.stderr)
 
-        peak = run_load("Closed loop")
-        rate = max(1, round(OPEN_LOOP_UTILIZATION * (peak["reads_per_second"] + peak["writes_per_second"])))
-        return [peak, run_load(f"Open loop at {OPEN_LOOP_UTILIZATION:.0%}", "--rate", rate)]
+        short_run = {"--duration": max(1, arguments.duration // 2)}
+        peak = run_load("Closed loop", {})
+        rate = max(2, peak["reads_per_second"] + peak["writes_per_second"])
+        yield peak
+        yield run_load("Light client, idle", {**LIGHT_CLIENT_OPTIONS, "--duration": 2})
+        yield run_load(f"Open loop at {OPEN_LOOP_UTILIZATION:.0%}",
+                       {**short_run, "--rate": round(OPEN_LOOP_UTILIZATION * rate)})
+        with ThreadPoolExecutor() as executor:
+            light = executor.submit(run_load, "Light client, overload",
+                                    {**LIGHT_CLIENT_OPTIONS, **short_run, "--warmup": 2})
+            yield run_load(f"Open loop at {OVERLOAD_FACTOR:.0%}",
+                           {**short_run, "--rate": round(OVERLOAD_FACTOR * rate)})
+            yield light.result()
+        yield run_load("Closed loop, only writes", {**short_run, "--reads-per-write": 0})
 
 
 def format_percentiles(latencies: Report) -> str:
-    return f"{latencies['p50']:.1f} / {latencies['p99']:.1f}"
+    return f"{latencies['p50']:.2f} / {latencies['p99']:.2f}"
 
 
 def format_render_cells(report: Report) -> list[str]:
@@ -195,6 +237,10 @@ def format_render_cells(report: Report) -> list[str]:
 
 def format_file_cells(report: Report) -> list[str]:
     return [report["workload"], f"{report['operations_per_second']:,.0f}"]
+
+
+def format_block_cells(report: Report) -> list[str]:
+    return [*format_file_cells(report), format_percentiles(report["latency_ms"])]
 
 
 def format_load_cells(report: Report) -> list[str]:
@@ -215,8 +261,8 @@ def run_workload(arguments: argparse.Namespace, measure: Callable[[argparse.Name
     for _ in range(arguments.runs):
         for report in measure(arguments):
             steal_cells = [f"{report['steal_cores']:.1f}"] if "steal_cores" in report else []
-            print_row([report["name"], *format_cells(report), str(report["wrong_answers"]), str(report["errors"]),
-                       *steal_cells])
+            print_row([report["name"], *format_cells(report), str(report.get("wrong_answers", "unchecked")),
+                       str(report["errors"]), *steal_cells])
             reports.append(report)
     print()
     return reports
@@ -232,6 +278,8 @@ def main() -> int:
             reports["render"] = run_workload(arguments, measure_render_wave, RENDER_COLUMNS, format_render_cells)
         if arguments.only in (None, "file"):
             reports["file"] = run_workload(arguments, measure_file_workloads, FILE_COLUMNS, format_file_cells)
+        if arguments.only in (None, "block"):
+            reports["block"] = run_workload(arguments, measure_block_workloads, BLOCK_COLUMNS, format_block_cells)
         if arguments.only in (None, "load"):
             reports["load"] = run_workload(arguments, measure_peak_load, LOAD_COLUMNS, format_load_cells)
         if arguments.json:
@@ -242,7 +290,7 @@ def main() -> int:
         print(f"benchmark: {error}", file=sys.stderr)
         return 1
     peer_names = {Path(system).stem for system in arguments.systems if system != ROWAN}
-    return int(any(report["wrong_answers"] or report["errors"] for runs in reports.values() for report in runs
+    return int(any(report.get("wrong_answers") or report["errors"] for runs in reports.values() for report in runs
                    if report["name"] not in peer_names))
 
 

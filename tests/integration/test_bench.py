@@ -91,7 +91,8 @@ def test_benchmark_script_runs_all_workloads(fuse, tmp_path):
     reports = json.loads(output_path.read_text())
     assert reports["render"][0]["verified_tasks"] >= 4
     assert all(report["operations_per_second"] > 0 for report in reports["file"]) and len(reports["file"]) > 20
-    assert [report["name"] for report in reports["load"]] == ["Closed loop", "Open loop at 70%"]
+    assert all(report["operations_per_second"] > 0 for report in reports["block"]) and len(reports["block"]) == 9
+    assert all(report["writes_per_second"] > 0 for report in reports["load"]) and len(reports["load"]) == 6
     assert "| rowan |" in output
 
 
