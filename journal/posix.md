@@ -1,0 +1,41 @@
+# POSIX behavior across hosts
+
+## Root squash
+
+Mounts use `default_permissions`, so the kernel lets root do anything. The options, all by reasoning:
+
+| Option | Problem |
+|---|---|
+| Only the mount checks | The host's root can use its certificate with another program, such as `rowan export`. |
+| Every request carries its caller, and the servers check it | Root can claim any user, so it protects no more than the last option, and cached answers would depend on the caller. |
+| The gateway checks mutations | One more round trip per write, not atomic with the change, and a retry of an applied mutation could be refused. |
+| The servers allow what any user but root could do; the mount confines root to nobody | Chosen. |
+
+The state machine checks mutations after deduplication, from records that the operation loads anyway. The gateway checks
+reads with one more query, which a lease usually answers.
+
+## Faults that the tests found
+
+Each has a test. The first four were also run against the code before the fix, and failed there.
+
+- **A killed creator blocked releases.** Its create applied after the cancellation, and nobody knew the inode. Looking the
+  name up afterwards would miss a renamed file. The next mutation now lists the abandoned sequence, and the state machine
+  finds the inode in its deduplication table.
+- **A close during an outage kept its lock** for as long as the session lived. The kernel does not wait for RELEASE, so
+  the mount now retries it.
+- **With write-back, a lookup reported the size without the queued writes.** The kernel then truncated its page cache,
+  and a mapping raised SIGBUS.
+- **Two hosts that updated a shared mapping under a lock lost updates.** Lock operations now write and drop the file's
+  pages. That costs a hop to a worker thread, so only files with cached pages pay it: a READ for the page cache is the
+  one without a lock owner. SQLite's WAL index remains unsafe across hosts, because several hosts write different bytes
+  of one page under different locks.
+- **A host that had lost a lock could still write other files**, which defeats a lock file. It now changes nothing until
+  it releases that lock. The price is that one idle lock holder stops a whole mount after an outage of 60 s.
+- A user other than root could not replace the mount of a killed process.
+
+## Unlinking a million files
+
+Wrong guess: that it was quadratic, because a run did not finish in 200 s. In `volume_benchmark`, unlinking and
+reclaiming costs the event loop 42 µs of CPU per file among 200,000 files and 67 µs among 1,000,000, where the records no
+longer fit the caches: a lookup rises from 4 to 25 µs in the same way. The profile is flat. The rest was a machine with
+a load average of 50 to 170, on which the thread was always runnable and got a fifth of a core. Nothing was changed.
