@@ -39,3 +39,9 @@ Wrong guess: that it was quadratic, because a run did not finish in 200 s. In `v
 reclaiming costs the event loop 42 µs of CPU per file among 200,000 files and 67 µs among 1,000,000, where the records no
 longer fit the caches: a lookup rises from 4 to 25 µs in the same way. The profile is flat. The rest was a machine with
 a load average of 50 to 170, on which the thread was always runnable and got a fifth of a core. Nothing was changed.
+
+## The reported cases at full size
+
+One run with `ROWAN_FULL_SIZE=1`, at a load average above 100 on 32 cores. All passed: 100 mounts raced for one
+directory, and `rsync` copied 100,000 files. A growing directory of 1,000,000 entries returned its first entry after
+24 ms and its last after 96 s, including 10,000 creations between the reads. The mount's memory peaked at 19 MiB.
