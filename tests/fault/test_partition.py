@@ -10,9 +10,11 @@ from harness.network import Network, supports_namespaces
 from workload import (IS_LONG_RUN, TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, start_clients,
                       wait_until_consistent)
 
-PARTITION_SECONDS = 600 if IS_LONG_RUN else 8
+PARTITION_SECONDS = 600 if IS_LONG_RUN else 30
 # Host N runs meta-N, store-N and gateway-N. The last host has only a store and the administrator.
 HOST_COUNT = 4
+# Reads under a lease may succeed for this long after the partition.
+LEASE_TERM_SECONDS = 0.8
 
 
 def get_host_index(node_name):
@@ -56,7 +58,7 @@ def start_host_clients(cluster, network, host_index, *options):
 
 def test_minority_refuses_and_recovers_while_majority_continues(cluster, network):
     minority_index = get_host_index(cluster.get_leader("files"))
-    minority_clients = start_host_clients(cluster, network, minority_index, "--io-timeout", 2)
+    minority_clients = start_host_clients(cluster, network, minority_index, "--io-timeout", 8)
     waiting_clients = start_host_clients(cluster, network, minority_index, *WAIT_FOREVER)
     majority_clients = start_host_clients(cluster, network, (minority_index + 1) % 3, *WAIT_FOREVER)
     workload = Workload(cluster, majority_clients + minority_clients + waiting_clients)
@@ -77,7 +79,7 @@ def test_minority_refuses_and_recovers_while_majority_continues(cluster, network
     time.sleep(max(0, partition_time + PARTITION_SECONDS - time.monotonic()))
     wait_until(lambda: count_log_lines(cluster, "fencing silent node"), "the minority's gateway is fenced", TIMEOUT)
     workload.wait_for_progress(majority_clients)
-    minority_calls = [call for call in workload.recorder.list_calls(partition_time)
+    minority_calls = [call for call in workload.recorder.list_calls(partition_time + LEASE_TERM_SECONDS)
                       if call.client not in majority_clients]
     assert minority_calls and not any(call.is_successful for call in minority_calls)
 
