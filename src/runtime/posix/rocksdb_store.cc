@@ -169,3 +169,11 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
 }
 
 }  // namespace rowan
+
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer)
+// The library is not instrumented, so ThreadSanitizer sees its allocations but not the atomic reference counts that
+// order them.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif
+#endif
