@@ -13,6 +13,9 @@ libfuse 3.14 cannot express `max_pages` above 256, `max_write` above 1 MiB, `FUS
 `FUSE_ABORT_ERROR` or `FOPEN_PARALLEL_DIRECT_WRITES`. The `writev` callback edits those replies, and the session reads
 into its own buffer, because libfuse's holds only 1 MiB.
 
+A wrong assumption: that `FUSE_CAP_PARALLEL_DIROPS` reaches the kernel. A stuck thread's wait channel, `fuse_lock_inode`,
+showed that it does not, so one slow lookup blocked every other in its directory. The callback now sets that flag too.
+
 ## Who checks permissions
 
 With zero timeouts, `default_permissions` costs a GETATTR per path component, and a GETXATTR for the ACL when the caller

@@ -27,7 +27,7 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. It is newer than Debian 12's <linux/fuse.h>.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 constexpr unsigned kCommonCapabilities =
-    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr size_t kReadAheadBytes = kMiB;
 // The event loop gets a turn after this much input, so that replies are not starved.
@@ -179,6 +179,7 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
     reply.max_write = kMaxIoBytes;
     reply.max_pages = kMaxRequestPages;
     reply.flags |= FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT;
+    reply.flags |= FUSE_PARALLEL_DIROPS;  // libfuse 3.14 accepts this capability, but does not pass it on.
     reply.flags2 |= kDirectIoAllowMmapFlag;
   };
 }

@@ -9,6 +9,7 @@ import random
 import re
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -270,6 +271,21 @@ def test_mount_that_is_killed_during_an_invalidation_exits(channel):
         wait_until(is_invalidation_blocked, "an invalidation waits for the lookup", 180)
         channel.client.stop(signal.SIGKILL)
         lookup.wait(60)
+
+
+def test_blocked_lookup_does_not_block_others_in_its_directory(channel):
+    channel.remount("--io-timeout", 0)
+    for site in channel.cluster.list_nodes("site"):
+        channel.cluster.pause_node(site)
+    with subprocess.Popen(["stat", channel.root / "releases/9"]) as blocked_lookup:
+        try:
+            # These names need no site.
+            for index in range(20):
+                time.sleep(0.05)
+                assert subprocess.Popen(["test", "-e", channel.root / f"releases/x{index}"]).wait(60) == 1
+            assert blocked_lookup.poll() is None
+        finally:
+            channel.client.stop(signal.SIGKILL)
 
 
 def test_directory_larger_than_the_cached_page_is_complete(channel):
