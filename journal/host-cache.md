@@ -21,4 +21,5 @@ Eviction deletes the oldest of 32 segments. A hit in that segment copies the ent
 frame reads outlives any number of one-time reads.
 
 Names and attributes are not cached on disk. Measured with 2,000 files of 64 KiB: comparing the whole tree after a remount
-receives 0.12 MiB instead of 125 MiB.
+receives 0.12 MiB instead of 125 MiB. A cold comparison took 1.11, 1.14 and 1.13 s with the cache, and 1.19, 1.00 and
+1.03 s without, alternating on an idle machine: a cost of up to a tenth is not excluded.

@@ -6,7 +6,7 @@ The problem: bring a change to 40 sites in seconds, with work proportional to th
 All figures are from one 32-core VM that ran all 50 nodes and unrelated compilations (load average in brackets), so they
 are upper bounds. "The change" is 100 files of 256 KiB; the other files are empty, 100 to a directory.
 
-## Result (measured)
+## First result (measured)
 
 | `release publish` to 40 sites | Three runs |
 |---|---|
@@ -18,6 +18,11 @@ are upper bounds. "The change" is 100 files of 256 KiB; the other files are empt
 | `release diff` of 1,000,000 files (one run) | 15 s |
 
 These runs predate the change to hedging below. After it, 100 of 10,000 files took 0.72, 0.75 and 0.73 s (88).
+
+docs/performance.md has the figures of an idle machine, after all the changes below. On the loaded one (142), the first
+release of 1,000,000 files then took 38 s instead of 61 s (one run each, at different loads), and its `release diff` 0.27
+to 0.43 s. The earlier runs with a dead site killed it in advance; one that dies just before the publish costs the 3 s
+liveness timeout.
 
 ## Hedged reads doubled the stores' traffic (measured; a wrong guess)
 

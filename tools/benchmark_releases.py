@@ -58,7 +58,7 @@ def change_files(source: Path, file_count: int) -> dict[str, bytes]:
     contents = {get_file_path(index): os.urandom(CHANGED_FILE_BYTES)
                 for index in random.sample(range(file_count), CHANGED_FILE_COUNT)}
     with ThreadPoolExecutor(8) as executor:
-        list(executor.map(lambda path: (source / path).write_bytes(contents[path]), contents))
+        list(executor.map(Path.write_bytes, [source / path for path in contents], contents.values()))
     return contents
 
 
@@ -105,7 +105,10 @@ def measure_publish(samples: Samples, file_count: int, site_count: int, run_coun
         # site-0 is one of the two sites that read from the stores.
         for fault in ["killed", "paused"] * run_count * has_faults:
             contents = change_files(source, file_count)
-            (cluster.kill_nodes if fault == "killed" else cluster.pause_node)("site-0")
+            if fault == "killed":
+                cluster.kill_nodes("site-0")
+            else:
+                cluster.pause_node("site-0")
             samples[f"Publish {name}, one site just {fault}, s"].append(
                 time_command(cluster, "release", "publish", "assets"))
             check_contents(host, contents)
