@@ -48,3 +48,18 @@ block is now valid if the client still holds the lease, within its term, after t
 
 `specs/read_leases.pml` has 668,117 states and no violation. It fails without the revocation wait, the takeover wait or
 the count check on grants, with a term that starts at the reply, and with a relay that acknowledges before its clients.
+
+## Measured gain
+
+`baseline` and the commit that added leases, alternating on an idle 32-vCPU machine. No run had a wrong answer.
+
+| | Validation alone | With leases |
+|---|---|---|
+| Render wave, tasks/s | 36.6, 52.7, 50.9 | 60.2, 68.2, 58.4 |
+| Cold start p99, ms | 430, 403, 388 | 97, 107, 219 |
+| Machine CPU per task, ms | 250, 183, 188 | 154, 140, 157 |
+| Of which meta servers and sites (median) | 39 and 20 | 18 and 6 |
+| Peak load, reads/s | 128,098, 123,573, 121,006 | 129,498, 115,503, 109,840 |
+
+The peak load writes to the volume that it reads, so it gets no lease and gains nothing; its median is 7% lower, with
+overlapping ranges. `render-wave.md` has the later changes to the quiet period.
