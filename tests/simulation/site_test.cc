@@ -165,6 +165,18 @@ TEST_F(SiteTest, FileThatIsUnlinkedJustBeforeThePublishIsNotStaged) {
   EXPECT_EQ(GetStagedBytes("site-0"), 2 * kFileBytes);
 }
 
+TEST_F(SiteTest, FirstMapReachesAChildBeforeItsParentHasAllOfIt) {
+  StartCluster(3);
+  WriteFiles(200);
+  cluster().simulator().SetNetworkLatency(50ms);
+  StartPublish();
+  const auto count_records = [&](const char* site) { return cluster().GetMetric("site_staged_records_total", site); };
+  ASSERT_TRUE(cluster().WaitUntil([&] { return count_records("site-2") > 0; }));
+  EXPECT_LT(count_records("site-0"), 3 * 200);
+  EXPECT_EQ(ExpectCurrentRelease("site-2", Publish()), 0);
+  EXPECT_EQ(cluster().GetMetric("site_source_failovers_total"), 0);
+}
+
 TEST_F(SiteTest, StagingDoesNotHedgeReadsFromSlowStores) {
   StartCluster(3);
   WriteFiles(20);
