@@ -36,3 +36,12 @@ add_dependencies(tests object_log_benchmark)
 add_executable(path_benchmark benchmark/path_benchmark.cc)
 target_link_libraries(path_benchmark PRIVATE rowan_base)
 add_dependencies(tests path_benchmark)
+
+add_executable(namespace_benchmark benchmark/namespace_benchmark.cc)
+target_link_libraries(namespace_benchmark PRIVATE rowan_bench rowan_node)
+add_dependencies(tests namespace_benchmark)
+
+add_executable(farm_benchmark benchmark/farm_benchmark.cc simulation/simulated_cluster.cc simulation/tunables.cc)
+target_include_directories(farm_benchmark PRIVATE .)
+target_link_libraries(farm_benchmark PRIVATE rowan_bench rowan_node rowan_simulator GTest::gmock)
+add_dependencies(tests farm_benchmark)
