@@ -12,7 +12,8 @@ constexpr size_t kMaxEntriesPerStep = 256;
 
 GroupRunner::AppliedState::AppliedState(StateStore opened_store, const GroupConfig& config)
     : store(std::move(opened_store)),
-      cache(*store.records),
+      observed_store(*store.records),
+      cache(observed_store),
       machine(config.create_state_machine(cache)),
       applied(store.checkpoint.position) {}
 

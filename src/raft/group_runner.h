@@ -60,6 +60,7 @@ class GroupRunner : public RaftGroup {
     AppliedState(StateStore opened_store, const GroupConfig& config);
 
     StateStore store;
+    ObservedStore observed_store;
     WriteBehindStore cache;
     std::unique_ptr<StateMachine> machine;
     LogPosition applied;

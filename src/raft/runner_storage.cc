@@ -175,9 +175,9 @@ Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
     checkpoint_needed_.NotifyAll();
     while (state_->store.checkpoint.position.index < index) co_await checkpoint_completed_.Wait();
     LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
-    const std::unique_ptr<KeyValueIterator> records = state_->store.records->Scan({}, {});
-    status = co_await SendSnapshot(host_.rpc_client, host_.options, config_.id, receiver, *records);
-    if (!records->is_valid() && !records->status().ok()) co_return Fail(records->status());
+    SnapshotSender sender(host_.rpc_client, host_.options, state_->observed_store, store_mutex_);
+    status = co_await sender.Send(config_.id, receiver);
+    if (!sender.store_status().ok()) co_return Fail(sender.store_status());
   }
   CountEvent(status.ok() ? "raft_snapshots_sent_total" : "raft_snapshot_failures_total");
   if (!status.ok()) {

@@ -8,18 +8,82 @@ constexpr uint64_t kRecordOverheadBytes = 32;
 
 }  // namespace
 
-Task<Status> SendSnapshot(RpcClient& rpc_client, const RaftOptions& options, GroupId group, GroupMember receiver,
-                          KeyValueIterator& records) {
-  SnapshotChunkRequest chunk{group, receiver.node, rpc_client.runtime().GetRandom()};
-  for (; !chunk.is_last; ++chunk.chunk_index) {
-    chunk.records.clear();
-    for (uint64_t bytes = 0; records.is_valid() && bytes < options.snapshot_chunk_bytes; records.Next()) {
-      chunk.records.emplace_back(records.key(), records.value());
-      bytes += records.key().size() + records.value().size() + kRecordOverheadBytes;
+Task<Status> ObservedStore::Write(std::vector<KeyValueUpdate> updates) {
+  std::vector<std::string> keys;
+  if (!senders_.empty()) {
+    for (const KeyValueUpdate& update : updates) keys.push_back(update.key);
+  }
+  const Status status = co_await store_.Write(std::move(updates));
+  // Afterwards, because a key that was read during the write may have had its old value.
+  for (SnapshotSender* sender : senders_) {
+    for (const std::string& key : keys) sender->MarkChanged(key);
+  }
+  co_return status;
+}
+
+void SnapshotSender::MarkChanged(const std::string& key) {
+  if ((!cursor_ || key < *cursor_) && changed_keys_.insert(key).second) {
+    changed_key_bytes_ += key.size() + kRecordOverheadBytes;
+  }
+}
+
+Status SnapshotSender::ReadChangedRecords(Records& records, uint64_t max_bytes) {
+  for (uint64_t bytes = 0; !changed_keys_.empty() && bytes < max_bytes;) {
+    std::string key = std::move(changed_keys_.extract(changed_keys_.begin()).value());
+    changed_key_bytes_ -= key.size() + kRecordOverheadBytes;
+    Result<std::optional<std::string>> value = store_.Get(key);
+    if (!value.ok()) return store_status_ = value.status();
+    bytes += key.size() + (value->has_value() ? (*value)->size() : 0) + kRecordOverheadBytes;
+    records.emplace_back(std::move(key), *std::move(value));
+  }
+  return {};
+}
+
+Status SnapshotSender::ReadNextRecords(Records& records, uint64_t max_bytes) {
+  if (!cursor_) return {};
+  const std::unique_ptr<KeyValueIterator> next = store_.Scan(*cursor_, {});
+  for (uint64_t bytes = 0; next->is_valid() && bytes < max_bytes; next->Next()) {
+    records.emplace_back(next->key(), next->value());
+    bytes += next->key().size() + next->value().size() + kRecordOverheadBytes;
+  }
+  cursor_ = next->is_valid() ? std::optional<std::string>(next->key()) : std::nullopt;
+  return store_status_ = next->status();
+}
+
+// Sending under the mutex would let a slow receiver stop the checkpoints.
+Task<Result<std::vector<SnapshotSender::Records>>> SnapshotSender::ReadFinalChunks() {
+  const Semaphore::Permit permit = co_await store_mutex_.Acquire();
+  std::erase(store_.senders_, this);
+  std::vector<Records> chunks;
+  do {
+    ROWAN_CO_RETURN_IF_ERROR(ReadChangedRecords(chunks.emplace_back(), options_.snapshot_chunk_bytes));
+    co_await rpc_client_.runtime().Yield();
+  } while (!changed_keys_.empty());
+  co_return chunks;
+}
+
+Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver) {
+  {
+    const Semaphore::Permit permit = co_await store_mutex_.Acquire();
+    store_.senders_.push_back(this);
+  }
+  SnapshotChunkRequest chunk{group, receiver.node, rpc_client_.runtime().GetRandom()};
+  for (; cursor_ || changed_key_bytes_ > options_.checkpoint_bytes; ++chunk.chunk_index) {
+    if (changed_key_bytes_ > options_.max_log_bytes) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} keys have changed faster than they were sent",
+                          changed_keys_.size());
     }
-    chunk.is_last = !records.is_valid();
-    if (chunk.is_last) ROWAN_CO_RETURN_IF_ERROR(records.status());
-    ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client.Call(receiver.address, chunk, options.snapshot_chunk_timeout));
+    chunk.records.clear();
+    ROWAN_CO_RETURN_IF_ERROR(ReadChangedRecords(chunk.records, options_.snapshot_chunk_bytes));
+    ROWAN_CO_RETURN_IF_ERROR(ReadNextRecords(chunk.records, options_.snapshot_chunk_bytes));
+    ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Records> final_chunks, co_await ReadFinalChunks());
+  for (Records& records : final_chunks) {
+    chunk.records = std::move(records);
+    chunk.is_last = &records == &final_chunks.back();
+    ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
+    ++chunk.chunk_index;
   }
   co_return Status();
 }
@@ -40,7 +104,7 @@ Task<Status> SnapshotReceiver::AddChunk(SnapshotChunkRequest chunk) {
   updates.reserve(chunk.records.size());
   for (auto& [key, value] : chunk.records) {
     if (key == kCheckpointKey) {
-      checkpoint_record_ = std::move(value);
+      checkpoint_record_ = std::move(value).value_or("");
     } else {
       updates.push_back({std::move(key), std::move(value)});
     }

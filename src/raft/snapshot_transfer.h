@@ -1,18 +1,76 @@
 // Copies a KeyValueStore to another member in chunks. A snapshot holds only committed state, so its receiver need not
 // check the sender's term.
+//
+// Keys that change after they were sent are sent again, so a transfer ends at a recent checkpoint however long it
+// takes, and the leader need not keep the log from its start.
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "raft/raft_options.h"
 #include "raft/state_store.h"
 #include "rpc/rpc_client.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
-// Sends the rest of `records`. After an error, records.status() says whether the local store caused it.
-Task<Status> SendSnapshot(RpcClient& rpc_client, const RaftOptions& options, GroupId group, GroupMember receiver,
-                          KeyValueIterator& records);
+class SnapshotSender;
+
+// The store as checkpoints see it: it tells the transfers in progress which keys each write has changed.
+class ObservedStore final : public KeyValueStore {
+ public:
+  explicit ObservedStore(KeyValueStore& store) : store_(store) {}
+
+  Result<std::optional<std::string>> Get(std::string_view key) override { return store_.Get(key); }
+  std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
+    return store_.Scan(begin, end);
+  }
+  Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
+  Task<Status> Sync() override { return store_.Sync(); }
+
+ private:
+  friend class SnapshotSender;
+
+  KeyValueStore& store_;
+  std::vector<SnapshotSender*> senders_;
+};
+
+// One transfer. Apart from `changed_keys_`, the receiver's records below the cursor equal the store's.
+class SnapshotSender {
+ public:
+  // Every write to `store` holds `store_mutex`.
+  SnapshotSender(RpcClient& rpc_client, const RaftOptions& options, ObservedStore& store, Semaphore& store_mutex)
+      : rpc_client_(rpc_client), options_(options), store_(store), store_mutex_(store_mutex) {}
+  SnapshotSender(const SnapshotSender&) = delete;
+  SnapshotSender& operator=(const SnapshotSender&) = delete;
+  ~SnapshotSender() { std::erase(store_.senders_, this); }
+
+  Task<Status> Send(GroupId group, GroupMember receiver);
+  // After an error: whether the local store caused it.
+  const Status& store_status() const { return store_status_; }
+
+ private:
+  friend class ObservedStore;
+  using Records = decltype(SnapshotChunkRequest::records);
+
+  void MarkChanged(const std::string& key);
+  // Both append about `max_bytes`.
+  Status ReadChangedRecords(Records& records, uint64_t max_bytes);
+  Status ReadNextRecords(Records& records, uint64_t max_bytes);
+  // All records that are still changed, at one checkpoint.
+  Task<Result<std::vector<Records>>> ReadFinalChunks();
+
+  RpcClient& rpc_client_;
+  const RaftOptions& options_;
+  ObservedStore& store_;
+  Semaphore& store_mutex_;
+  // The first key that has not been read; absent once all have.
+  std::optional<std::string> cursor_{std::in_place};
+  std::set<std::string> changed_keys_;
+  uint64_t changed_key_bytes_ = 0;
+  Status store_status_;
+};
 
 // Calls must not overlap.
 class SnapshotReceiver {

@@ -143,7 +143,8 @@ struct SnapshotChunkRequest {
   uint64_t transfer_id = 0;
   // Chunk 0 replaces any unfinished transfer.
   uint64_t chunk_index = 0;
-  std::vector<std::pair<std::string, std::string>> records;
+  // Applied in order. A record without a value is a deletion.
+  std::vector<std::pair<std::string, std::optional<std::string>>> records;
   bool is_last = false;
 };
 

@@ -140,6 +140,23 @@ TEST_P(GroupScenarioTest, EachDiskInTurnIsReplacedByAnEmptyOne) {
   EXPECT_GE(group_.SumMetric("raft_snapshots_installed_total"), 3);
 }
 
+TEST_P(GroupScenarioTest, SnapshotTransferOutlastsTheRetainedLog) {
+  group_.GetHost(2).Kill();
+  group_.GetHost(2).WipeDisk();
+  group_.Start(2);
+  const uint64_t& chunk_count =
+      group_.GetHost(2).runtime().metrics().GetValue("rpc_requests_total{method=\"SnapshotChunk\"}");
+  for (int step = 0; step < 50'000 && chunk_count < 2; ++step) RunFor(100us);
+  ASSERT_EQ(chunk_count, 2);
+  // Meanwhile the leader compacts its log beyond the start of the transfer, and the keys that were sent change.
+  group_.GetHost(2).Pause(/*freezes_clock=*/false);
+  RunFor(2500ms);
+  ASSERT_EQ(group_.SumMetric("raft_snapshots_installed_total"), 0);
+  group_.GetHost(2).Resume();
+  ExpectRecovery();
+  EXPECT_EQ(group_.SumMetric("raft_snapshots_installed_total"), 1);
+}
+
 TEST_P(GroupScenarioTest, CorruptStoreIsKeptUntilItsReplacementIsInstalled) {
   CorruptStore(0);
   group_.SetIsolated(0, true);
