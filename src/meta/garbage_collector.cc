@@ -8,6 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxObjectsPerRound = 4096;
+constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
 
@@ -50,6 +51,13 @@ Task<Status> GarbageCollector::ReleaseInodes(VolumeId volume) {
   }
   ReleaseUnlinkedInodes command = expiry_monitor_.CombineReports(volume, summary->version);
   // Few held inodes are unlinked, and only those belong in the log.
+  // Asking the map about each of millions would take seconds, so the unlinked ones are listed unless there are more.
+  const size_t max_listed_count = std::min(command.held_inodes.size(), kMaxListedInodes);
+  if (const std::vector<InodeId> listed = shard_.state().ListUnlinkedInodes(volume, max_listed_count);
+      listed.size() < max_listed_count) {
+    const absl::flat_hash_set<InodeId> unlinked_inodes(listed.begin(), listed.end());
+    std::erase_if(command.held_inodes, [&](InodeId inode) { return !unlinked_inodes.contains(inode); });
+  }
   absl::flat_hash_set<InodeId> checked_inodes;
   for (const InodeId inode : std::exchange(command.held_inodes, {})) {
     if (!checked_inodes.insert(inode).second) continue;

@@ -85,6 +85,16 @@ void AddUnlinkedInode(LiveVolume& volume, InodeId inode) {
   ++volume.header.unlinked_inode_count;
 }
 
+std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count) {
+  std::vector<InodeId> inodes;
+  for (const auto& [key, value] :
+       ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.first_unlinked_version),
+                  volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.version + 1), max_count)) {
+    inodes.push_back(DecodeStored<InodeId>(volume.store(), value));
+  }
+  return inodes;
+}
+
 void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command) {
   VolumeHeader& header = volume.header;
   if (header.unlinked_inode_count == 0) return;

@@ -7,6 +7,7 @@ namespace rowan::volume {
 
 // Records that the operation at the header's version removed the last link of `inode`.
 void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
+std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
 // Replaces any release that is in progress.
 void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command);
 

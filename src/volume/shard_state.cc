@@ -148,6 +148,11 @@ class StoredShardState final : public ShardState {
     return {exporter_->ReadPage(options_.page_record_count), exporter_->is_scanning(), exporter_->GetBacklogCount()};
   }
 
+  std::vector<InodeId> ListUnlinkedInodes(VolumeId id, size_t max_count) override {
+    const Result<LiveVolume*> found = FindVolume(id);
+    return found.ok() ? volume::ListUnlinkedInodes(**found, max_count) : std::vector<InodeId>();
+  }
+
   bool HasReclaimableRecords() override { return !header_.deletion_cursors.empty() || FindReclaimableVolume(); }
 
   ObjectState GetObjectState(const ObjectId& object) override {

@@ -85,6 +85,8 @@ class ShardState {
   virtual ExportPage ReadExportPage() = 0;
   virtual void EndExport() = 0;
 
+  // Up to `max_count` inodes that have no link and have not been released, oldest first.
+  virtual std::vector<InodeId> ListUnlinkedInodes(VolumeId volume, size_t max_count) = 0;
   // True while ReclaimRecords has work.
   virtual bool HasReclaimableRecords() = 0;
   virtual ObjectState GetObjectState(const ObjectId& object) = 0;
