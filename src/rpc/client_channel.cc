@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kQueueEntryBytes = 256;
 constexpr size_t kMaxRetainedQueueCapacity = 1024;
 constexpr Duration kSilenceCheckInterval = 20ms;
+constexpr Duration kMaxUnwatchedSilence = 500ms;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -227,6 +228,9 @@ Task<Status> ClientChannel::MonitorLiveness() {
     } else if (last_receive_time_ > quiet_since) {
       quiet_since = last_receive_time_;
       continue;
+    } else if (!IsPingUrgent()) {
+      quiet_since = runtime_.Now();
+      continue;
     }
     RequestPing();
     if (!co_await WaitForReceive(options_.ping_interval, options_.ping_interval + options_.ping_timeout)) {
@@ -235,6 +239,14 @@ Task<Status> ClientChannel::MonitorLiveness() {
     }
     quiet_since = last_receive_time_;
   }
+}
+
+// Calls without a silence timeout, such as the long polls of thousands of clients, only need a dead connection
+// replaced.
+bool ClientChannel::IsPingUrgent() const {
+  return calls_by_id_.empty() || runtime_.Now() - last_receive_time_ >= kMaxUnwatchedSilence ||
+         std::ranges::any_of(calls_by_deadline_,
+                             [](const PendingCall& call) { return call.silence_timeout != Duration::max(); });
 }
 
 // Counts intervals instead of reading the clock, so that a stall of this process is not taken for the server's.

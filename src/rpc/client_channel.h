@@ -68,6 +68,7 @@ class ClientChannel {
   Task<Status> MonitorLiveness();
   // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
   Task<bool> WaitForReceive(Duration initial_silence, Duration max_silence);
+  bool IsPingUrgent() const;
   void RequestPing();
 
   Runtime& runtime_;
