@@ -1,5 +1,7 @@
 #include "bench/load_generator.h"
 
+#include <numeric>
+
 #include "bench/load_volume.h"
 
 namespace rowan {
@@ -43,7 +45,10 @@ Task<Status> LoadGenerator::OpenSession(LoadSession& session, size_t session_ind
   const Semaphore::Permit permit = co_await concurrency_limit.Acquire();
   const size_t volume_count = options_.volume_names.size();
   const size_t volume_index = session_index % volume_count;
-  const Endpoint& gateway = context_.gateways[session_index / volume_count % context_.gateways.size()];
+  // Even a few sessions spread over all gateways. The shift gives each volume every gateway in turn.
+  const size_t gateway_count = context_.gateways.size();
+  const size_t shift = session_index / std::lcm(volume_count, gateway_count);
+  const Endpoint& gateway = context_.gateways[(session_index + shift) % gateway_count];
   session.checker = context_.checkers[volume_index].get();
   if (options_.has_connection_per_session) session.own_rpc_client = std::make_unique<RpcClient>(runtime_);
   session.pool = std::make_unique<ServerPool>(

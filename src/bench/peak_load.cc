@@ -20,6 +20,14 @@ constexpr uint64_t kMaxArrivalRate = 100'000'000;
 constexpr Duration kMaxDuration = 24h;
 constexpr Duration kStartPollInterval = 10ms;
 
+// Each volume has its own pool, so that the prefills go through different gateways.
+Task<Result<std::unique_ptr<BlockChecker>>> PrepareVolume(RpcClient& rpc_client, const LoadContext& context,
+                                                          std::string name, uint64_t writer) {
+  ServerPool pool(rpc_client, {.servers = context.gateways});
+  ROWAN_CO_RETURN_IF_ERROR(co_await pool.Connect());
+  co_return co_await PrepareLoadVolume(pool, std::move(name), context.options.volume_bytes, writer);
+}
+
 Task<Status> PrepareContext(Runtime& runtime, LoadContext& context) {
   RpcClient rpc_client(runtime);
   ServerPool pool(rpc_client, {.servers = context.options.gateways});
@@ -29,9 +37,12 @@ Task<Status> PrepareContext(Runtime& runtime, LoadContext& context) {
   context.gateways = std::move(servers.gateways);
   std::ranges::shuffle(context.gateways, RandomGenerator(CreateRandomSeed()));
   const uint64_t writer = CreateRandomSeed();
+  std::vector<Task<Result<std::unique_ptr<BlockChecker>>>> preparations;
   for (const std::string& name : context.options.volume_names) {
-    ROWAN_CO_ASSIGN_OR_RETURN(context.checkers.emplace_back(),
-                              co_await PrepareLoadVolume(pool, name, context.options.volume_bytes, writer));
+    preparations.push_back(PrepareVolume(rpc_client, context, name, writer));
+  }
+  for (auto& checker : co_await RunAll(std::move(preparations))) {
+    ROWAN_CO_ASSIGN_OR_RETURN(context.checkers.emplace_back(), std::move(checker));
   }
   co_return {};
 }
