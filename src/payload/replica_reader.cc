@@ -74,7 +74,10 @@ Task<Result<Buffer>> ReplicaReader::ReadInEpoch(ReadBlocksRequest request, Store
       if (attempt.pending_count < pending_count) break;
       co_await context_.runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
       if (attempt.pending_count == pending_count && IsSilentSince(stores[index], wait_time)) {
-        health_.RecordFailure(stores[index], ErrorCode::kOutcomeUnknown);
+        // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
+        if (IsSilentSince(stores[index], context_.runtime.Now() - options_.max_hedge_delay)) {
+          health_.RecordFailure(stores[index], ErrorCode::kOutcomeUnknown);
+        }
         break;
       }
     }
