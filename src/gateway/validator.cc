@@ -64,6 +64,7 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
     co_return Status{ErrorCode::kUnavailable, response.status().message};
   ROWAN_CO_RETURN_IF_ERROR(response);
   context_.cluster.ObserveCommitPoint(group_, response->commit_point);
+  queries_.SetMinInterval(response->batch_interval);
 
   std::vector<Result<VersionedAnswer>> results;
   results.reserve(response->answers.size());

@@ -15,6 +15,8 @@ struct ShardOptions {
   Duration collection_interval = 1s;
   // The pause between two passes of the compactor.
   Duration compaction_interval = 10s;
+  // Validations and commits per second, above which a leader has the gateways send fewer and larger batches.
+  uint32_t max_batch_rate = 20'000;
   LeaseOptions leases;
 };
 

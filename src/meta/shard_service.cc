@@ -70,6 +70,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       leases(std::make_shared<LeaseAuthority>(
           context.runtime, options.leases,
           term == kFirstLeaderTerm ? kLeaseTerm : shard.group().GetPredecessorSilence())),
+      pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
       compactor(context, shard, payload, options),
@@ -165,9 +166,11 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
     ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   }
   ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
+  const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
   const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
   response.commit_point = shard.GetCommitPoint();
+  response.batch_interval = batch_interval;
   co_return response;
 }
 
@@ -177,6 +180,7 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
     ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
     ValidateResponse response{hosted->shard.GetCommitPoint()};
     LeaseAuthority& leases = *hosted->leadership->leases;
+    response.batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
     response.answers.reserve(request.queries.size());
     for (const ViewQuery& query : request.queries) {
       VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "meta/batch_pacer.h"
 #include "meta/space_reclaimer.h"
 #include "meta/volume_mover.h"
 
@@ -26,6 +27,7 @@ class ShardService {
     Term term;
     // Handlers that are still running keep it alive.
     std::shared_ptr<LeaseAuthority> leases;
+    BatchPacer pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
     Compactor compactor;

@@ -70,6 +70,8 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
   table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);
   table.Read("meta.straggler_timeout", node.meta.catalog.straggler_timeout);
+  table.Read("meta.max_batch_rate", node.meta.shard.max_batch_rate);
+  if (node.meta.shard.max_batch_rate == 0) table.Fail("meta.max_batch_rate must be at least 1");
   table.Read("meta.election_timeout", node.meta.raft.election_timeout);
   if (node.meta.raft.election_timeout < 2 * node.meta.raft.heartbeat_interval) {
     table.Fail(fmt::format("meta.election_timeout must be at least {:g} s",

@@ -6,6 +6,9 @@
 namespace rowan {
 namespace {
 
+// Each batch of session reports costs the leader a quorum round, and none is urgent.
+constexpr BatcherOptions kRenewalOptions{.max_batch_cost = 256 * kKiB, .min_interval = 250ms};
+
 // Bounds a batch by its size: an ordinary mutation costs 1.
 size_t GetCommitCost(const Operation& operation) {
   if (const auto* xattr = std::get_if<SetXattr>(&operation)) return 1 + xattr->value.size() / kKiB;
@@ -21,7 +24,7 @@ Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions opt
       attaches_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendAttach, this)),
       current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
       stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
-      renewals_(context.runtime, {.max_batch_cost = 256 * kKiB}, std::bind_front(&Attachment::SendRenewal, this)),
+      renewals_(context.runtime, kRenewalOptions, std::bind_front(&Attachment::SendRenewal, this)),
       reclamations_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendReclamation, this)) {
   tasks_.Spawn(RunRenewals());
 }
@@ -121,6 +124,7 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Durat
     co_return MakeError(ErrorCode::kOutcomeUnknown, "shard {} returned the wrong number of results", group_);
   }
   context_.cluster.ObserveCommitPoint(group_, response.commit_point);
+  current_commits_.SetMinInterval(response.batch_interval);
   if (request.generation == generation_)
     committed_watermark_ = std::max(committed_watermark_, request.object_watermark);
   co_return response;

@@ -18,7 +18,7 @@ struct BatcherOptions {
   size_t max_batch_cost = 1024;
   // From a batch's first item to its outcome. It also bounds the queue: a batch that waits longer fails.
   Duration timeout = 1500ms;
-  // The least time between the starts of two batches in one slot.
+  // The least time between the starts of two batches.
   Duration min_interval{};
 };
 
@@ -47,6 +47,8 @@ class Batcher {
     co_return std::move((*batch->outcomes)[index]);
   }
 
+  void SetMinInterval(Duration interval) { options_.min_interval = interval; }
+
  private:
   struct Batch {
     std::vector<Item> items;
@@ -58,9 +60,13 @@ class Batcher {
   Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
     co_await runtime_.Yield();
     const Semaphore::Permit slot = co_await slots_.Acquire();
+    // A full batch does not wait, so that the interval cannot limit the throughput.
+    while (open_batch_ == batch && runtime_.Now() < last_start_time_ + options_.min_interval) {
+      co_await runtime_.Sleep(last_start_time_ + options_.min_interval - runtime_.Now());
+    }
     if (open_batch_ == batch) open_batch_ = nullptr;
     const size_t item_count = batch->items.size();
-    const TimePoint start_time = runtime_.Now();
+    const TimePoint start_time = last_start_time_ = runtime_.Now();
     if (const Duration remaining = deadline - start_time; remaining > Duration::zero()) {
       batch->outcomes = co_await sender_(std::move(batch->items), remaining);
     } else {
@@ -71,8 +77,6 @@ class Batcher {
           MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
     }
     batch->completed.NotifyAll();
-    if (const Duration pause = start_time + options_.min_interval - runtime_.Now(); pause > Duration::zero())
-      co_await runtime_.Sleep(pause);
   }
 
   Runtime& runtime_;
@@ -80,6 +84,7 @@ class Batcher {
   Sender sender_;
   Semaphore slots_;
   std::shared_ptr<Batch> open_batch_;
+  TimePoint last_start_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

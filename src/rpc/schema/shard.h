@@ -30,6 +30,7 @@ struct CommitResponse {
   CommitPoint commit_point;
   std::vector<Result<MutationResult>> mutation_results;
   std::vector<Status> relocation_results;
+  Duration batch_interval{};  // The least time that the leader asks for between two commits of a gateway.
 };
 
 // One log entry. Each mutation is deduplicated first; a new one then fails with kFenced unless `generation` is the
@@ -50,6 +51,7 @@ struct CommitRequest {
 struct ValidateResponse {
   CommitPoint commit_point;
   std::vector<VersionedAnswer> answers;
+  Duration batch_interval{};  // As in CommitResponse.
 };
 
 // Answered after a quorum round that began after it arrived (I5). Sites also use it, for snapshots.
