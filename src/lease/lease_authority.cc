@@ -17,7 +17,6 @@ LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration 
       histories_(kHistorySlotCount) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {
-  known_holders_.insert(holder);
   if (!keys.subject || !grants_leases_ || !IsQuiet(keys.subject) || (keys.entry && !IsQuiet(keys.entry))) {
     return std::nullopt;
   }
@@ -27,14 +26,12 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
 bool LeaseAuthority::IsQuiet(LeaseKey key) {
   const KeyHistory& history = GetHistory(key);
   const TimePoint applied_time = change_start_times_.empty() ? runtime_.Now() : *change_start_times_.begin();
-  return std::max(history.change_time, last_total_change_time_) < applied_time;
+  const Duration quiet_period =
+      std::min(std::max(history.quiet_period, options_.first_quiet_period), options_.quiet_period);
+  return std::max(history.change_time, last_total_change_time_) < applied_time - quiet_period;
 }
 
 Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
-  // Broadcast: every gateway counts as a holder of every key.
-  for (const LeaseKey key : list_keys()) {
-    for (const LeaseHolderId holder : known_holders_) grantor_.Grant(holder, {key});
-  }
   while (true) {
     const std::vector<LeaseKey> keys = list_keys();
     MarkChanged(keys);

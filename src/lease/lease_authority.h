@@ -76,7 +76,6 @@ class LeaseAuthority {
   Runtime& runtime_;
   LeaseOptions options_;
   LeaseGrantor grantor_;
-  absl::btree_set<LeaseHolderId> known_holders_;
   TimePoint predecessor_expiry_time_;
   bool grants_leases_ = true;
   // By key hash, so that it has a fixed size. A collision only delays a grant.
