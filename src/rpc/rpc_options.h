@@ -43,8 +43,6 @@ struct RpcServerOptions {
   // How often a client that cannot get a ping through is told that the server is alive.
   Duration heartbeat_interval = 100ms;
 
-  // Small responses to a client with many requests in progress are written at most this often.
-  Duration paced_write_interval = 500us;
   // Unsent responses per connection: above the first bound the server stops reading, and above the second it replaces
   // responses with kOutcomeUnknown.
   size_t response_backlog_bytes = 16 * kMiB;

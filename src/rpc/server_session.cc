@@ -6,8 +6,6 @@ namespace rowan {
 namespace {
 
 constexpr int kChecksPerTimeout = 4;
-constexpr size_t kMinPacedHandlerCount = 8;
-constexpr size_t kMaxPacedBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -58,20 +56,10 @@ Task<Status> ServerSession::ReadFrames() {
   }
 }
 
-// A client with many requests in progress loses little by waiting, and a write costs as much as several requests.
-// Delays end on multiples of the interval, so that all sessions share one timer interrupt.
-Duration ServerSession::GetWriteDelay() const {
-  const Duration interval = context_.options.paced_write_interval;
-  if (handlers_.size() < kMinPacedHandlerCount || stream_->GetQueuedBytes() >= kMaxPacedBytes) return {};
-  return interval - last_write_time_.time_since_epoch() % interval - (context_.runtime.Now() - last_write_time_);
-}
-
 Task<Status> ServerSession::WriteFrames() {
   while (true) {
     while (stream_->GetQueuedBytes() == 0) co_await frame_queued_.Wait();
-    const Duration delay = GetWriteDelay();
-    co_await (delay > Duration::zero() ? context_.runtime.Sleep(delay) : context_.runtime.Yield());
-    last_write_time_ = context_.runtime.Now();
+    co_await context_.runtime.Yield();
     backlog_taken_.NotifyAll();
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Flush());
     if (!backlog_taken_.empty()) silence_ = {};

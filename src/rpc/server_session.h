@@ -38,7 +38,6 @@ class ServerSession : public internal::ListHook {
 
  private:
   Task<Status> ReadFrames();
-  Duration GetWriteDelay() const;
   Task<Status> WriteFrames();
   Task<Status> EnforceTimeouts();
 
@@ -67,7 +66,6 @@ class ServerSession : public internal::ListHook {
 
   // Since the reader last made progress, in whole periods of EnforceTimeouts.
   Duration silence_{};
-  TimePoint last_write_time_;
   TimePoint last_pong_time_;
 
   TaskGroup handlers_;
