@@ -175,6 +175,11 @@ TEST_F(NodeFailureTest, FlippedBitsAreDetectedAndRepairedAndNeverReturned) {
                                                   {"meta-0", raft_directory + "log", "raft_log_corruptions_total"},
                                                   {"meta-1", raft_directory + "store", "raft_store_rebuilds_total"}}) {
     SCOPED_TRACE(damage.path_prefix);
+    if (damage.path_prefix.ends_with("log")) {
+      // Damage to entries that a checkpoint covers loses nothing, and is not counted.
+      SimulatedClient& writer = MountVolume();
+      for (int count = 0; count < 50; ++count) CreateWrittenFile(writer, fmt::format("recent-{}", count));
+    }
     for (int count = 0; count < 200; ++count) ASSERT_TRUE(GetHost(damage.node_name).CorruptDisk(damage.path_prefix));
     CutPowerAndRestart({damage.node_name});
     ExpectFiles(files);
