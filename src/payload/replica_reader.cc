@@ -3,6 +3,13 @@
 #include "payload/block_checksums.h"
 
 namespace rowan {
+namespace {
+
+// When all stores are busy, unlimited hedges add load until most reads are sent twice (journal/scaling.md).
+constexpr double kHedgesPerRead = 0.02;
+constexpr double kMaxHedgeBudget = 32;
+
+}  // namespace
 
 struct ReplicaReader::Attempt {
   ReadBlocksRequest request;
@@ -19,6 +26,7 @@ ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options,
     : context_(context),
       options_(options),
       health_(health),
+      hedge_budget_(kMaxHedgeBudget),
       hedge_count_(context.runtime.metrics().GetValue("payload_hedged_reads_total")) {}
 
 StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId& object) {
@@ -60,28 +68,13 @@ Task<Result<Buffer>> ReplicaReader::ReadBlocks(ObjectId object, uint32_t first_b
 
 Task<Result<Buffer>> ReplicaReader::ReadInEpoch(ReadBlocksRequest request, StoreList stores, TimePoint deadline) {
   Attempt attempt{request, deadline};
+  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead, kMaxHedgeBudget);
   TaskGroup copies;
   for (size_t index = 0; index < stores.size() && !attempt.result.ok(); ++index) {
     ++attempt.pending_count;
     copies.Spawn(ReadCopy(attempt, stores[index]));
     if (index + 1 == stores.size()) break;
-    const TimePoint start_time = context_.runtime.Now();
-    const size_t pending_count = attempt.pending_count;
-    while (!attempt.result.ok() && attempt.pending_count == pending_count) {
-      const TimePoint wait_time = context_.runtime.Now();
-      if (wait_time >= start_time + options_.max_hedge_delay) break;
-      co_await WaitUntil(context_.runtime, attempt.copy_completed, wait_time + options_.min_hedge_delay);
-      if (attempt.pending_count < pending_count) break;
-      co_await context_.runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
-      if (attempt.pending_count == pending_count && IsSilentSince(stores[index], wait_time)) {
-        // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
-        if (IsSilentSince(stores[index], context_.runtime.Now() - options_.max_hedge_delay)) {
-          health_.RecordFailure(stores[index], ErrorCode::kOutcomeUnknown);
-        }
-        break;
-      }
-    }
-    if (attempt.pending_count == pending_count) ++hedge_count_;
+    co_await WaitForCopyOrHedge(attempt, stores[index]);
   }
   while (!attempt.result.ok() && attempt.pending_count > 0) co_await attempt.copy_completed.Wait();
 
@@ -92,6 +85,32 @@ Task<Result<Buffer>> ReplicaReader::ReadInEpoch(ReadBlocksRequest request, Store
   }
   co_return MakeError(ErrorCode::kUnavailable, "cannot reach a good copy of object {}: {}", request.object,
                       attempt.result.status());
+}
+
+Task<> ReplicaReader::WaitForCopyOrHedge(Attempt& attempt, NodeId store) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint start_time = runtime.Now();
+  const size_t pending_count = attempt.pending_count;
+  while (true) {
+    const TimePoint wait_time = runtime.Now();
+    co_await WaitUntil(runtime, attempt.copy_completed, wait_time + options_.min_hedge_delay);
+    if (attempt.pending_count < pending_count) co_return;
+    co_await runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
+    if (attempt.pending_count < pending_count) co_return;
+
+    const Duration elapsed = runtime.Now() - start_time;
+    if (hedge_budget_ >= 1 && (IsSilentSince(store, wait_time) || elapsed >= options_.max_hedge_delay)) {
+      --hedge_budget_;
+      break;
+    }
+    if (elapsed >= options_.max_hedge_delay && IsSilentSince(store, start_time)) break;
+    if (elapsed >= options_.timeout / 3) break;
+  }
+  // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
+  if (IsSilentSince(store, runtime.Now() - options_.max_hedge_delay)) {
+    health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
+  }
+  ++hedge_count_;
 }
 
 bool ReplicaReader::IsSilentSince(NodeId store, TimePoint time) const {

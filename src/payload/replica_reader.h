@@ -22,11 +22,14 @@ class ReplicaReader {
   StoreList OrderStores(const PlacementGroup& group, const ObjectId& object);
   Task<Result<Buffer>> ReadInEpoch(ReadBlocksRequest request, StoreList stores, TimePoint deadline);
   Task<> ReadCopy(Attempt& attempt, NodeId store);
+  // Returns when a copy has completed, or when the next store should be asked too.
+  Task<> WaitForCopyOrHedge(Attempt& attempt, NodeId store);
   bool IsSilentSince(NodeId store, TimePoint time) const;
 
   NodeContext context_;
   const PayloadOptions& options_;
   StoreHealth& health_;
+  double hedge_budget_;
   uint64_t& hedge_count_;
 };
 
