@@ -63,3 +63,36 @@ the count check on grants, with a term that starts at the reply, and with a rela
 
 The peak load writes to the volume that it reads, so it gets no lease and gains nothing; its median is 7% lower, with
 overlapping ranges. `render-wave.md` has the later changes to the quiet period.
+
+## Validation, leases and broadcast at 120 gateways
+
+`farm_benchmark 120 12 0 6400`, in the simulator: up to 1 ms per transmission and no CPU cost, one seed, 5 s per pattern.
+Each of 6,400 clients reads or writes 4 KiB about once per second. A message is one socket write by any node or client,
+background traffic included. Broadcast is commit a5b3856 (reverted by aee2d83): gateways may cache every map at once, and
+a write waits until every gateway has acknowledged its invalidation.
+
+| Traffic | Mechanism | Messages, kB per operation | Leader's messages/s | Invalidations per write | Read p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| 256 files, 0.1% writes | Validation | 6.8, 6.6 | 9,957 | 0 | 4.1 / 6.7 | 6.9 / 8.4 |
+| | Leases | 21.7, 7.2 | 12,889 | 81 | 5.0 / 11.0 | 10.2 / 11.9 |
+| | Broadcast | 22.2, 7.3 | 13,918 | 120 | 5.1 / 11.0 | 10.2 / 11.3 |
+| 256 files, 10% writes | Validation | 9.2, 9.9 | 11,478 | 0 | 5.2 / 7.1 | 6.3 / 8.7 |
+| | Leases | 22.5, 10.4 | 15,024 | 0.8 | 5.2 / 10.2 | 6.4 / 10.5 |
+| | Broadcast | 51.8, 11.9 | 114,719 | 120 | 8.7 / 11.5 | 9.7 / 12.6 |
+| One file, 10% writes | Validation | 9.1, 10.0 | 11,421 | 0 | 5.2 / 7.1 | 5.9 / 8.0 |
+| | Leases | 21.5, 10.4 | 13,462 | 0 | 5.2 / 7.2 | 5.9 / 8.1 |
+| | Broadcast | 45.8, 11.0 | 106,459 | 120 | 5.0 / 9.4 | 12.1 / 38.8 |
+| One file, no writes | Validation | 6.1, 5.2 | 9,939 | | 3.7 / 5.4 | |
+| | Leases | 14.4, 1.5 | 5,404 | | 0 / 1.4 | |
+| | Broadcast | 14.4, 1.4 | 5,402 | | 0 / 0 | |
+
+A write to a file whose holder (a client) is paused took 6 ms with validation, 786 ms with leases and 785 ms with broadcast.
+
+With 30 gateways and 1,600 clients, the invalidations per write in the three patterns were 30, 30 and 30 with broadcast,
+and 22, 5.4 and 0 with leases. So broadcast grows with the gateways on every write: at 640 writes per second its leader
+already sends ten times the messages. With leases a busy file costs nothing per write. **The rare write to a file that
+many gateways have read does grow with their number**, one revocation per holder; the quiet period bounds how often.
+
+The wrong guess was that leases would win the first pattern. A client that reads once per second from 256 files hardly ever
+reads one twice, so it pays five renewals per second, and a query for the file's size, for no hit. Leases pay for hosts that
+reread, as in the render wave above. A client that stops renewing when its hit rate is low has not been built.

@@ -78,8 +78,6 @@ So random faults alone would have missed the races that need an exact order of m
 
 ## Limits
 
-- A leader keeps at most half of `max_log_bytes` for a follower that receives a snapshot. If the group writes more than that
-  during one transfer, the transfer repeats. A very large store under sustained peak load needs a larger value.
 - One snapshot chunk (1 MiB) is in flight at a time.
 - Corruption of a store is found when the record is read, and corruption of a log at the next start. Nothing scrubs them.
 - A node that has been removed from a group keeps the group's files.
