@@ -1,0 +1,38 @@
+# Overload, and background work on the leader
+
+## Admission at the gateway
+
+A gateway admitted up to 32,768 requests, and all of them share its validation and commit queues in arrival order. At twice
+the peak load a light client therefore waited behind everybody, and throughput fell.
+
+A gateway now admits about 1,000. The rest stays in the senders' own connections, and each connection may always have 16
+in progress. Alternating runs of `tools/benchmark.py --only load --duration 6`, `baseline` against all changes together:
+
+| At twice the peak | `baseline` | Now |
+|---|---|---|
+| Reads/s, as a share of the closed loop's | 59%, 65%, 65% | 106%, 121%, 129% |
+| Read p99 of a light client | 2,751, 1,879, 1,879 ms | 66, 69, 53 ms |
+
+A build with only the cipher, cache, packing and network changes had no collapse on a smaller cluster, but a light client's write
+p99 of 947 ms and 276 MB per gateway, against 77 ms and 111 MB with the limit (one run each, busy machine).
+
+The light client still waits as long as an admitted request does, ten times its idle latency or more. Closing that gap
+needs priority in the batchers and in the connections to the stores, which was not built. A lower limit would shorten
+the wait, but small batches cost throughput (`message-costs.md`).
+
+## Compaction
+
+In a 22 s run of the peak load, reads fell from 130k/s to 68k/s when the compactor's pass began. It emptied every object
+below 80% utilization, in 4 KiB pieces on the leader's loop, although most were about to lose more blocks.
+
+A volume with 20,000 commits between two passes now keeps objects down to 50%, and is not defragmented until it is quiet.
+A periodic pass also pauses for as long as each step took. A 24 s run then stayed between 118k/s and 214k/s without a drop
+at a pass; it had 8 gateways and depth 2,048, so only the shape compares. The price is up to twice the live bytes for a
+busy volume. `rowan gc` and a full store still compact at once. Moving the copying to the gateways would free the leader
+altogether, and was not built.
+
+## Checkpoints
+
+Before a checkpoint, the record cache was flushed in one step: five seconds of dirty chunks and object records. It is now
+flushed 512 records at a time. This was not measured by itself, and the copy in `WriteBehindStore::Checkpoint` still
+blocks the loop.
