@@ -106,8 +106,9 @@ class MooseFs(Peer):
 
     def mount(self, *options: str) -> Path:
         path = self.create_mount_point()
-        self.start_process("mfsmount", path, "-f", "-H", MASTER_ADDRESS, "-o", ",".join(["mfsnice=0", *options]))
+        # Registered first, so that it runs after the process has ended and can no longer mount.
         self.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
+        self.start_process("mfsmount", path, "-f", "-H", MASTER_ADDRESS, "-o", ",".join(["mfsnice=0", *options]))
         wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
         self.run_command("mfssetgoal", "3", path)
         self.run_command("mfssettrashtime", "0", path)
