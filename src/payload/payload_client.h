@@ -16,7 +16,7 @@ struct PayloadOptions {
   Duration timeout = 1800ms;
   Duration silence_timeout = 1s;
   // A read also asks the next store when the last one has sent nothing at all for the first delay, or has not answered
-  // within the second.
+  // within the second. A budget keeps such reads to a few percent, unless the store stays silent for the second.
   Duration min_hedge_delay = 30ms;
   Duration max_hedge_delay = 150ms;
   // Per store: the third copies in flight, above which it gets only those that a put needs.

@@ -94,6 +94,18 @@ TEST_P(PayloadClientTest, ASlowStoreGetsABoundedBacklogUnlessItIsNeeded) {
   EXPECT_EQ(CountCopies(3), 22);
 }
 
+TEST_P(PayloadClientTest, HedgesFewReadsWhileEveryStoreIsSlow) {
+  constexpr size_t kObjectCount = 300;
+  payload_options_.min_hedge_delay = 1ms;
+  StartCluster();
+  PutObjects(kObjectCount);
+  simulator_.SetNetworkLatency(20ms);
+  ExpectAllReadable();
+  const uint64_t hedge_count = simulator_.GetHost("client").runtime().metrics().GetValue("payload_hedged_reads_total");
+  EXPECT_GT(hedge_count, 0);
+  EXPECT_LT(hedge_count, kObjectCount / 6);
+}
+
 TEST_P(PayloadClientTest, PutFailsWithOneStore) {
   StartCluster();
   GetStore(1).Kill();
