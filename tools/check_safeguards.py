@@ -97,8 +97,10 @@ class SourceCopy:
         self.directory = directory
         self.job_count = job_count
         for name in SOURCE_NAMES:
-            copy = shutil.copytree if (REPOSITORY / name).is_dir() else shutil.copy
-            copy(REPOSITORY / name, directory / name)
+            if (REPOSITORY / name).is_dir():
+                shutil.copytree(REPOSITORY / name, directory / name)
+            else:
+                shutil.copy(REPOSITORY / name, directory / name)
         self.run_build_command("make", "configure")
 
     def run_build_command(self, *command: str) -> None:
@@ -110,7 +112,7 @@ class SourceCopy:
     def run_tests(self, test_filter: str, seed_count: int) -> tuple[int, str]:
         environment = {**os.environ, "ROWAN_SIMULATION_SEED_COUNT": str(seed_count),
                        "ROWAN_SIMULATION_JOBS": str(self.job_count)}
-        command = [self.directory / "build/release/tests/simulation_test", f"--gtest_filter={test_filter}"]
+        command = [str(self.directory / "build/release/tests/simulation_test"), f"--gtest_filter={test_filter}"]
         result = subprocess.run(command, env=environment, capture_output=True, errors="replace",
                                 timeout=TEST_TIMEOUT_SECONDS)
         return result.returncode, result.stdout

@@ -86,8 +86,12 @@ Task<Status> DiskCache::LoadSegment(uint64_t number) {
 
 uint64_t DiskCache::ComputeEntryChecksum(const EntryKey& key, std::string_view data) const {
   const auto& [content, offset] = key;
-  const std::array fields = {options_.cluster_id.value(), content.volume.value(), content.inode.value(),
-                             content.content_version.value(), static_cast<uint64_t>(content.change_time.count()), offset};
+  const std::array fields = {options_.cluster_id.value(),
+                             content.volume.value(),
+                             content.inode.value(),
+                             content.content_version.value(),
+                             static_cast<uint64_t>(content.change_time.count()),
+                             offset};
   return ComputeChecksum(data, ComputeChecksum(ViewBytes<uint64_t>(fields)));
 }
 

@@ -180,7 +180,8 @@ Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const Ino
   if (file == nullptr) co_return MakeError(ErrorCode::kStale);
   if (range.offset >= file->attributes.size) co_return BufferList();
   range.length = std::min(range.length, file->attributes.size - range.offset);
-  const ContentKey content{location.reader->view().volume, location.inode, file->attributes.content_version, file->attributes.change_time};
+  const ContentKey content{location.reader->view().volume, location.inode, file->attributes.content_version,
+                           file->attributes.change_time};
   if (std::optional<BufferList> data = co_await disk_cache_.Read(content, range)) co_return *std::move(data);
   Result<BufferList> data = co_await ImmutableFileSystem::ReadRange(node, location, range);
   if (data.ok()) disk_cache_.Insert(content, range.offset, *data);

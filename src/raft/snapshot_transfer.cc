@@ -80,8 +80,8 @@ Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver) {
   }
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Records> final_chunks, co_await ReadFinalChunks());
   for (Records& records : final_chunks) {
-    chunk.records = std::move(records);
     chunk.is_last = &records == &final_chunks.back();
+    chunk.records = std::move(records);
     ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
     ++chunk.chunk_index;
   }

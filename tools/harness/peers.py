@@ -12,7 +12,7 @@ from harness.processes import wait_until
 
 CHUNKSERVER_COUNT = 4
 # A chunkserver refuses a master on a loopback address, so the cluster has its own network namespace and subnet.
-SUBNET = "10.77.0"
+SUBNET = "192.0.2"
 MASTER_ADDRESS = f"{SUBNET}.1"
 LONG_CACHE_OPTIONS = ["mfscachemode=YES",
                       *(f"mfs{name}cacheto=3600" for name in ("attr", "entry", "direntry", "negentry"))]
@@ -63,7 +63,7 @@ class MooseFs(Peer):
         self.log_path = directory / "log"
         namespace = directory.name
         subprocess.run(["ip", "netns", "add", namespace], check=True)
-        cleanup.callback(subprocess.run, ["ip", "netns", "delete", namespace])
+        cleanup.callback(subprocess.call, ["ip", "netns", "delete", namespace])
         self.command_prefix = ["nsenter", f"--net=/run/netns/{namespace}"]
         self.run_command("ip", "link", "set", "lo", "up")
         self.run_command("ip", "address", "add", f"{MASTER_ADDRESS}/24", "dev", "lo")
@@ -107,7 +107,7 @@ class MooseFs(Peer):
     def mount(self, *options: str) -> Path:
         path = self.create_mount_point()
         # Registered first, so that it runs after the process has ended and can no longer mount.
-        self.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
+        self.cleanup.callback(subprocess.call, ["umount", "--lazy", path])
         self.start_process("mfsmount", path, "-f", "-H", MASTER_ADDRESS, "-o", ",".join(["mfsnice=0", *options]))
         wait_until(lambda: os.path.ismount(path), f"{path} is mounted")
         self.run_command("mfssetgoal", "3", path)

@@ -25,8 +25,8 @@ uint32_t MeasureRate(BatchPacer& pacer, size_t gateway_count, TimePoint start_ti
 
 TEST(BatchPacerTest, BoundsTheRateOfManyGatewaysAndThenReleasesAFew) {
   BatchPacer pacer(kMaxRate);
-  EXPECT_NEAR(MeasureRate(pacer, 120, TimePoint(1s)), kMaxRate, kMaxRate / 10);
-  EXPECT_NEAR(MeasureRate(pacer, 500, TimePoint(3s)), kMaxRate, kMaxRate / 10);
+  EXPECT_NEAR(MeasureRate(pacer, 120, TimePoint(1s)), kMaxRate, kMaxRate * 0.1);
+  EXPECT_NEAR(MeasureRate(pacer, 500, TimePoint(3s)), kMaxRate, kMaxRate * 0.1);
   EXPECT_NEAR(MeasureRate(pacer, 3, TimePoint(5s)), 3 * (1s / kRoundTrip), 3);
   EXPECT_EQ(pacer.RecordBatch(TimePoint(7s)), Duration::zero());
 }
