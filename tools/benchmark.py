@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs the render wave, the file and block workloads and the peak load on new local clusters, and prints tables.
 
-The clusters are below $TMPDIR, which needs about 15 GiB. $ROWAN_BINARY selects another build, and --systems other file
-systems, which take turns. The exit status is 1 if any run on Rowan had a wrong answer or an error.
+The clusters are below $TMPDIR, which needs about 15 GiB, or 25 GiB for Ceph. $ROWAN_BINARY selects another build, and
+--systems other systems, which take turns. The exit status is 1 if any run on Rowan had a wrong answer or an error.
 """
 
 import argparse
@@ -24,7 +24,7 @@ from typing import Any
 from harness import ROWAN_BINARY, Cluster, CommandError, run_rowan, wait_until
 from harness.block_workloads import VOLUME_MIB, run_block_workloads
 from harness.file_workloads import FileWorkloads
-from harness.peers import start_peer
+from harness.peers import PEERS, start_peer
 
 Report = dict[str, Any]
 
@@ -44,7 +44,7 @@ OVERLOAD_FACTOR = 2
 RENDER_COLUMNS = ["Render wave", "Tasks/s", "Cold start p50 / p99, ms", "Machine CPU per task, ms",
                   "Tasks on release 1 / 2", "Publish, s", "Wrong answers", "Errors", "Steal cores"]
 FILE_COLUMNS = ["Files", "Workload", "Operations/s", "Wrong answers", "Errors"]
-BLOCK_COLUMNS = ["NBD", "Workload", "Operations/s", "p50 / p99, ms", "Wrong answers", "Errors"]
+BLOCK_COLUMNS = ["Block", "Workload", "Operations/s", "p50 / p99, ms", "Wrong answers", "Errors"]
 LOAD_COLUMNS = ["Peak load", "Reads/s", "Writes/s", "Read p50 / p99, ms", "Write p50 / p99, ms", "Longest stall, ms",
                 "Server CPU per operation, µs", "Wrong answers", "Errors", "Steal cores"]
 
@@ -61,10 +61,9 @@ def parse_arguments() -> argparse.Namespace:
                           ("load", "bench load")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                             help=f"more options for `rowan {command}`, as in --{name}-options='--NAME VALUE'")
-    parser.add_argument("--systems", nargs="+", default=[ROWAN], metavar="SYSTEM",
-                        help="for the render wave and the file workloads: rowan (default), moosefs, moosefs-cached "
-                             "(hour-long asset caches), or a program that takes `start DIRECTORY`, `mount DIRECTORY "
-                             "MOUNT_POINT` and `stop DIRECTORY`; MooseFS needs root and tools/packages-peers.txt")
+    parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[ROWAN, *PEERS], metavar="SYSTEM",
+                        help=f"any of {ROWAN} (default), {', '.join(PEERS)}; all but {ROWAN} need root and "
+                             "tools/packages-peers.txt; moosefs-cached has hour-long asset caches")
     parser.add_argument("--file-scale", type=float, default=1, metavar="FACTOR",
                         help="multiplies the sizes of the file and block workloads (default: 1)")
     parser.add_argument("--mount-options", type=str.split, default=[], metavar="OPTIONS",
@@ -151,7 +150,7 @@ def measure_peer_render_wave(system: str, arguments: argparse.Namespace) -> Repo
         write_assets(root / "release-2", 2, arguments)
         mounts = [peer.mount() for _ in range(HOST_COUNT)]
         hosts = [(peer.mount_for_assets(mount) / "current", mount / "shots") for mount in mounts]
-        return run_wave(Path(system).stem, arguments, hosts, lambda: publish_release(2))
+        return run_wave(system, arguments, hosts, lambda: publish_release(2))
 
 
 def measure_render_wave(arguments: argparse.Namespace) -> Iterator[Report]:
@@ -178,15 +177,28 @@ def measure_file_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
             continue
         with start_two_mounts(system, arguments) as (local, remote):
             for measurement in FileWorkloads(local, remote, arguments.duration / 4, arguments.file_scale).run_all():
-                yield {"name": Path(system).stem, **asdict(measurement), "errors": 0}
+                yield {"name": system, **asdict(measurement), "errors": 0}
+
+
+@contextmanager
+def start_block_device(system: str, size: str, arguments: argparse.Namespace) -> Iterator[list[str] | None]:
+    """Yields the start of a fio command, or None if `system` has no block devices."""
+    if system != ROWAN:
+        with start_peer(system) as peer:
+            yield peer.create_block_device(size)
+        return
+    with start_cluster(*arguments.cluster_options) as cluster:
+        cluster.run("volume", "create", "disk", "--block", size)
+        yield ["fio", "--ioengine=nbd", f"--uri={cluster.serve_nbd('disk').uri}"]
 
 
 def measure_block_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
     size = f"{max(16, round(VOLUME_MIB * arguments.file_scale))}M"
-    with start_cluster(*arguments.cluster_options) as cluster:
-        cluster.run("volume", "create", "disk", "--block", size)
-        for report in run_block_workloads(cluster.serve_nbd("disk").uri, size, arguments.duration / 4):
-            yield {"name": ROWAN, **report}
+    for system in arguments.systems:
+        with start_block_device(system, size, arguments) as fio_command:
+            if fio_command is not None:
+                for report in run_block_workloads(fio_command, size, arguments.duration / 4):
+                    yield {"name": system, **report}
 
 
 def merge_options(*option_sets: Mapping[str, object] | list[str]) -> list[str]:
@@ -289,9 +301,8 @@ def main() -> int:
     except (CommandError, OSError, subprocess.SubprocessError) as error:
         print(f"benchmark: {error}", file=sys.stderr)
         return 1
-    peer_names = {Path(system).stem for system in arguments.systems if system != ROWAN}
     return int(any(report.get("wrong_answers") or report["errors"] for runs in reports.values() for report in runs
-                   if report["name"] not in peer_names))
+                   if report["name"] not in PEERS))
 
 
 if __name__ == "__main__":

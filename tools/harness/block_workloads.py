@@ -1,4 +1,4 @@
-"""fio workloads on an NBD export, in an order in which the writes fragment the volume. fio does not check the data."""
+"""fio workloads on a block device, in an order in which the writes fragment it. fio does not check the data."""
 
 import json
 import subprocess
@@ -21,14 +21,15 @@ WORKLOADS = {
 }
 
 
-def run_block_workloads(uri: str, size: str, duration: float) -> Iterator[dict[str, Any]]:
+def run_block_workloads(fio_command: list[str], size: str, duration: float) -> Iterator[dict[str, Any]]:
     """The latencies of a mixed workload are those of its reads."""
     for name, options in WORKLOADS.items():
         time_options = [] if name == FILL_WORKLOAD else ["--time_based", f"--runtime={round(duration * 1000)}ms"]
-        output = subprocess.run(["fio", "--name=job", "--output-format=json", "--group_reporting", "--thread",
-                                 "--ioengine=nbd", f"--uri={uri}", f"--size={size}", "--lat_percentiles=1",
-                                 "--norandommap", "--randrepeat=0", "--refill_buffers", *time_options,
-                                 *options.split()], check=True, stdout=subprocess.PIPE, text=True).stdout
+        # Options before --name are global, and the engine's own must follow --ioengine.
+        output = subprocess.run([*fio_command, "--name=job", "--output-format=json", "--group_reporting", "--thread",
+                                 f"--size={size}", "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
+                                 "--refill_buffers", *time_options, *options.split()],
+                                check=True, stdout=subprocess.PIPE, text=True).stdout
         # The engine prints lines of its own around the report.
         job = json.JSONDecoder().raw_decode(output[output.index("{"):])[0]["jobs"][0]
         percentiles = job["read" if job["read"]["total_ios"] else "write"]["lat_ns"]["percentile"]
