@@ -1,0 +1,281 @@
+"""The faults of a local run. Each stays within what the promises tolerate, and ends with a healthy cluster."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from harness import wait_until
+from soak.history import HistoryWriter, Window
+from soak.local_cluster import ADMINISTRATOR_HOST, CLIENT_HOSTS, LocalCluster, get_role
+from soak.machine import (BLOCK_VOLUME, FILE_VOLUME, MOUNTS, NO_FAILOVER_MOUNT, RELEASE_MOUNTS, RELEASE_VOLUMES,
+                          Machine, get_host_index)
+
+VOLUMES = (FILE_VOLUME, FILE_VOLUME, BLOCK_VOLUME, *RELEASE_VOLUMES)
+# Around the election timeout (0.5 s), the lease term (0.8 s) and the silence after which a gateway is fenced (5 s).
+FAULT_DURATIONS = (0.3, 0.7, 1.2, 3, 7)
+# Longer than the session timeout and --io-timeout.
+SESSION_EXPIRY_DURATION = 70
+# How long a client may take after an outage to close the files whose locks it has lost.
+CLIENT_RECOVERY_DURATION = 10
+FLIPPED_BIT_COUNT = 20
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, machine: Machine, history_directory: Path, seed: int) -> None:
+        self._cluster = cluster
+        self._machine = machine
+        self._windows = HistoryWriter(history_directory, "windows", machine.index)
+        self._random = random.Random(seed)
+
+    def kill_node(self) -> None:
+        self._interrupt_nodes([self._choose_node()], self._cluster.kill_nodes, self._cluster.start_node)
+
+    def terminate_node(self) -> None:
+        self._interrupt_nodes([self._choose_node()], self._cluster.stop_node, self._cluster.start_node)
+
+    def pause_node(self) -> None:
+        self._interrupt_nodes([self._choose_node()], self._cluster.pause_node, self._cluster.resume_node)
+
+    def kill_node_of_each_role(self) -> None:
+        names = [self._choose_node(role) for role in ("meta", "store", "gateway", "site")]
+        self._interrupt_nodes(names, self._cluster.kill_nodes, self._cluster.start_node)
+
+    def pause_gateway_for_30_seconds(self) -> None:
+        name = self._choose_node("gateway")
+        self._cluster.pause_node(name)
+        self._sleep(30)
+        self._cluster.run("gc", check=False)
+        self._cluster.resume_node(name)
+
+    def kill_all_nodes(self) -> None:
+        self._cluster.kill_nodes(*self._cluster.list_nodes())
+        for name in self._shuffle(self._cluster.list_nodes()):
+            self._cluster.start_node(name)
+
+    def kill_many_nodes(self) -> None:
+        """A majority may be down, but for less than --io-timeout."""
+        names = self._shuffle(self._cluster.list_nodes())[:self._random.randint(2, 8)]
+        log_step(f"killing {names}")
+        self._cluster.kill_nodes(*names)
+        self._sleep()
+        self._cluster.start_stopped_nodes()
+
+    def isolate_minority(self, duration: float | None = None) -> None:
+        """One host of clients is on the minority's side, with its first-choice gateway and site."""
+        index = self._random.randrange(len(CLIENT_HOSTS))
+        hosts = [CLIENT_HOSTS[index], self._machine.gateways[index], self._machine.sites[index],
+                 self._choose_node("meta"), self._choose_node("store")]
+        clients = [name for name in self._machine.clients if get_host_index(name) == index]
+        log_step(f"isolating {hosts}")
+        with self._record_window("outage", clients if duration else []):
+            self._cluster.isolate_hosts(hosts)
+            with self._record_window("isolation", clients):
+                self._verify_progress((index + 1) % len(CLIENT_HOSTS))
+                self._sleep(duration or self._random.choice(FAULT_DURATIONS[2:]))
+            self._cluster.network.heal()
+            if duration:
+                self._cluster.wait_until_healthy()
+                time.sleep(CLIENT_RECOVERY_DURATION)
+
+    def isolate_minority_until_sessions_expire(self) -> None:
+        self.isolate_minority(SESSION_EXPIRY_DURATION)
+
+    def isolate_servers(self) -> None:
+        """All clients stay with the majority."""
+        names = [self._choose_node(role) for role in self._shuffle(["meta", "store", "gateway", "site"])[:2]]
+        self._cluster.isolate_hosts(names)
+        self._verify_progress()
+        self._sleep()
+        self._cluster.network.heal()
+
+    def drop_packets(self) -> None:
+        """One node loses some of its links, each in one direction."""
+        name = self._choose_node()
+        peers = self._shuffle([host for host in self._cluster.host_indexes if host not in (name, ADMINISTRATOR_HOST)])
+        links = [self._shuffle([name, peer]) for peer in peers[:self._random.randint(2, len(peers))]]
+        log_step(f"dropping packets on {links}")
+        for source, destination in links:
+            self._cluster.set_packet_loss(source, destination, True)
+        self._sleep()
+        for source, destination in links:
+            self._cluster.set_packet_loss(source, destination, False)
+
+    def wipe_disks(self) -> None:
+        names = [self._choose_node(role) for role in ("meta", "store", self._random.choice(["gateway", "site"]))]
+        self._cluster.kill_nodes(*names)
+        for name in names:
+            self._cluster.wipe_node(name)
+        self._verify_progress()
+        self._cluster.start_stopped_nodes()
+        self._cluster.wait_until_repaired()
+
+    def roll_back_disk(self) -> None:
+        name = self._choose_node()
+        copy_directory = self._cluster.root / "old-data"
+        self._cluster.kill_nodes(name)
+        shutil.copytree(self._cluster.get_data_directory(name), copy_directory)
+        self._cluster.start_node(name)
+        self._cluster.wait_until_healthy()
+        self._sleep()
+        self._cluster.kill_nodes(name)
+        self._cluster.wipe_node(name)
+        copy_directory.rename(self._cluster.get_data_directory(name))
+        self._cluster.start_node(name)
+        self._cluster.wait_until_repaired()
+
+    def corrupt_disk(self) -> None:
+        """Flips bits while the node runs. If it then exits, its disk is replaced, as the runbooks say."""
+        name = self._choose_node(self._random.choice(["meta", "store", "store", "site"]))
+        paths = [path for path in self._cluster.get_data_directory(name).rglob("*") if path.parent.name != "data"]
+        for path in self._random.choices(paths, k=FLIPPED_BIT_COUNT):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                self._flip_bit(path)
+        self._sleep()
+        if self._cluster.find_pid(name):
+            self._cluster.kill_nodes(name)
+        with contextlib.suppress(TimeoutError):
+            self._cluster.start_node(name)
+        time.sleep(2)
+        if not self._cluster.find_pid(name):
+            log_step(f"{name} refuses its disk: {self._cluster.read_logs()[name][-1]}")
+            self._cluster.wipe_node(name)
+            self._cluster.start_node(name)
+        self._cluster.wait_until_repaired()
+
+    def drain_store(self) -> None:
+        name = self._choose_node("store")
+        self._cluster.add_node("store")
+        self._cluster.run("node", "drain", name, timeout=300)
+        self._cluster.remove_node(name)
+        self._cluster.wait_until_repaired()
+
+    def destroy_and_replace_node(self) -> None:
+        name = self._choose_node(self._random.choice(["meta", "store"]))
+        self._cluster.kill_nodes(name)
+        self._cluster.wipe_node(name)
+        self._verify_progress()
+        wait_until(lambda: any(node["name"] == name and node["state"] != "up"
+                               for node in self._cluster.try_json("status").get("nodes", [])), f"{name} is down")
+        self._cluster.add_node(get_role(name))
+        self._cluster.remove_node(name)
+        self._cluster.wait_until_repaired()
+
+    def fence_gateway(self) -> None:
+        gateway = self._machine.get_gateway(NO_FAILOVER_MOUNT)
+        self._cluster.run("gateway", "fence", gateway)
+        with self._record_window("fence", [NO_FAILOVER_MOUNT]):
+            self._verify_progress(get_host_index(NO_FAILOVER_MOUNT))
+            if self._random.randrange(2):
+                self._interrupt_nodes([gateway], self._cluster.kill_nodes, self._cluster.start_node)
+            self._sleep()
+        self._cluster.run("gateway", "unfence", gateway)
+
+    def move_volume(self) -> None:
+        """Half of the moves meet another fault, and must complete although that may interrupt the command."""
+        volume = self._random.choice(VOLUMES)
+        source = next(entry["shard"] for entry in self._cluster.run_json("volume", "list") if entry["name"] == volume)
+        shards = {group["name"] for group in self._cluster.run_json("status")["groups"]}
+        shard = self._random.choice(sorted(shards - {"catalog", source}))
+        log_step(f"moving {volume} to {shard}")
+        move = self._cluster.spawn("volume", "move", volume, shard)
+        if self._random.randrange(2):
+            time.sleep(self._random.uniform(0, 0.5))
+            self._interrupt_nodes([self._random.choice(self._cluster.list_nodes("meta"))], self._cluster.kill_nodes,
+                                  self._cluster.start_node)
+        log_step(b"".join(move.communicate(timeout=300)).decode().strip())
+
+    def collect_garbage(self) -> None:
+        collection = self._cluster.spawn("gc")
+        self.kill_node()
+        collection.communicate(timeout=300)
+
+    def pause_client(self) -> None:
+        name = self._random.choice(list(self._machine.clients))
+        log_step(f"pausing {name}")
+        pid = self._machine.clients[name].get_pid()
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            self._sleep()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
+    def kill_client(self) -> None:
+        name = self._random.choice(list(self._machine.clients))
+        log_step(f"killing {name}")
+        with self._record_window("outage", [name]):
+            self._machine.clients[name].stop(signal.SIGKILL)
+            self._machine.clients[name].start()
+
+    def _choose_node(self, role: str = "") -> str:
+        """A meta server is mostly a leader."""
+        role = role or self._random.choice(["meta", "meta", "store", "gateway", "site"])
+        name = self._random.choice(self._cluster.list_nodes(role))
+        volume = self._random.choice([None, *VOLUMES])
+        if role == "meta" and self._random.random() < 0.7:
+            name = self._cluster.get_leader(volume)
+        log_step(f"chose {name}")
+        return name
+
+    def _interrupt_nodes(self, names: list[str], stop: Callable[[str], None], restart: Callable[[str], None]) -> None:
+        for name in names:
+            stop(name)
+        if self._random.randrange(2):
+            self._verify_progress()
+        self._sleep()
+        for name in names:
+            restart(name)
+
+    def _verify_progress(self, host_index: int = 0) -> None:
+        """Before the fault ends, a host with the majority must be able to write, read and resolve `current`."""
+        start = time.monotonic()
+        path = self._machine.get_path(MOUNTS[host_index]) / f"progress-{self._random.random()}"
+        path.write_text(path.name)
+        if path.read_text() != path.name:
+            raise AssertionError(f"{path} does not contain its name")
+        path.unlink()
+        os.readlink(self._machine.get_path(RELEASE_MOUNTS[host_index]) / "current")
+        log_step(f"progress after {time.monotonic() - start:.1f} s")
+
+    @contextlib.contextmanager
+    def _record_window(self, kind: str, clients: list[str]) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self._windows.append(Window(self._machine.index, kind, clients, start, time.monotonic()))
+
+    def _flip_bit(self, path: Path) -> None:
+        with path.open("r+b", buffering=0) as file:
+            offset = int(self._random.random() * path.stat().st_size)
+            if byte := os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << self._random.randrange(8)]), offset)
+
+    def _sleep(self, duration: float | None = None) -> None:
+        time.sleep(duration or self._random.choice(FAULT_DURATIONS))
+
+    def _shuffle(self, names: Sequence[str]) -> list[str]:
+        return self._random.sample(names, len(names))
+
+
+def log_step(message: str) -> None:
+    print(f"{time.strftime('%H:%M:%S', time.gmtime())} {time.monotonic():.3f} {message}", flush=True)
+
+
+# How often each method of FaultInjector occurs in one round of the schedule.
+FAULT_WEIGHTS = {
+    "kill_node": 4, "terminate_node": 1, "pause_node": 4, "kill_node_of_each_role": 2, "kill_all_nodes": 1,
+    "kill_many_nodes": 2, "pause_gateway_for_30_seconds": 1, "isolate_minority": 3, "isolate_servers": 2,
+    "isolate_minority_until_sessions_expire": 1, "drop_packets": 3, "wipe_disks": 2, "roll_back_disk": 3,
+    "corrupt_disk": 3, "drain_store": 1, "destroy_and_replace_node": 1, "fence_gateway": 2, "move_volume": 4,
+    "collect_garbage": 2, "pause_client": 3, "kill_client": 3,
+}
+
+
+def generate_schedule(fault_names: Sequence[str], seed: int) -> Iterator[str]:
+    generator = random.Random(seed)
+    names = [name for name in fault_names for _ in range(FAULT_WEIGHTS[name])]
+    while True:
+        yield from generator.sample(names, len(names))

@@ -1,0 +1,22 @@
+"""The workloads, by the name of their history files."""
+
+from soak.workloads.appends import AppendWorkload
+from soak.workloads.base import Workload
+from soak.workloads.counters import CounterWorkload
+from soak.workloads.locks import LockWorkload
+from soak.workloads.names import NameWorkload
+from soak.workloads.ranges import RangeWorkload
+from soak.workloads.registers import RegisterWorkload
+from soak.workloads.releases import ReleaseWorkload
+from soak.workloads.takeovers import TakeoverWorkload
+
+WORKLOADS: dict[str, Workload] = {
+    "appends": AppendWorkload(),
+    "counters": CounterWorkload(),
+    "locks": LockWorkload(),
+    "names": NameWorkload(),
+    "ranges": RangeWorkload(),
+    "registers": RegisterWorkload(),
+    "releases": ReleaseWorkload(),
+    "takeovers": TakeoverWorkload(),
+}
