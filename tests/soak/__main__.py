@@ -29,7 +29,7 @@ COMMANDS = {
     "prepare": ("create the volumes, once", ["--config", "--mount-directory", "--machine-count"]),
     "record": ("run the workloads, on each client machine",
                ["--config", "--mount-directory", "--machine", "--output", "--duration", "--seed"]),
-    "mark-isolated": ("state that this machine cannot reach a majority for the next --duration seconds",
+    "mark-isolated": ("record that this machine cannot reach a majority until this command returns",
                       ["--machine", "--output", "--duration"]),
     "read-final": ("read everything, once, after every `record` has ended",
                    ["--config", "--mount-directory", "--machine-count", "--output"]),
@@ -71,8 +71,9 @@ def main() -> bool:
             time.sleep(arguments.duration)
     elif arguments.command == "mark-isolated":
         clients = [*FILE_MOUNTS, *NBD_SERVERS, *RELEASE_MOUNTS, *SOURCE_MOUNTS, WRITE_BACK_MOUNT]
-        window = Window(arguments.machine, "isolation", clients, time.monotonic(), 0)
-        window.end = window.start + arguments.duration
+        start = time.monotonic()
+        time.sleep(arguments.duration)
+        window = Window(arguments.machine, "isolation", clients, start, time.monotonic())
         HistoryWriter(arguments.output, "windows", arguments.machine).append(window)
     else:
         read_final_state(create_machine(arguments, FINAL_MACHINE), arguments.output, arguments.machine_count)

@@ -38,6 +38,9 @@ class Report:
 def is_error_expected(call: Call, windows: list[Window]) -> bool:
     if call.client == ADMINISTRATOR or call.client.startswith(CLIENT_PREFIX):
         return call.machine != FINAL_MACHINE
+    if call.client == "export" and "no gateway answers" in call.error:
+        # Like every command, an export does not start while the cluster is down.
+        return True
     if call.client in (NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT) and call.error == "EIO":
         return True
     return any(window.kind == "outage" and window.machine == call.machine and call.client in window.clients
