@@ -58,11 +58,16 @@ struct ObjectLog::State {
       if (!segments.segments().contains(number))
         co_return MakeError(ErrorCode::kCorrupt, "segment {} is missing", number);
     }
-    const LogPosition start = index.log_position();
-    segments.RaiseNextNumber(start.segment + (start.offset > 0 ? 1 : 0));
-    for (auto next = segments.segments().lower_bound(start.segment); next != segments.segments().end(); ++next) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaySegment(next->first, next->first == start.segment ? start.offset : 0));
-      index.SetLogPosition({next->first + 1, 0});
+    const ReplayStart start = index.replay_start();
+    segments.RaiseNextNumber(start.first_new_segment);
+    for (const auto& [number, offset] : start.active_positions) {
+      if (segments.segments().contains(number)) ROWAN_CO_RETURN_IF_ERROR(co_await ReplaySegment(number, offset));
+    }
+    index.SetReplayStart({start.first_new_segment});
+    for (auto next = segments.segments().lower_bound(start.first_new_segment); next != segments.segments().end();
+         ++next) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReplaySegment(next->first, 0));
+      index.SetReplayStart({next->first + 1});
       if (IsCheckpointDue()) std::ignore = co_await Checkpoint();
     }
     co_return index.status();
@@ -175,8 +180,8 @@ struct ObjectLog::State {
     const uint64_t step = options.checkpoint_bytes / 16 + 1;
     if (bytes_since_checkpoint % step + size >= step) RequestMaintenance();
     bytes_since_checkpoint += size;
-    const Status status =
-        co_await writer.Append(object, std::move(blocks), std::nullopt, kind == PutKind::kStandby).Take();
+    const CachePolicy policy = kind == PutKind::kStandby ? CachePolicy::kUncached : CachePolicy::kCached;
+    const Status status = co_await writer.Append(object, std::move(blocks), std::nullopt, policy).Take();
     if (status.ok()) co_return status;
     RequestMaintenance();
     ROWAN_CO_RETURN_IF_ERROR(GetStatus());

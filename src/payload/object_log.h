@@ -26,8 +26,6 @@ struct ObjectLogOptions {
   size_t max_batch_bytes = 8 * kMiB;
   // A small batch that extends a file writes this many zeros after itself, so that the next flushes only overwrite.
   size_t zero_fill_bytes = 256 * kKiB;
-  // The standby copies of a batch bypass the page cache if they have at least this many bytes.
-  size_t min_uncached_write_bytes = 128 * kKiB;
   // Either starts a checkpoint. They bound the replay at a restart.
   uint64_t checkpoint_bytes = 256 * kMiB;
   Duration checkpoint_interval = 10s;

@@ -82,22 +82,17 @@ std::string SegmentedLog::GetPath(uint64_t segment_number) const {
 Task<Result<std::vector<LogBatch>>> SegmentedLog::Recover() {
   ROWAN_CO_ASSIGN_OR_RETURN(const auto numbers, co_await ListNumberedEntries(disk_, directory_, kSegmentPrefix));
   std::vector<LogBatch> batches;
-  Buffer last_record;
   for (const uint64_t number : numbers) {
-    ROWAN_CO_ASSIGN_OR_RETURN(last_record, co_await RecoverSegment(number, batches));
-  }
-  // The last record may be only in the page cache, and after a failed sync another sync alone would not write it.
-  if (offset_ > 0) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await file_->Write(offset_ - last_record.size(), last_record, Durability::kSynced));
+    ROWAN_CO_RETURN_IF_ERROR(co_await RecoverSegment(number, /*is_last=*/number == numbers.back(), batches));
   }
   co_return batches;
 }
 
-Task<Result<Buffer>> SegmentedLog::RecoverSegment(uint64_t number, std::vector<LogBatch>& batches) {
-  ROWAN_CO_ASSIGN_OR_RETURN(file_, co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kExisting));
-  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await file_->Read(0, file_->GetSize()));
+Task<Status> SegmentedLog::RecoverSegment(uint64_t number, bool is_last, std::vector<LogBatch>& batches) {
+  ROWAN_CO_ASSIGN_OR_RETURN(auto file, co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kExisting));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await file->Read(0, file->GetSize()));
   Segment& segment = segments_.emplace_back(number);
-  offset_ = 0;
+  uint64_t end_offset = 0;
   Buffer last_record;
   for (uint64_t offset = 0; offset + sizeof(RecordHeader) <= contents.size();) {
     const std::optional<RecordHeader> header = ParseRecordHeader(contents, number, offset);
@@ -114,9 +109,15 @@ Task<Result<Buffer>> SegmentedLog::RecoverSegment(uint64_t number, std::vector<L
     segment.highest_index = std::max(segment.highest_index, batch->GetLastPosition().index);
     batches.push_back(*std::move(batch));
     last_record = contents.Slice(offset, GetRecordBytes(header->payload_bytes));
-    offset_ = offset += last_record.size();
+    end_offset = offset += last_record.size();
   }
-  co_return last_record;
+  if (!is_last) co_return Status();
+  // The last record may not be durable, and after a failed sync another sync alone would not write it.
+  if (end_offset > 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(end_offset - last_record.size(), last_record, Durability::kSynced));
+  }
+  appender_.emplace(std::move(file), CachePolicy::kUncached, contents.Slice(0, end_offset));
+  co_return Status();
 }
 
 Task<Status> SegmentedLog::StartSegment(LogIndex base_index) {
@@ -132,22 +133,20 @@ Task<Status> SegmentedLog::StartSegment(LogIndex base_index) {
     ROWAN_CO_RETURN_IF_ERROR(co_await disk_.Rename(GetPath(segments_.front().number), GetPath(number)));
     segments_.pop_front();
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(file_, co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kCreateIfMissing));
+  ROWAN_CO_ASSIGN_OR_RETURN(auto file, co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kCreateIfMissing));
   segments_.push_back({number});
-  offset_ = 0;
+  appender_.emplace(std::move(file), CachePolicy::kUncached);
   co_return Status();
 }
 
 Task<Status> SegmentedLog::Write(const LogBatch& batch) {
-  if (!file_ || offset_ >= segment_bytes_) ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment(batch.base.position.index));
-  Segment& segment = segments_.back();
-  BufferList data = EncodeRecord(batch, segment.number, offset_);
-  const uint64_t end_offset = offset_ + data.size();
-  if (end_offset > file_->GetSize() && end_offset < segment_bytes_) {
-    data.Append(Buffer::AllocateZeroed(std::min(kGrowthBytes, segment_bytes_ - end_offset)));
+  if (!appender_ || appender_->offset() >= segment_bytes_) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment(batch.base.position.index));
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await file_->Write(offset_, std::move(data), Durability::kSynced));
-  offset_ = end_offset;
+  Segment& segment = segments_.back();
+  const Buffer record = EncodeRecord(batch, segment.number, appender_->offset());
+  const uint64_t remaining_bytes = segment_bytes_ - std::min(segment_bytes_, appender_->offset() + record.size());
+  ROWAN_CO_RETURN_IF_ERROR(co_await appender_->Append(record, std::min(kGrowthBytes, remaining_bytes)));
   segment.highest_index = std::max(segment.highest_index, batch.GetLastPosition().index);
   co_return Status();
 }

@@ -3,16 +3,16 @@
 // A record starts on a sector boundary, so a torn write cannot damage its predecessor, and recovery can find the
 // records after a damaged one. Its checksum is bound to the segment number and the offset, so the old contents of a
 // recycled file are invalid once the file is renamed. Nearly every write overwrites allocated blocks, which makes the
-// sync 2 to 4 times cheaper than after an append.
+// sync 2 to 4 times cheaper than after an append. Writes bypass the page cache, since only recovery reads the log.
 #pragma once
 
 #include <deque>
-#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "raft/log_batch.h"
-#include "runtime/disk.h"
+#include "runtime/log_appender.h"
 
 namespace rowan {
 
@@ -37,17 +37,15 @@ class SegmentedLog {
   };
 
   std::string GetPath(uint64_t segment_number) const;
-  // Returns the segment's last record.
-  Task<Result<Buffer>> RecoverSegment(uint64_t number, std::vector<LogBatch>& batches);
+  Task<Status> RecoverSegment(uint64_t number, bool is_last, std::vector<LogBatch>& batches);
   Task<Status> StartSegment(LogIndex base_index);
 
   Disk& disk_;
   const std::string directory_;
   const uint64_t segment_bytes_;
   std::deque<Segment> segments_;
-  // The last segment, and the end of its last record.
-  std::unique_ptr<File> file_;
-  uint64_t offset_ = 0;
+  // Of the last segment.
+  std::optional<LogAppender> appender_;
 };
 
 }  // namespace rowan

@@ -15,6 +15,8 @@ namespace rowan {
 
 inline constexpr size_t kPageBytes = 4096;
 
+constexpr uint64_t RoundUpToPage(uint64_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
 enum class Durability : uint8_t { kBuffered, kSynced };
 
 // Operations may overlap; those on overlapping ranges are unordered.

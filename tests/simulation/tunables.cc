@@ -44,7 +44,6 @@ void RandomizeObjectLog(ObjectLogOptions& log, RandomSource& random) {
   log.max_segment_bytes = log.min_segment_bytes * random.DrawInteger(1, 4);
   log.max_batch_bytes = random.DrawLogUniform(16 * kKiB, 4 * kMiB);
   log.zero_fill_bytes = random.DrawLogUniform(4 * kKiB, 32 * kKiB);
-  log.min_uncached_write_bytes = random.DrawLogUniform(32 * kKiB, 256 * kKiB);
   log.checkpoint_bytes = random.DrawLogUniform(64 * kKiB, 16 * kMiB);
   log.checkpoint_interval = random.DrawDuration(200ms, 10s);
   log.index_cache_entries = random.DrawLogUniform(1, 4096);

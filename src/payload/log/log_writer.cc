@@ -5,100 +5,84 @@
 #include "base/log.h"
 
 namespace rowan {
-namespace {
-
-uint64_t RoundUpToPage(uint64_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
-
-}  // namespace
 
 LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index)
     : options_(options),
       segments_(segments),
       index_(index),
-      zeros_(Buffer::AllocateZeroed(options.zero_fill_bytes + kPageBytes)),
       segment_bytes_(options.min_segment_bytes),
       flush_count_(runtime.metrics().GetValue("object_log_flushes_total")),
       written_bytes_(runtime.metrics().GetValue("object_log_written_bytes_total")) {
-  tasks_.Spawn(WriteBatches());
+  for (Stream& stream : streams_) tasks_.Spawn(WriteBatches(stream));
 }
 
 Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
-                                 bool is_standby) {
+                                 CachePolicy policy) {
+  Stream& stream = streams_[static_cast<size_t>(policy)];
   const LogRecord record{object, {.size = static_cast<uint32_t>(GetDecodedSize(blocks.size()))}};
   queued_bytes_ += record.location.GetRecordBytes();
-  queue_.push_back({record, std::move(blocks), source, is_standby});
-  record_queued_.NotifyAll();
-  return queue_.back().result;
+  stream.queue.push_back({record, std::move(blocks), source});
+  stream.record_queued.NotifyAll();
+  return stream.queue.back().result;
 }
 
 Task<Semaphore::Permit> LogWriter::Suspend() {
-  Semaphore::Permit permit = co_await mutex_.Acquire();
-  CloseSegment();
+  Semaphore::Permit permit = co_await batch_permits_.Acquire(kStreamCount);
+  for (Stream& stream : streams_) CloseSegment(stream);
   co_return permit;
 }
 
-Task<> LogWriter::WriteBatches() {
+bool LogWriter::IsWritable(SegmentNumber number) const {
+  return std::ranges::any_of(streams_, [&](const Stream& stream) { return stream.position.segment == number; });
+}
+
+Task<> LogWriter::WriteBatches(Stream& stream) {
   while (true) {
-    while (queue_.empty()) co_await record_queued_.Wait();
-    const Semaphore::Permit permit = co_await mutex_.Acquire();
+    while (stream.queue.empty()) co_await stream.record_queued.Wait();
+    const Semaphore::Permit permit = co_await batch_permits_.Acquire();
     Status status = index_.status();
-    if (status.ok() && !file_) status = co_await OpenSegment();
-    std::vector<PendingRecord> batch = TakeBatch();
-    if (status.ok()) status = co_await WriteBatch(batch);
+    if (status.ok() && !stream.appender) status = co_await OpenSegment(stream);
+    std::vector<PendingRecord> batch = TakeBatch(stream);
+    if (status.ok()) status = co_await WriteBatch(stream, batch);
+    if (status.ok()) stream.position.offset = stream.appender->offset();
     CompleteBatch(batch, std::move(status));
-    if (position_.offset >= segment_bytes_) CloseSegment();
+    if (stream.position.offset >= segment_bytes_) CloseSegment(stream);
   }
 }
 
-Task<Status> LogWriter::OpenSegment() {
-  position_ = {segments_.next_number(), 0};
-  ROWAN_CO_ASSIGN_OR_RETURN(const SegmentNumber number, co_await segments_.Create());
-  ROWAN_CO_ASSIGN_OR_RETURN(file_, co_await segments_.Open(number));
+Task<Status> LogWriter::OpenSegment(Stream& stream) {
+  const Semaphore::Permit permit = co_await creation_mutex_.Acquire();
+  stream.position = {segments_.next_number(), 0};
+  ROWAN_CO_ASSIGN_OR_RETURN(const SegmentNumber number, co_await segments_.Create(stream.policy));
+  ROWAN_CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await segments_.Open(number));
+  stream.appender.emplace(std::move(file), stream.policy);
   co_return Status();
 }
 
-void LogWriter::CloseSegment() {
-  file_.reset();
-  position_ = {};
+void LogWriter::CloseSegment(Stream& stream) {
+  stream.appender.reset();
+  stream.position = {};
 }
 
-std::vector<LogWriter::PendingRecord> LogWriter::TakeBatch() {
+std::vector<LogWriter::PendingRecord> LogWriter::TakeBatch(Stream& stream) const {
   std::vector<PendingRecord> batch;
-  const uint64_t offset_limit = std::min(segment_bytes_, position_.offset + options_.max_batch_bytes);
-  for (uint64_t offset = position_.offset; !queue_.empty() && (batch.empty() || offset < offset_limit);) {
-    offset += batch.emplace_back(std::move(queue_.front())).record.location.GetRecordBytes();
-    queue_.pop_front();
+  uint64_t offset = stream.position.offset;
+  const uint64_t offset_limit = std::min(segment_bytes_, offset + options_.max_batch_bytes);
+  for (; !stream.queue.empty() && (batch.empty() || offset < offset_limit); stream.queue.pop_front()) {
+    offset += batch.emplace_back(std::move(stream.queue.front())).record.location.GetRecordBytes();
   }
   return batch;
 }
 
-// Every write ends on a page boundary, so that the kernel need not read a page of a recycled file to modify it.
-size_t LogWriter::GetPaddingSize(uint64_t end_offset, bool has_relocations) const {
-  const bool is_small = (end_offset - position_.offset) * 4 <= options_.zero_fill_bytes;
-  uint64_t padded_end_offset = end_offset;
-  if (is_small && !has_relocations && end_offset > segments_.segments().at(position_.segment).size) {
-    padded_end_offset = std::max(end_offset, std::min(end_offset + options_.zero_fill_bytes, segment_bytes_));
-  }
-  return RoundUpToPage(padded_end_offset) - end_offset;
-}
-
-// Moves the records that bypass the page cache to the front, and returns their count.
-size_t LogWriter::PartitionUncached(std::vector<PendingRecord>& batch) const {
-  uint64_t standby_bytes = 0;
-  for (const PendingRecord& pending : batch) standby_bytes += pending.is_standby ? pending.blocks.size() : 0;
-  if (standby_bytes < options_.min_uncached_write_bytes) return 0;
-  return batch.size() - std::ranges::partition(batch, &PendingRecord::is_standby).size();
-}
-
-// Also sets the locations of `records`, back to back from `offset`.
-BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, uint64_t offset) const {
-  const uint64_t salt = segments_.segments().at(position_.segment).salt;
+// Also sets the locations of `records`, back to back from `position`.
+BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, LogPosition position) const {
+  const uint64_t salt = segments_.segments().at(position.segment).salt;
   const Buffer headers = Buffer::Allocate(records.size() * kRecordHeaderBytes);
   BufferList data;
   for (size_t index = 0; index < records.size(); ++index) {
     LogRecord& record = records[index].record;
-    record.location.segment = position_.segment;
-    record.location.offset = static_cast<uint32_t>(offset + data.size());
+    record.location.segment = position.segment;
+    record.location.offset = static_cast<uint32_t>(position.offset + data.size());
     Buffer header = headers.Slice(index * kRecordHeaderBytes, kRecordHeaderBytes);
     EncodeRecordHeader(record, salt, header.mutable_span());
     data.Append(std::move(header));
@@ -107,39 +91,29 @@ BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, uint64_t o
   return data;
 }
 
-// The uncached records take whole pages of their own. A scan skips the gaps, as it does any bytes without a header.
-Task<Status> LogWriter::WriteBatch(std::vector<PendingRecord>& batch) {
-  const size_t uncached_count = PartitionUncached(batch);
-  const uint64_t uncached_offset = uncached_count > 0 ? RoundUpToPage(position_.offset) : position_.offset;
-  BufferList uncached = EncodeRecords(std::span(batch).first(uncached_count), uncached_offset);
-  uncached.Append(zeros_.Slice(0, RoundUpToPage(uncached.size()) - uncached.size()));
-  const uint64_t cached_offset = uncached_offset + uncached.size();
-  BufferList cached = EncodeRecords(std::span(batch).subspan(uncached_count), cached_offset);
-  const uint64_t end_offset = cached_offset + cached.size();
+// Zeros after relocations would be the garbage that compaction is to remove.
+size_t LogWriter::GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t offset, size_t size) const {
   const bool has_relocations =
-      std::ranges::any_of(batch, [](const auto& pending) { return pending.source.has_value(); });
-  if (!cached.empty()) cached.Append(zeros_.Slice(0, GetPaddingSize(end_offset, has_relocations)));
-  segments_.SetSize(position_.segment,
-                    std::max(segments_.segments().at(position_.segment).size, cached_offset + cached.size()));
-  ++flush_count_;
-  written_bytes_ += uncached.size() + cached.size();
+      std::ranges::any_of(batch, [](const PendingRecord& pending) { return pending.source.has_value(); });
+  if (has_relocations || size * 4 > options_.zero_fill_bytes || offset + size >= segment_bytes_) return 0;
+  return std::min(options_.zero_fill_bytes, segment_bytes_ - (offset + size));
+}
 
-  Status status;
-  if (!uncached.empty()) {
-    status = co_await file_->WriteUncached(uncached_offset, std::move(uncached),
-                                           cached.empty() ? Durability::kSynced : Durability::kBuffered);
-  }
-  if (status.ok() && !cached.empty())
-    status = co_await file_->Write(cached_offset, std::move(cached), Durability::kSynced);
-  if (status.ok()) {
-    position_.offset = end_offset;
-    co_return status;
-  }
-  if (status.code != ErrorCode::kNoSpace) LogWarning("closing segment {}: {}", position_.segment, status);
+Task<Status> LogWriter::WriteBatch(Stream& stream, std::span<PendingRecord> batch) {
+  const auto [segment, offset] = stream.position;
+  LogAppender& appender = *stream.appender;
+  BufferList data = EncodeRecords(batch, stream.position);
+  const size_t growth_bytes = GetGrowthBytes(batch, offset, data.size());
+  segments_.SetSize(segment, appender.GetFileSizeAfter(data.size(), growth_bytes));
+  ++flush_count_;
+  written_bytes_ += data.size();
+  const Status status = co_await appender.Append(std::move(data), growth_bytes);
+  if (status.ok()) co_return status;
+  if (status.code != ErrorCode::kNoSpace) LogWarning("closing segment {}: {}", segment, status);
   // The page cache may hold records that never reach the disk, which a replay would take for durable.
-  std::ignore = co_await file_->Truncate(position_.offset);
-  segments_.SetSize(position_.segment, file_->GetSize());
-  CloseSegment();
+  std::ignore = co_await appender.file().Truncate(offset);
+  segments_.SetSize(segment, appender.file().GetSize());
+  CloseSegment(stream);
   co_return status;
 }
 
@@ -148,7 +122,7 @@ void LogWriter::CompleteBatch(std::span<const PendingRecord> batch, Status statu
     for (const PendingRecord& pending : batch) {
       if (!pending.source || index_.Find(pending.record.object) == pending.source) index_.Insert(pending.record);
     }
-    index_.SetLogPosition(position_);
+    index_.SetReplayStart({segments_.next_number(), {streams_[0].position, streams_[1].position}});
     status = index_.status();
   }
   for (const PendingRecord& pending : batch) {

@@ -1,11 +1,16 @@
-// Appends records to the active segment with group commit: one write and one flush for all that queued meanwhile. A
-// record enters the index only when it is durable. After a failed write the segment is never written again.
+// Appends records with group commit: one write and one flush for all that queued meanwhile. A record enters the index
+// only when it is durable. After a failed write the segment is never written again.
+//
+// There are two streams, each with its own active segment. Standby copies bypass the page cache; they are two of an
+// object's three, so a put does not wait for the slower stream that keeps the third in memory for readers.
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "payload/log/object_index.h"
 #include "payload/object_log.h"
+#include "runtime/log_appender.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -16,49 +21,56 @@ class LogWriter {
 
   // With `source`, a relocation: it takes effect only if the object is still there when the copy is durable.
   Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
-                        bool is_standby = false);
-  // Closes the active segment, and starts no batch while the permit lasts.
+                        CachePolicy policy = CachePolicy::kCached);
+  // Closes the active segments, and starts no batch while the permit lasts.
   Task<Semaphore::Permit> Suspend();
-  // True for the active segment, and for one that is being created.
-  bool IsWritable(SegmentNumber number) const { return number == position_.segment; }
+  // True for an active segment, and for one that is being created.
+  bool IsWritable(SegmentNumber number) const;
 
   void set_segment_bytes(uint64_t segment_bytes) { segment_bytes_ = segment_bytes; }
   uint64_t queued_bytes() const { return queued_bytes_; }
   WaitQueue& batch_completed() { return batch_completed_; }
 
  private:
+  static constexpr size_t kStreamCount = 2;
+
   struct PendingRecord {
     LogRecord record;
     Buffer blocks;
     std::optional<ObjectLocation> source;
-    bool is_standby = false;
     Future<Status> result;
   };
 
-  Task<> WriteBatches();
-  Task<Status> OpenSegment();
-  void CloseSegment();
-  std::vector<PendingRecord> TakeBatch();
-  Task<Status> WriteBatch(std::vector<PendingRecord>& batch);
-  size_t PartitionUncached(std::vector<PendingRecord>& batch) const;
-  BufferList EncodeRecords(std::span<PendingRecord> records, uint64_t offset) const;
-  size_t GetPaddingSize(uint64_t end_offset, bool has_relocations) const;
+  struct Stream {
+    CachePolicy policy;
+    std::optional<LogAppender> appender;  // Unset if no segment is active.
+    // The end of the records that are in the index.
+    LogPosition position;
+    std::deque<PendingRecord> queue;
+    WaitQueue record_queued;
+  };
+
+  Task<> WriteBatches(Stream& stream);
+  Task<Status> OpenSegment(Stream& stream);
+  static void CloseSegment(Stream& stream);
+  std::vector<PendingRecord> TakeBatch(Stream& stream) const;
+  BufferList EncodeRecords(std::span<PendingRecord> records, LogPosition position) const;
+  size_t GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t offset, size_t size) const;
+  Task<Status> WriteBatch(Stream& stream, std::span<PendingRecord> batch);
   void CompleteBatch(std::span<const PendingRecord> batch, Status status);
 
   const ObjectLogOptions& options_;
   SegmentSet& segments_;
   ObjectIndex& index_;
-  const Buffer zeros_;
   uint64_t segment_bytes_;
 
-  std::shared_ptr<File> file_;  // Null if no segment is active.
-  LogPosition position_;
-
-  std::deque<PendingRecord> queue_;
-  uint64_t queued_bytes_ = 0;  // Includes the batch in progress.
-  WaitQueue record_queued_;
+  // Indexed by CachePolicy.
+  std::array<Stream, kStreamCount> streams_{{{CachePolicy::kCached}, {CachePolicy::kUncached}}};
+  uint64_t queued_bytes_ = 0;  // Includes the batches in progress.
   WaitQueue batch_completed_;
-  Semaphore mutex_{1};
+  // A batch holds one unit, and a suspension all.
+  Semaphore batch_permits_{kStreamCount};
+  Semaphore creation_mutex_{1};
   uint64_t& flush_count_;
   uint64_t& written_bytes_;
   TaskGroup tasks_;

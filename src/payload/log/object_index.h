@@ -20,6 +20,14 @@ struct LogPosition {
   uint64_t offset = 0;
 };
 
+// Where the records begin that the index may lack.
+struct ReplayStart {
+  // This segment and all later ones.
+  SegmentNumber first_new_segment = 0;
+  // The rest of each earlier segment that was active.
+  std::vector<LogPosition> active_positions;
+};
+
 class ObjectIndex {
  public:
   ObjectIndex(Runtime& runtime, std::string path, size_t cache_entries)
@@ -34,8 +42,7 @@ class ObjectIndex {
   std::optional<ObjectLocation> Find(const ObjectId& object);
   void Insert(const LogRecord& record);
   void Erase(const ObjectId& object);
-  // Every record before `position` has been inserted or is not needed.
-  void SetLogPosition(LogPosition position) { summary_.position = position; }
+  void SetReplayStart(ReplayStart start) { summary_.replay_start = std::move(start); }
 
   // In key order, starting at `first`, until `visitor` returns false.
   void ScanObjects(const ObjectId& first, const std::function<bool(const LogRecord&)>& visitor);
@@ -48,7 +55,7 @@ class ObjectIndex {
   bool is_dirty() const { return is_dirty_; }
   size_t GetDirtyBytes() const { return store_ ? store_->GetDirtyBytes() : 0; }
   uint64_t id() const { return summary_.id; }
-  LogPosition log_position() const { return summary_.position; }
+  const ReplayStart& replay_start() const { return summary_.replay_start; }
   uint64_t object_count() const { return summary_.object_count; }
   uint64_t live_bytes() const { return summary_.live_bytes; }
   const absl::btree_map<SegmentNumber, uint64_t>& live_bytes_by_segment() const { return live_bytes_by_segment_; }
@@ -59,7 +66,7 @@ class ObjectIndex {
   struct Summary {
     uint32_t format_version = kFormatVersion;
     uint64_t id = 0;
-    LogPosition position;
+    ReplayStart replay_start;
     uint64_t object_count = 0;
     uint64_t live_bytes = 0;
   };

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 namespace rowan {
 namespace {
 
@@ -54,16 +56,19 @@ Task<Result<std::shared_ptr<File>>> SegmentSet::Open(SegmentNumber number) {
   co_return MakeError(ErrorCode::kCorrupt, "segment {} is missing from {:?}", number, directory_);
 }
 
-Task<Result<SegmentNumber>> SegmentSet::Create() {
+Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy) {
   const SegmentNumber number = next_number_++;
   const uint64_t salt = runtime_.GetRandom();
   if (!spares_.empty()) {
-    const SegmentNumber spare = *spares_.begin();
+    const auto preferred =
+        std::ranges::find(spares_, policy, [this](SegmentNumber spare) { return segments_.at(spare).policy; });
+    const SegmentNumber spare = preferred == spares_.end() ? *spares_.begin() : *preferred;
     const std::string spare_path = GetPath(spare, segments_.at(spare).salt);
     Forget(spare);
     ROWAN_CO_RETURN_IF_ERROR(co_await runtime_.disk().Rename(spare_path, GetPath(number, salt)));
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await Add(number, salt, Disk::OpenMode::kCreateIfMissing));
+  segments_.at(number).policy = policy;
   co_return number;
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/lru_cache.h"
-#include "runtime/disk.h"
+#include "runtime/log_appender.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
@@ -19,6 +19,8 @@ struct Segment {
   // Random, and new when the file is recycled. It keeps old records, and payload that looks like a record, invalid.
   uint64_t salt = 0;
   uint64_t size = 0;
+  // How this process wrote it.
+  CachePolicy policy = CachePolicy::kCached;
 };
 
 class SegmentSet {
@@ -28,8 +30,8 @@ class SegmentSet {
   // Lists the directory. Returns kNotSupported for an unknown format version.
   Task<Status> Load();
   Task<Result<std::shared_ptr<File>>> Open(SegmentNumber number);
-  // Recycles a spare if there is one. Calls must not overlap.
-  Task<Result<SegmentNumber>> Create();
+  // Recycles a spare if there is one, preferably of `policy`, which keeps its cached pages. Calls must not overlap.
+  Task<Result<SegmentNumber>> Create(CachePolicy policy);
   Task<Status> Remove(SegmentNumber number);
 
   void SetSize(SegmentNumber number, uint64_t size);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <thread>
 
 #include "runtime/posix/posix_file.h"
 #include "runtime/posix/rocksdb_store.h"
@@ -19,6 +20,7 @@ using Path = std::filesystem::path;
 // Data directories hold every volume's payload, whatever the volume's permissions are.
 constexpr mode_t kDirectoryMode = 0700;
 constexpr mode_t kFileMode = 0600;
+constexpr Duration kPredecessorWriteTimeout = 30s;
 
 Status DescribeError(int error_number, std::string_view operation, const Path& path) {
   return MakeSystemError(error_number, fmt::format("cannot {} {:?}", operation, path.native()));
@@ -85,13 +87,31 @@ Result<DiskSpace> MeasureSpace(const Path& path) {
   return DiskSpace{.total_bytes = space.capacity, .available_bytes = space.available};
 }
 
+// A direct write of a killed process may still be in flight, and could overwrite what its successor has made durable.
+// So a process's ring retains a read lock on the directory, and the next process waits until that lock is gone.
+Result<FileDescriptor> AcquireWriteLock(const Path& root) {
+  FileDescriptor directory(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (const TimePoint deadline = EventLoop::Now() + kPredecessorWriteTimeout; EventLoop::Now() < deadline;) {
+    struct flock lock{.l_type = F_WRLCK};
+    if (fcntl(directory.get(), F_OFD_GETLK, &lock) != 0) return DescribeError(errno, "lock data directory", root);
+    if (lock.l_type == F_UNLCK) {
+      lock = {.l_type = F_RDLCK};
+      if (fcntl(directory.get(), F_OFD_SETLK, &lock) != 0) return DescribeError(errno, "lock data directory", root);
+      return directory;
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return MakeError(ErrorCode::kBusy, "data directory {:?} has unfinished writes of a previous process; check the disk",
+                   root.native());
+}
+
 // Without a trailing separator, so that parent_path() is the containing directory.
 Path RemoveTrailingSeparator(const Path& path) { return path.has_filename() ? path : path.parent_path(); }
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(EventLoop& loop, Path root, FileDescriptor lock)
-      : root_(std::move(root)), lock_(std::move(lock)), workers_{loop} {}
+  PosixDisk(EventLoop& loop, Path root, FileDescriptor lock, FileDescriptor write_lock)
+      : root_(std::move(root)), lock_(std::move(lock)), workers_{loop, std::move(write_lock)} {}
 
   Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) override {
     const Path full_path = ResolvePath(path);
@@ -147,7 +167,8 @@ Result<std::unique_ptr<Disk>> OpenPosixDisk(EventLoop& loop, const std::string& 
     if (errno != EWOULDBLOCK) return DescribeError(errno, "lock data directory", root);
     return MakeError(ErrorCode::kBusy, "data directory {:?} is in use by another process", root.native());
   }
-  return std::unique_ptr<Disk>(std::make_unique<PosixDisk>(loop, root, std::move(lock)));
+  ROWAN_ASSIGN_OR_RETURN(FileDescriptor write_lock, AcquireWriteLock(root));
+  return std::unique_ptr<Disk>(std::make_unique<PosixDisk>(loop, root, std::move(lock), std::move(write_lock)));
 }
 
 }  // namespace rowan

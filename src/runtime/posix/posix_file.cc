@@ -6,16 +6,14 @@
 
 #include <atomic>
 #include <cerrno>
-#include <climits>
-#include <cstdlib>
+
+#include "runtime/posix/io_vectors.h"
 
 namespace rowan {
 namespace {
 
 // A longer copy would delay the loop by more than the hop to a worker costs.
 constexpr size_t kMaxInlineReadSize = 2 * kMiB;
-// Several device requests in parallel, from a buffer that the allocator reuses.
-constexpr size_t kMaxDirectWriteSize = 6 * kMiB;
 
 // The blocking calls on one descriptor, shared with the jobs that may outlive the File. Thread-safe.
 class OpenFile {
@@ -50,12 +48,8 @@ class OpenFile {
   }
 
   Status Write(uint64_t offset, BufferList data) const {
-    std::vector<iovec> vectors;
     while (!data.empty()) {
-      vectors.clear();
-      for (const Buffer& buffer : data.buffers().first(std::min<size_t>(data.buffers().size(), IOV_MAX))) {
-        vectors.push_back({const_cast<char*>(buffer.data()), buffer.size()});
-      }
+      const std::vector<iovec> vectors = MakeIoVectors(data);
       const ssize_t count =
           pwritev(descriptor_.get(), vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset));
       if (count < 0 && errno != EINTR) return DescribeError(errno, "write");
@@ -66,22 +60,21 @@ class OpenFile {
     return {};
   }
 
-  // Whatever direct I/O does not write, for any reason, is left to Write, which reports the errors.
-  Status WriteUncached(uint64_t offset, BufferList data) const {
-    const FileDescriptor direct(
-        open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
-    const size_t capacity = std::min(data.size() / kPageBytes * kPageBytes, kMaxDirectWriteSize);
-    const std::unique_ptr<char, decltype(&std::free)> pages(
-        static_cast<char*>(std::aligned_alloc(kPageBytes, capacity)), std::free);
-    while (direct.is_valid() && pages != nullptr && !data.empty()) {
-      const size_t size = std::min(data.size(), capacity);
-      data.Slice(0, size).CopyTo({pages.get(), size});
-      const ssize_t count = pwrite(direct.get(), pages.get(), size, static_cast<off_t>(offset));
-      if (count <= 0) break;
-      offset += count;
-      data = data.Slice(count, data.size() - count);
-    }
-    return Write(offset, std::move(data));
+  // Negative if the file system has no direct I/O.
+  int GetDirectDescriptor() {
+    std::call_once(direct_open_flag_, [this] {
+      direct_descriptor_ = FileDescriptor(
+          open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
+    });
+    return direct_descriptor_.get();
+  }
+
+  // As IoRing::Write.
+  int WriteDirect(uint64_t offset, const BufferList& pages, Durability durability) {
+    const std::vector<iovec> vectors = MakeIoVectors(pages);
+    const ssize_t count = pwritev2(GetDirectDescriptor(), vectors.data(), static_cast<int>(vectors.size()),
+                                   static_cast<off_t>(offset), durability == Durability::kSynced ? RWF_DSYNC : 0);
+    return count < 0 ? -errno : static_cast<int>(count);
   }
 
   // Linux reports a writeback error to only one of the fdatasync calls on a descriptor. So they run one at a time and
@@ -101,15 +94,17 @@ class OpenFile {
     return DescribeError(errno, "truncate");
   }
 
- private:
   Status DescribeError(int error_number, std::string_view operation) const {
     // The host's own quota is a full disk to the caller; kQuotaExceeded is for volumes.
     return MakeSystemError(error_number == EDQUOT ? ENOSPC : error_number,
                            fmt::format("cannot {} {:?}", operation, path_));
   }
 
+ private:
   const FileDescriptor descriptor_;
   const std::string path_;
+  std::once_flag direct_open_flag_;
+  FileDescriptor direct_descriptor_;
   std::atomic<uint64_t> sync_request_count_ = 0;
   std::mutex sync_mutex_;  // Guards the members below.
   uint64_t synced_request_count_ = 0;
@@ -132,11 +127,11 @@ class PosixFile final : public File {
   }
 
   Task<Status> Write(uint64_t offset, BufferList data, Durability durability) override {
-    return RunWrite(&OpenFile::Write, offset, std::move(data), durability);
+    return WriteCached(workers_, file_, offset, std::move(data), durability);
   }
 
   Task<Status> WriteUncached(uint64_t offset, BufferList data, Durability durability) override {
-    return RunWrite(&OpenFile::WriteUncached, offset, std::move(data), durability);
+    return WritePages(workers_, file_, offset, std::move(data), durability);
   }
 
   Task<Status> Sync() override {
@@ -150,12 +145,30 @@ class PosixFile final : public File {
   uint64_t GetSize() const override { return file_->GetAttributes().st_size; }
 
  private:
-  Task<Status> RunWrite(Status (OpenFile::*write)(uint64_t, BufferList) const, uint64_t offset, BufferList data,
-                        Durability durability) {
-    return workers_.writers.Run([file = file_, write, offset, data = std::move(data), durability]() mutable {
-      const Status written = std::invoke(write, file, offset, std::move(data));
+  static Task<Status> WriteCached(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
+                                  BufferList data, Durability durability) {
+    return workers.writers.Run([file = std::move(file), offset, data = std::move(data), durability]() mutable {
+      const Status written = file->Write(offset, std::move(data));
       return written.ok() && durability == Durability::kSynced ? file->Sync() : written;
     });
+  }
+
+  static Task<Status> WritePages(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset, BufferList data,
+                                 Durability durability) {
+    if (const int descriptor = file->GetDirectDescriptor(); descriptor >= 0) {
+      const BufferList pages = workers.staging_pool.Stage(data);
+      int result = 0;
+      if (IoRing* ring = workers.GetRing()) result = co_await ring->Write(descriptor, offset, pages, durability);
+      if (result == 0) {
+        result = co_await workers.writers.Run([=] { return file->WriteDirect(offset, pages, durability); });
+      }
+      if (std::cmp_equal(result, data.size())) co_return Status();
+      // The kernel may report a failed flush only once, so a retry would prove nothing.
+      if (result < 0 && result != -EINVAL && result != -EINTR && result != -EAGAIN && result != -ECANCELED) {
+        co_return file->DescribeError(-result, "write");
+      }
+    }
+    co_return co_await WriteCached(workers, std::move(file), offset, std::move(data), durability);
   }
 
   static Task<Result<Buffer>> ReadRange(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
@@ -166,9 +179,9 @@ class PosixFile final : public File {
       if (workers.loop.ChargeInlineIo(length)) co_await workers.loop.Yield();
       filled_size = file->ReadCached(offset, buffer.mutable_span());
       if (filled_size == length) co_return buffer;
-      if (UringReader* reader = workers.GetUringReader()) {
+      if (IoRing* ring = workers.GetRing()) {
         const Buffer rest = buffer.Slice(filled_size, length - filled_size);
-        filled_size += co_await reader->Read(file->descriptor(), offset + filled_size, rest);
+        filled_size += std::max(co_await ring->Read(file->descriptor(), offset + filled_size, rest), 0);
         if (filled_size == length) co_return buffer;
       }
     }
@@ -181,9 +194,9 @@ class PosixFile final : public File {
 
 }  // namespace
 
-UringReader* DiskWorkers::GetUringReader() {
-  if (!uring_reader) uring_reader = UringReader::Create(loop);
-  return uring_reader->get();
+IoRing* DiskWorkers::GetRing() {
+  if (!ring) ring = IoRing::Create(loop, write_lock.get());
+  return ring->get();
 }
 
 std::unique_ptr<File> CreatePosixFile(DiskWorkers& workers, FileDescriptor descriptor, std::string path) {

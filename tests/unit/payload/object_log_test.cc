@@ -36,7 +36,10 @@ class ObjectLogTest : public testing::TestWithParam<uint64_t> {
 
   Task<Status> PutNext(size_t size) {
     const ObjectId object = MakeObjectId(++last_sequence_, 1 + random_() % 3);
-    const Status status = co_await log_->Put(object, MakeObjectData(object, size));
+    const BufferList data = MakeObjectData(object, size);
+    const bool is_standby = size > 0 && random_() % 2 == 0;
+    const Status status = co_await (is_standby ? log_->PutBlocks(object, EncodeBlocks(object, data), PutKind::kStandby)
+                                               : log_->Put(object, data));
     if (status.ok()) sizes_[object] = size;
     co_return status;
   }
@@ -148,13 +151,13 @@ TEST_P(ObjectLogTest, ReadsAnyRangeAndRejectsBadRequests) {
   EXPECT_EQ(simulator_.Run(log_->PutBlocks(MakeObjectId(9), foreign_blocks, PutKind::kNew)).code, ErrorCode::kCorrupt);
 }
 
-TEST_P(ObjectLogTest, ConcurrentPutsShareOneFlush) {
+TEST_P(ObjectLogTest, ConcurrentPutsShareOneFlushPerStream) {
   ASSERT_EQ(Start(), Status());
   std::vector<Task<Status>> puts;
   for (int count = 0; count < 50; ++count) puts.push_back(PutNext(1000));
   simulator_.Run(RunAll(std::move(puts)));
   EXPECT_EQ(sizes_.size(), 50);
-  EXPECT_EQ(GetMetric("flushes_total"), 1);
+  EXPECT_EQ(GetMetric("flushes_total"), 2);
 }
 
 TEST_P(ObjectLogTest, KeepsAcknowledgedObjectsThroughPowerLoss) {

@@ -143,7 +143,7 @@ TEST(SegmentedLogTest, Pr371FilesStaySmallAndAreRecycled) {
   const std::vector<uint64_t> numbers = fixture.ListSegments();
   EXPECT_GT(numbers.back(), 500);
   EXPECT_LT(numbers.size(), 30);
-  for (const uint64_t number : numbers) EXPECT_LT(fixture.OpenSegment(number)->GetSize(), 2 * kSegmentBytes);
+  for (const uint64_t number : numbers) EXPECT_LE(fixture.OpenSegment(number)->GetSize(), kSegmentBytes + kPageBytes);
 }
 
 TEST(SegmentedLogTest, WriteSucceedsWhenRetriedAfterAFullDisk) {

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/log_appender.h"
 #include "runtime/record_file.h"
 #include "unit/runtime/posix_fixture.h"
 
@@ -47,6 +48,25 @@ TEST_F(DiskTest, AnUncachedWriteReplacesCachedPages) {
     const Buffer content = Buffer::Copy(GenerateBytes(size));
     ASSERT_EQ(RunTask(file->WriteUncached(offset, content, Durability::kSynced)), Status());
     EXPECT_TRUE(*RunTask(file->Read(offset, size)) == content);
+  }
+}
+
+TEST_F(DiskTest, AnAppenderContinuesALogAtAnyOffset) {
+  for (const CachePolicy policy : {CachePolicy::kCached, CachePolicy::kUncached}) {
+    const std::shared_ptr<File> file = CreateFile(fmt::format("log-{}", static_cast<int>(policy)));
+    std::string expected;
+    for (int opening = 0; opening < 3; ++opening) {
+      LogAppender appender(file, policy, Buffer::Copy(expected));
+      for (const size_t size : {size_t{1}, kPageBytes - 1, size_t{5000}, 3 * kMiB + 7, size_t{100}}) {
+        const std::string bytes = GenerateBytes(size);
+        const uint64_t file_size = appender.GetFileSizeAfter(size, 20000);
+        ASSERT_EQ(RunTask(appender.Append(Buffer::Copy(bytes), 20000)), Status());
+        expected += bytes;
+        EXPECT_EQ(appender.offset(), expected.size());
+        EXPECT_TRUE(RunTask(file->Read(0, SIZE_MAX))->view() ==
+                    expected + std::string(file_size - expected.size(), '\0'));
+      }
+    }
   }
 }
 

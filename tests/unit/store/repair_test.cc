@@ -87,7 +87,8 @@ TEST_P(RepairTest, SweepDeletesOnlyWhatIsProvenDead) {
   is_shard_available_ = true;
   const StoreGarbageReport report = *CallStore(1, CollectStoreGarbageRequest{});
   EXPECT_EQ(report.deleted_object_count, 10);
-  EXPECT_GT(report.reclaimed_bytes, 9 * 6000);
+  // Each of the two streams has a segment, in which one dead object is not worth a compaction.
+  EXPECT_GT(report.reclaimed_bytes, 8 * 6000);
   EXPECT_EQ(CountCopies(1), 20);
 
   // A deleted volume can be restored.
