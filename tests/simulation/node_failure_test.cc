@@ -162,7 +162,7 @@ TEST_F(NodeFailureTest, GatewayWithAnOldTopologyCannotPutOnDrainedStores) {
 
 TEST_F(NodeFailureTest, FlippedBitsAreDetectedAndRepairedAndNeverReturned) {
   StartCluster({.store_count = 3});
-  const std::vector<InodeId> files = CreateFiles(MountVolume(), 20);
+  std::vector<InodeId> files = CreateFiles(MountVolume(), 20);
   cluster_->RunFor(15s);  // Until the indexes and the maps have been checkpointed.
   const std::string raft_directory = fmt::format("raft/{}/", volume_.group);
   struct Damage {
@@ -178,7 +178,9 @@ TEST_F(NodeFailureTest, FlippedBitsAreDetectedAndRepairedAndNeverReturned) {
     if (damage.path_prefix.ends_with("log")) {
       // Damage to entries that a checkpoint covers loses nothing, and is not counted.
       SimulatedClient& writer = MountVolume();
-      for (int count = 0; count < 50; ++count) CreateWrittenFile(writer, fmt::format("recent-{}", count));
+      for (int count = 0; count < 50; ++count) {
+        files.push_back(CreateWrittenFile(writer, fmt::format("recent-{}", count), files.size() + 1));
+      }
     }
     for (int count = 0; count < 200; ++count) ASSERT_TRUE(GetHost(damage.node_name).CorruptDisk(damage.path_prefix));
     CutPowerAndRestart({damage.node_name});
