@@ -48,8 +48,6 @@ using PrincipalId = Id<struct PrincipalIdTag>;  // A hash of the name in a clien
 using Generation = Id<struct GenerationTag>;    // Of an attachment; unique across all shards and gateways.
 using ReleaseNumber = Id<struct ReleaseNumberTag>;
 
-using RequestId = Id<struct RequestIdTag>;  // Random; makes an administrative request safe to retry.
-
 using PlacementGroupId = Id<struct PlacementGroupIdTag>;
 using Epoch = Id<struct EpochTag>;  // Of a placement group's membership.
 

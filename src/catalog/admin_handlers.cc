@@ -40,7 +40,7 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity&
   do {
     const CatalogState& state = replica_.state();
     // The shard's refusal replaces the outcome.
-    if (const auto found = state.outcomes.find(request.request_id); found != state.outcomes.end()) {
+    if (const auto found = state.requests.outcomes.find(request.request_id); found != state.requests.outcomes.end()) {
       ROWAN_CO_RETURN_IF_ERROR(found->second.status);
     }
     const auto found = state.volumes.find(outcome.volume);
@@ -131,9 +131,9 @@ Result<PublishStatus> AdminHandlers::GetPublishStatus(RequestId request_id) cons
     if (publish.request_id != request_id) continue;
     return PublishStatus{.waiting_reason = publishes_.GetWaitingReason(publish.channel)};
   }
-  const auto found = state.outcomes.find(request_id);
-  if (found == state.outcomes.end() || (found->second.status.ok() && !found->second.release.number)) {
-    return MakeError(ErrorCode::kNotFound, "there is no publish with the request id {}", request_id);
+  const auto found = state.requests.outcomes.find(request_id);
+  if (found == state.requests.outcomes.end() || (found->second.status.ok() && !found->second.release.number)) {
+    return MakeError(ErrorCode::kNotFound, "there is no publish with the request id {}", request_id.nonce);
   }
   if (!found->second.status.ok()) return PublishStatus{.phase = PublishPhase::kFailed, .error = found->second.status};
   const ReleaseKey& release = found->second.release;

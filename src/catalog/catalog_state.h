@@ -83,8 +83,6 @@ struct PendingPublish {
 struct SnapshotCleanup {
   std::string channel;
   std::vector<VolumeId> volumes;
-  // The attempt did not become a release, so requests that create its snapshots may still be in flight.
-  bool is_abandoned = false;
 };
 
 // The result of a command. For an administrative request it is kept, to answer retries.
@@ -102,8 +100,7 @@ struct CatalogState {
   std::map<std::string, ChannelRecord> channels;
   std::map<LogIndex, PendingPublish> pending_publishes;  // In the order of arrival.
   std::map<AttemptId, SnapshotCleanup> snapshot_cleanups;
-  std::map<RequestId, Outcome> outcomes;
-  std::map<LogIndex, RequestId> outcome_order;
+  RequestHistory<Outcome> requests;
 };
 
 }  // namespace rowan

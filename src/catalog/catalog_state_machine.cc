@@ -15,8 +15,9 @@ constexpr size_t kMaxRecentChanges = 64;
 template <typename Command>
 void ApplyOnce(ApplyContext& context, const Command& command) {
   if constexpr (requires { command.request_id; }) {
-    if (const auto found = context.state.outcomes.find(command.request_id); found != context.state.outcomes.end()) {
-      context.outcome = found->second;
+    const Result<const Outcome*> recorded = context.state.requests.FindOutcome(command.request_id);
+    if (!recorded.ok() || *recorded != nullptr) {
+      context.outcome = recorded.ok() ? **recorded : Outcome{recorded.status()};
       return;
     }
     context.outcome.status = ApplyCommand(context, command);
@@ -29,11 +30,7 @@ void ApplyOnce(ApplyContext& context, const Command& command) {
 }  // namespace
 
 void ApplyContext::RecordOutcome(RequestId request_id, Outcome recorded_outcome) {
-  if (!state.outcomes.insert_or_assign(request_id, std::move(recorded_outcome)).second) return;
-  state.outcome_order[index] = request_id;
-  if (state.outcome_order.size() > kMaxOutcomes) {
-    state.outcomes.erase(state.outcome_order.extract(state.outcome_order.begin()).mapped());
-  }
+  state.requests.RecordOutcome(request_id, std::move(recorded_outcome), kMaxOutcomes);
 }
 
 Outcome ApplyEntry(CatalogState& state, LogIndex index, const CatalogEntry& entry,

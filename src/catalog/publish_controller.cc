@@ -26,6 +26,7 @@ bool ShouldRetry(const Status& error, const PendingPublish& publish, Duration el
 
 void PublishController::Reset() {
   inherited_index_ = replica_.group().GetStatus().applied_index;
+  last_hold_id_ = replica_.group().GetLeaderTerm().value() << 32;
   waiting_reasons_.clear();
 }
 
@@ -68,7 +69,7 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
   Runtime& runtime = replica_.runtime();
   SnapshotCut cut(replica_.context(), publish, hold_timeout);
   Backoff backoff(runtime, 5ms, 200ms);
-  Status status = co_await cut.HoldVolumes();
+  Status status = co_await cut.HoldVolumes(++last_hold_id_);
   while (ShouldRetry(status, publish, runtime.Now() - start_time)) {
     waiting_reasons_[publish.channel] = status.ToString();
     co_await backoff.Wait();
@@ -76,7 +77,7 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
     // It was cancelled, and must not delay the channel's next publish.
     if (std::ranges::none_of(replica_.state().pending_publishes, is_this_attempt))
       co_return AbandonAttemptCommand{publish.attempt};
-    status = co_await cut.HoldVolumes();
+    status = co_await cut.HoldVolumes(++last_hold_id_);
   }
   if (status.ok()) {
     Result<std::vector<Version>> snapshots = co_await cut.TakeSnapshots();

@@ -172,7 +172,7 @@ Status ApplyCommand(ApplyContext& context, const AbandonAttemptCommand& command)
   if (found == context.state.pending_publishes.end()) return MakeError(ErrorCode::kConflict);
   const PendingPublish publish = found->second;
   SnapshotCleanup& cleanup = context.state.snapshot_cleanups[command.attempt];
-  cleanup = {.channel = publish.channel, .is_abandoned = true};
+  cleanup = {.channel = publish.channel};
   for (const SnapshotSource& source : publish.sources) cleanup.volumes.push_back(source.volume.id);
   if (command.error.ok()) {
     found->second.attempt = context.index;
@@ -267,7 +267,7 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request) 
   }
   while (HasUnfinishedPublish(context.state, request.channel)) {
     const ReleaseKey key{request.channel, channel->releases.rbegin()->first};
-    for (auto& [request_id, outcome] : context.state.outcomes) {
+    for (auto& [request_id, outcome] : context.state.requests.outcomes) {
       if (outcome.release == key) outcome = {error};
     }
     RemoveRelease(context, key);

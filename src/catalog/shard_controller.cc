@@ -13,8 +13,6 @@ constexpr Duration kShardCallTimeout = 2s;
 // The volume is unavailable from its freeze until the catalog has learned of the move.
 constexpr Duration kMovePollInterval = 20ms;
 constexpr Duration kPurgeCheckInterval = 1min;
-// How long a deposed leader's requests are given to arrive, before an abandoned attempt's snapshots are deleted again.
-constexpr Duration kSecondCleanupDelay = 15s;
 
 template <typename Request>
 Task<Status> CallUntilAnswered(CatalogReplica& replica, Request request) {
@@ -68,23 +66,16 @@ Task<> PurgeVolume(CatalogReplica& replica, VolumeInfo volume) {
   LogInfo("purged volume {:?}", volume.name);
 }
 
-Task<> DeleteSnapshots(CatalogReplica& replica, AttemptId attempt, const SnapshotCleanup& cleanup) {
+Task<> CleanUpSnapshots(CatalogReplica& replica, AttemptId attempt, SnapshotCleanup cleanup) {
   const std::string name = MakeSnapshotName(cleanup.channel, attempt);
   TaskGroup deletions;
   for (const VolumeId volume : cleanup.volumes) {
     if (const auto found = replica.state().volumes.find(volume); found != replica.state().volumes.end()) {
-      deletions.Spawn(DeleteUntilAbsent(replica, DeleteSnapshotRequest{found->second.info.group, volume, name}));
+      deletions.Spawn(
+          DeleteUntilAbsent(replica, DeleteSnapshotRequest{found->second.info.group, volume, name, {}, attempt}));
     }
   }
   co_await deletions.Join();
-}
-
-Task<> CleanUpSnapshots(CatalogReplica& replica, AttemptId attempt, SnapshotCleanup cleanup) {
-  co_await DeleteSnapshots(replica, attempt, cleanup);
-  if (cleanup.is_abandoned) {
-    co_await replica.runtime().Sleep(kSecondCleanupDelay);
-    co_await DeleteSnapshots(replica, attempt, cleanup);
-  }
   std::ignore = co_await replica.ProposeUntilApplied(FinishCleanupCommand{attempt});
 }
 

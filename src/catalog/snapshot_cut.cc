@@ -32,8 +32,8 @@ Task<> SnapshotCut::ResumeVolume(const SnapshotSource& source) {
   std::ignore = co_await CallShard(source, ResumeVolumeRequest{source.volume.group, source.volume.id, hold_id_});
 }
 
-Task<Status> SnapshotCut::HoldVolumes() {
-  hold_id_ = context_.runtime.GetRandom() | 1;
+Task<Status> SnapshotCut::HoldVolumes(uint64_t hold_id) {
+  hold_id_ = hold_id;
   std::vector<const SnapshotSource*> sources;
   std::vector<Status> results;
   if (refusing_source_ != nullptr) {
@@ -84,9 +84,10 @@ Task<Result<Version>> SnapshotCut::TakeSnapshot(const SnapshotSource& source) {
   CreateSnapshotRequest request{.group = source.volume.group,
                                 .volume = source.volume.id,
                                 .name = MakeSnapshotName(publish_.channel, publish_.attempt),
-                                .request_id = publish_.request_id.value(),
+
                                 .hold_id = source.is_live() ? hold_id_ : 0,
-                                .source_snapshot = source.snapshot};
+                                .source_snapshot = source.snapshot,
+                                .attempt = publish_.attempt};
   if (!source.snapshot_name.empty()) {
     ROWAN_CO_ASSIGN_OR_RETURN(request.source_snapshot, co_await FindNamedSnapshot(source));
   }

@@ -20,7 +20,7 @@ class SnapshotCut {
 
   // Holds all live volumes, or on an error none of them. kBusy if one has an unfinished file or another hold. It
   // creates no snapshot, so the attempt may call it again; it then asks the volume that refused before any other.
-  Task<Status> HoldVolumes();
+  Task<Status> HoldVolumes(uint64_t hold_id);
   // Follows a successful HoldVolumes, and resumes the volumes. Returns the versions in the order of the sources. After
   // an error some snapshots may exist; kConflict means that a hold expired.
   Task<Result<std::vector<Version>>> TakeSnapshots();

@@ -8,6 +8,7 @@
 #include "cli/connection.h"
 #include "client/view_reader.h"
 #include "rpc/group_client.h"
+#include "rpc/schema/request_id.h"
 #include "rpc/schema/topology.h"
 
 namespace rowan {
@@ -30,7 +31,7 @@ class AdminSession {
   const Topology& topology() const { return topology_; }
   ClusterConnection& connection() { return *connection_; }
   PosixRuntime& runtime() { return *connection_->runtime; }
-  RequestId CreateRequestId() { return RequestId(runtime().GetRandom() | 1); }
+  RequestId CreateRequestId() { return MakeRequestId(runtime()); }
 
   template <typename Request>
   Result<typename Request::Response> CallCatalog(const Request& request, Duration timeout = kCallTimeout) {

@@ -49,7 +49,7 @@ Status RunCreate(const GlobalOptions& options, const SnapshotArguments& argument
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.reference.volume_name));
   if (name.empty()) name = CreateDefaultName(session->runtime().GetWallTime());
-  const CreateSnapshotRequest request{volume.group, volume.id, name, session->CreateRequestId().value()};
+  const CreateSnapshotRequest request{volume.group, volume.id, name, session->CreateRequestId()};
   ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, session->CallShard(request));
   PrintResult(options, ConvertToJson(volume, snapshot), fmt::format("Created snapshot {}@{}.", volume.name, name));
   return {};
@@ -91,14 +91,15 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   if (name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.snapshot.reference.volume_name));
-  // The shard's delete is idempotent, and so does not report a wrong name.
+  // A wrong name is reported before the confirmation.
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->AskVolume(volume, ListSnapshotsQuery{}));
   if (std::ranges::find(snapshots, name, &SnapshotInfo::name) == snapshots.end()) {
     return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", volume.name, name);
   }
   ROWAN_RETURN_IF_ERROR(
       ConfirmAction(fmt::format("Delete snapshot {}@{} permanently?", volume.name, name), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(session->CallShard(DeleteSnapshotRequest{volume.group, volume.id, name}));
+  ROWAN_RETURN_IF_ERROR(
+      session->CallShard(DeleteSnapshotRequest{volume.group, volume.id, name, session->CreateRequestId()}));
   PrintResult(options, {{"volume", volume.name}, {"name", name}},
               fmt::format("Deleted snapshot {}@{}.", volume.name, name));
   return {};

@@ -128,7 +128,8 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
   }
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
-  ResizeShardVolumeRequest request{volume.group, volume.id, GetBytes(arguments.block_size), GetBytes(arguments.quota)};
+  ResizeShardVolumeRequest request{volume.group, volume.id, GetBytes(arguments.block_size), GetBytes(arguments.quota),
+                                   session->CreateRequestId()};
   if (arguments.size) (volume.is_block ? request.block_size_bytes : request.quota_bytes) = arguments.size->bytes;
   ROWAN_RETURN_IF_ERROR(session->CallShard(request));
   PrintResult(options, ConvertToJson(volume), fmt::format("Resized volume {}.", volume.name));

@@ -148,6 +148,12 @@ Task<Result<typename Request::Response>> ShardService::ProposeChange(HostedShard
 template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  if constexpr (requires { request.request_id; }) {
+    bool is_ordered = false;
+    if constexpr (requires { request.attempt; }) is_ordered = static_cast<bool>(request.attempt);
+    if (!request.request_id && !is_ordered)
+      co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+  }
   if (peer.role == Role::kAdmin) LogInfo("shard {}: {} by {:?}", request.group, Request::kMethod.name, peer.name);
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
                 std::is_same_v<Request, DeleteShardVolumeRequest>) {

@@ -36,8 +36,14 @@ Task<Result<Generation>> Attachment::GetGeneration() {
 
 Task<Result<std::vector<Result<Generation>>>> Attachment::SendAttach(std::vector<Empty> waiters, Duration timeout) {
   if (!generation_) {
-    ROWAN_CO_ASSIGN_OR_RETURN(generation_, co_await context_.cluster.GetGroupClient(group_).Call(
-                                               AttachRequest{group_, context_.cluster.self().id}, timeout));
+    const TimePoint deadline = context_.runtime.Now() + timeout;
+    AttachResponse response;
+    while (!response.is_new) {
+      const AttachRequest request{group_, context_.cluster.self().id, response.generation};
+      ROWAN_CO_ASSIGN_OR_RETURN(
+          response, co_await context_.cluster.GetGroupClient(group_).Call(request, deadline - context_.runtime.Now()));
+    }
+    generation_ = response.generation;
     open_objects_ = std::make_shared<OpenObjects>();
     committed_watermark_ = GetWatermark();
     LogInfo("attached to shard {} with generation {}", group_, generation_);

@@ -195,16 +195,21 @@ class SimulatedNetwork::Socket {
 
 class SimulatedNetwork::SocketConnection final : public Connection {
  public:
-  explicit SocketConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  explicit SocketConnection(std::shared_ptr<Socket> socket, WriteObserver observe_write = {})
+      : socket_(std::move(socket)), observe_write_(std::move(observe_write)) {}
   ~SocketConnection() override { socket_->Close(); }
 
   Task<Status> CompleteHandshake() override { return socket_->SendHandshake(); }
   const PeerIdentity& peer() const override { return socket_->peer_identity(); }
   Task<Result<size_t>> Read(std::span<char> destination) override { return socket_->Read(destination); }
-  Task<Status> Write(BufferList data) override { return socket_->Write(std::move(data)); }
+  Task<Status> Write(BufferList data) override {
+    if (observe_write_) observe_write_(data);
+    return socket_->Write(std::move(data));
+  }
 
  private:
   std::shared_ptr<Socket> socket_;
+  WriteObserver observe_write_;
 };
 
 class SimulatedNetwork::SocketListener final : public Listener {
@@ -256,7 +261,8 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address addr
     co_return MakeError(ErrorCode::kUnavailable, "connection to {} refused", address);
   }
   const auto [client_socket, server_socket] = Socket::CreatePair(*this, server);
-  std::unique_ptr<Connection> connection = std::make_unique<SocketConnection>(client_socket);
+  std::unique_ptr<Connection> connection = std::make_unique<SocketConnection>(
+      client_socket, fabric_.observe_connection ? fabric_.observe_connection(server.identity_.name) : WriteObserver());
   listener->second->Enqueue(server_socket);
   ROWAN_CO_RETURN_IF_ERROR(co_await client_socket->WaitForHandshake());
   if (server.identity_.role != Role::kServer) {

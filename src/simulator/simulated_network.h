@@ -11,6 +11,7 @@
 
 #include "runtime/network.h"
 #include "simulator/host_clock.h"
+#include "simulator/simulator.h"
 
 namespace rowan::simulator {
 
@@ -23,6 +24,7 @@ struct NetworkFabric {
   absl::flat_hash_map<std::string, SimulatedNetwork*> hosts;
   // Source and destination.
   absl::flat_hash_set<std::pair<const SimulatedNetwork*, const SimulatedNetwork*>> blocked_links;
+  ConnectionObserver observe_connection;
 };
 
 // One host's view of the network.

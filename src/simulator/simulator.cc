@@ -144,6 +144,10 @@ void Simulator::UnblockAllLinks() { state_->fabric.blocked_links.clear(); }
 
 void Simulator::SetNetworkLatency(Duration max_latency) { state_->fabric.max_latency = max_latency; }
 
+void Simulator::SetConnectionObserver(ConnectionObserver observer) {
+  state_->fabric.observe_connection = std::move(observer);
+}
+
 Runtime& Simulator::runtime() { return GetHost(simulator::kControllerName).runtime(); }
 
 uint64_t Simulator::GetTraceHash() const { return state_->scheduler.trace_hash(); }

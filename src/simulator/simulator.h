@@ -48,6 +48,11 @@ class SimulatedHost {
   virtual void SetDiskLatency(Duration max_latency) = 0;
 };
 
+// Receives each write of one connection's client.
+using WriteObserver = std::function<void(const BufferList&)>;
+// Called for each new connection. It may return an empty observer.
+using ConnectionObserver = std::function<WriteObserver(const std::string& server_name)>;
+
 class Simulator {
  public:
   explicit Simulator(uint64_t seed);
@@ -61,6 +66,7 @@ class Simulator {
   void UnblockAllLinks();
   // Each transmission takes a random time up to `max_latency`; a connection stays in order.
   void SetNetworkLatency(Duration max_latency);
+  void SetConnectionObserver(ConnectionObserver observer);
 
   // The runtime of the test itself: an exact clock, and Role::kAdmin on the host "controller".
   Runtime& runtime();

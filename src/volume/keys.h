@@ -19,7 +19,8 @@ enum class Table : char {
   kArrivals = 'a',     // Volume.
   kDeadObjects = 'd',  // Queue index.
   kFormat = 'f',
-  kVolumeList = 'l',  // Volume.
+  kVolumeList = 'l',    // Volume.
+  kMovedVolumes = 'm',  // Volume.
   kShard = 's',
   kDeletedVolumes = 't',       // Volume.
   kUnreferencedObjects = 'u',  // Volume, object. Only in a replica.

@@ -32,7 +32,8 @@ struct VolumeHeader {
 
   uint64_t snapshot_name_count = 0;
   std::optional<VolumeHold> hold;
-  uint64_t ended_hold_id = 0;
+  uint64_t highest_ended_hold_id = 0;
+  LogIndex highest_deleted_attempt;  // Of the snapshots of releases.
 
   uint64_t unlinked_inode_count = 0;
   Version first_unlinked_version;  // No kUnlinkedInodes key is lower, so scans need not pass over deleted keys.

@@ -28,13 +28,7 @@ void ObjectLifecycle::Detach(NodeId node) {
   state_.generations.erase(found);
 }
 
-void ObjectLifecycle::SetFence(NodeId node, bool is_fenced, RequestId request_id) {
-  constexpr size_t kMaxRecentRequests = 1024;
-  if (std::vector<RequestId>& requests = state_.recent_fence_requests; request_id) {
-    if (std::ranges::count(requests, request_id) > 0) return;
-    if (requests.size() == kMaxRecentRequests) requests.erase(requests.begin());
-    requests.push_back(request_id);
-  }
+void ObjectLifecycle::SetFence(NodeId node, bool is_fenced) {
   if (is_fenced) {
     state_.fenced_nodes.insert(node);
     Detach(node);

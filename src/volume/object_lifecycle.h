@@ -25,7 +25,6 @@ struct LifecycleState {
   std::set<NodeId> fenced_nodes;
   uint64_t dead_queue_begin = 0;
   uint64_t dead_queue_end = 0;
-  std::vector<RequestId> recent_fence_requests;  // Oldest first.
 };
 
 class ObjectLifecycle final : public ObjectObserver {
@@ -39,7 +38,7 @@ class ObjectLifecycle final : public ObjectObserver {
 
   Result<Generation> Attach(NodeId node);
   void Detach(NodeId node);
-  void SetFence(NodeId node, bool is_fenced, RequestId request_id);
+  void SetFence(NodeId node, bool is_fenced);
   // kFenced unless `generation` is the node's current one.
   Status CheckGeneration(NodeId node, Generation generation) const;
   // These two require a current generation.

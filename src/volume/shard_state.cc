@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kRecordsPerPartialFlush = 512;
 
 constexpr size_t kMaxListedObjects = 4096;
+constexpr size_t kMaxRequestOutcomes = 1024;
 
 struct ShardHeader {
   LifecycleState lifecycle;
@@ -24,6 +25,7 @@ struct ShardHeader {
   // Where ReclaimRecords last stopped, so that one volume's backlog does not starve the others.
   VolumeId last_reclaimed_volume;
   std::set<VolumeId> frozen_volumes;
+  RequestHistory<std::string> requests;  // Each outcome is an encoded Result.
 };
 
 // Kept for ever, so that a delayed page cannot activate an old copy.
@@ -65,9 +67,8 @@ class StoredShardState final : public ShardState {
     is_header_dirty_ = true;
     time_ = command.time;
     lifecycle_.set_time(command.time);
-    std::any result = std::visit(
-        [&]<typename T>(const T& operation) { return std::any(Result<typename T::Response>(Execute(operation))); },
-        command.operation);
+    std::any result =
+        std::visit([&]<typename T>(const T& operation) { return std::any(ExecuteOnce(operation)); }, command.operation);
     cache_.Trim();
     return result;
   }
@@ -232,6 +233,24 @@ class StoredShardState final : public ShardState {
     return nullptr;
   }
 
+  template <typename T>
+  Result<typename T::Response> ExecuteOnce(const T& operation) {
+    using Outcome = Result<typename T::Response>;
+    if constexpr (requires { operation.request_id; }) {
+      if (operation.request_id) {
+        ROWAN_ASSIGN_OR_RETURN(const std::string* recorded, header_.requests.FindOutcome(operation.request_id));
+        if (recorded != nullptr) {
+          ROWAN_ASSIGN_OR_RETURN(Outcome outcome, Decode<Outcome>(*recorded));
+          return outcome;
+        }
+        Outcome outcome = Execute(operation);
+        header_.requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxRequestOutcomes);
+        return outcome;
+      }
+    }
+    return Execute(operation);
+  }
+
   Result<CommitResponse> Execute(const CommitRequest& request) {
     const Status attachment_status = lifecycle_.CheckGeneration(request.node, request.generation);
     CommitResponse response;
@@ -269,10 +288,17 @@ class StoredShardState final : public ShardState {
     return ApplyRelocation(*volume, relocation);
   }
 
-  Result<Generation> Execute(const AttachRequest& request) { return lifecycle_.Attach(request.node); }
+  Result<AttachResponse> Execute(const AttachRequest& request) {
+    const auto current = GetAttachments().find(request.node);
+    if (current != GetAttachments().end() && current->second != request.replaced_generation) {
+      return AttachResponse{current->second};
+    }
+    ROWAN_ASSIGN_OR_RETURN(const Generation generation, lifecycle_.Attach(request.node));
+    return AttachResponse{generation, /*is_new=*/true};
+  }
 
   Empty Execute(const SetFenceRequest& request) {
-    lifecycle_.SetFence(request.node, request.is_fenced, request.request_id);
+    lifecycle_.SetFence(request.node, request.is_fenced);
     return {};
   }
 
@@ -287,6 +313,7 @@ class StoredShardState final : public ShardState {
     ROWAN_RETURN_IF_ERROR(ValidateRange({0, request.block_size_bytes}));
     if (const auto found = FindVolume(id); found.code() != ErrorCode::kVolumeMoved)
       return ConvertToResult(found.status());
+    if (store_.Get(Key(Table::kMovedVolumes, id))) return Empty();
     VolumeHeader header{.is_block = request.block_size_bytes > 0, .usage = {.quota_bytes = request.quota_bytes}};
     LiveVolume& volume = volumes_.try_emplace(id, cache_, id, std::move(header), lifecycle_).first->second;
     volume.is_header_dirty = true;
@@ -306,7 +333,9 @@ class StoredShardState final : public ShardState {
   Empty Execute(const ChangeDeparture& command) {
     const VolumeId id = command.volume;
     if (command.step == DepartureStep::kFreeze) {
-      if (StopServing(id)) header_.frozen_volumes.insert(id);
+      if (!StopServing(id)) return {};
+      header_.frozen_volumes.insert(id);
+      store_.Put(Key(Table::kMovedVolumes, id), {});
     } else if (header_.frozen_volumes.erase(id) > 0) {
       command.step == DepartureStep::kThaw ? static_cast<void>(StartServing(id)) : BeginRecordDeletion(id);
     }
@@ -395,7 +424,7 @@ class StoredShardState final : public ShardState {
 
   Result<Empty> Execute(const DeleteSnapshotRequest& request) {
     ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
-    return ConvertToResult(DeleteNamedSnapshot(*volume, request.name));
+    return ConvertToResult(DeleteNamedSnapshot(*volume, request));
   }
 
   Result<Empty> Execute(const ExpireSessions& command) {

@@ -10,11 +10,6 @@ namespace {
 constexpr size_t kMaxSnapshotNameBytes = 1024;
 constexpr size_t kMaxSnapshots = 16384;
 
-struct NamedSnapshot {
-  SnapshotInfo info;
-  uint64_t request_id = 0;
-};
-
 Status CheckSnapshotCapacity(LiveVolume& volume) {
   if (std::max(volume.header.snapshot_name_count, volume.map.history().GetSnapshotCount()) < kMaxSnapshots) return {};
   return MakeError(ErrorCode::kNoSpace, "volume has reached the limit of {} snapshots and pins", kMaxSnapshots);
@@ -38,11 +33,15 @@ Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapsho
                      request.name.size(), kMaxSnapshotNameBytes);
   }
   const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, request.name);
-  if (const std::optional<NamedSnapshot> existing = LoadStored<NamedSnapshot>(volume.store(), key)) {
-    if (existing->request_id == request.request_id) return existing->info;
+  if (const std::optional<SnapshotInfo> existing = LoadStored<SnapshotInfo>(volume.store(), key)) {
+    if (request.attempt) return *existing;
     return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", request.name);
   }
   VolumeHeader& header = volume.header;
+  if (request.attempt && request.attempt <= header.highest_deleted_attempt) {
+    return MakeError(ErrorCode::kConflict, "publish attempt {} precedes the cleanup of attempt {}", request.attempt,
+                     header.highest_deleted_attempt);
+  }
   if (request.hold_id != 0 && (!header.hold || header.hold->hold_id != request.hold_id)) {
     return MakeError(ErrorCode::kConflict, "hold {} has ended", request.hold_id);
   }
@@ -52,17 +51,18 @@ Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapsho
 
   ++header.version;
   source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(volume);
-  const NamedSnapshot snapshot{{request.name, source ? source : header.version, time}, request.request_id};
+  SnapshotInfo snapshot{request.name, source ? source : header.version, time};
   volume.store().Put(key, EncodeToString(snapshot));
   ++header.snapshot_name_count;
-  return snapshot.info;
+  return snapshot;
 }
 
-Status DeleteNamedSnapshot(LiveVolume& volume, std::string_view name) {
-  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, name);
-  const std::optional<NamedSnapshot> snapshot = LoadStored<NamedSnapshot>(volume.store(), key);
-  if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", name);
-  volume.map.history().RemoveSnapshotReference(snapshot->info.version);
+Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& request) {
+  volume.header.highest_deleted_attempt = std::max(volume.header.highest_deleted_attempt, request.attempt);
+  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, request.name);
+  const std::optional<SnapshotInfo> snapshot = LoadStored<SnapshotInfo>(volume.store(), key);
+  if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", request.name);
+  volume.map.history().RemoveSnapshotReference(snapshot->version);
   volume.store().Delete(key);
   --volume.header.snapshot_name_count;
   ++volume.header.version;
@@ -73,7 +73,7 @@ std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume) {
   std::vector<SnapshotInfo> snapshots;
   ScanPrefix(volume.store(), volume.MakeKey(VolumeTable::kSnapshotNames),
              [&](std::string_view, std::string_view value) {
-               snapshots.push_back(DecodeStored<NamedSnapshot>(volume.store(), value).info);
+               snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
                return true;
              });
   std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.version, info.name); });
@@ -86,11 +86,12 @@ Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request) {
     return MakeError(ErrorCode::kInvalidArgument, "hold_id {} and timeout {} ns must be positive", request.hold_id,
                      request.timeout.count());
   }
+  if (header.hold && header.hold->hold_id == request.hold_id) return {};
   // Commits may have applied since, so a delayed duplicate must not make the hold look uninterrupted.
-  if (request.hold_id == header.ended_hold_id)
-    return MakeError(ErrorCode::kConflict, "hold {} has ended", request.hold_id);
+  if (request.hold_id <= header.highest_ended_hold_id) {
+    return MakeError(ErrorCode::kConflict, "hold {} or a later one has ended", request.hold_id);
+  }
   if (header.hold) {
-    if (header.hold->hold_id == request.hold_id) return {};
     return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
   }
   ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
@@ -99,9 +100,9 @@ Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request) {
 }
 
 void EndHold(LiveVolume& volume, uint64_t hold_id) {
-  if (!volume.header.hold || volume.header.hold->hold_id != hold_id) return;
-  volume.header.hold.reset();
-  volume.header.ended_hold_id = hold_id;
+  VolumeHeader& header = volume.header;
+  if (header.hold && header.hold->hold_id == hold_id) header.hold.reset();
+  header.highest_ended_hold_id = std::max(header.highest_ended_hold_id, hold_id);
 }
 
 // The session is saved with the operation's result.

@@ -7,7 +7,7 @@ namespace rowan::volume {
 
 Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapshotRequest& request, WallTime time);
 // kNotFound if the name does not exist.
-Status DeleteNamedSnapshot(LiveVolume& volume, std::string_view name);
+Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& request);
 std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume);
 
 Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request);

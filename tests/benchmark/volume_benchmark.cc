@@ -28,7 +28,7 @@ double GetThreadSeconds() {
 class VolumeBenchmark {
  public:
   VolumeBenchmark(PosixRuntime& runtime, KeyValueStore& backing_store) : runtime_(runtime), store_(backing_store) {
-    commit_ = {kGroup, kGateway, Apply(AttachRequest{kGroup, kGateway})};
+    commit_ = {kGroup, kGateway, Apply(AttachRequest{kGroup, kGateway}).generation};
   }
 
   void MeasureBlockVolume(uint64_t size) {

@@ -202,7 +202,7 @@ Task<> ClusterLoad::DeleteEverything() {
   for (LoadedVolume& volume : volumes_) {
     co_await RemoveTree(*volume.verifier, kRootInode);
     for (const SnapshotInfo& snapshot : *co_await volume.verifier->reader().Ask(ListSnapshotsQuery{})) {
-      EXPECT_THAT(co_await cluster_.CallShard(DeleteSnapshotRequest{volume.info.group, volume.info.id, snapshot.name}),
+      EXPECT_THAT(co_await cluster_.CallVolume(DeleteSnapshotRequest{volume.info.group, volume.info.id, snapshot.name}),
                   IsOk());
     }
   }

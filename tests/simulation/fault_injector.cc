@@ -13,32 +13,35 @@ constexpr uint64_t kNormalDiskCapacity = 1024 * kGiB;
 
 }  // namespace
 
-FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RandomSource random)
-    : cluster_(cluster), load_(load), random_(random), max_fault_duration_(random_.DrawDuration(1s, 12s)) {
+FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RequestRecorder& recorder,
+                             RandomSource random)
+    : cluster_(cluster),
+      load_(load),
+      recorder_(recorder),
+      random_(random),
+      max_fault_duration_(random_.DrawDuration(1s, 12s)) {
   using Self = FaultInjector;
   const double enabled_fraction = random_.DrawReal(0.2, 0.8);
-  for (const auto& [fault, weight] : std::initializer_list<std::pair<Fault, size_t>>{{&Self::CrashHost, 8},
-                                                                                     {&Self::CutPowerOfManyNodes, 1},
-                                                                                     {&Self::PauseHost, 6},
-                                                                                     {&Self::ChangeClockRate, 2},
-                                                                                     {&Self::PartitionHosts, 4},
-                                                                                     {&Self::IsolateFrozenServers, 2},
-                                                                                     {&Self::BlockLinks, 4},
-                                                                                     {&Self::DelayNetwork, 1},
-                                                                                     {&Self::DelayDisk, 2},
-                                                                                     {&Self::FailDisk, 2},
-                                                                                     {&Self::FillDisk, 2},
-                                                                                     {&Self::WipeDisk, 2},
-                                                                                     {&Self::RollBackDisk, 3},
-                                                                                     {&Self::CorruptDisk, 3},
-                                                                                     {&Self::FenceGateway, 2},
-                                                                                     {&Self::ReplaceNode, 2},
-                                                                                     {&Self::CollectGarbage, 2},
-                                                                                     {&Self::RollBackMetaServer, 1}}) {
+  for (const auto& [fault, weight] :
+       std::initializer_list<std::pair<Fault, size_t>>{{&Self::CrashHost, 8},      {&Self::CutPowerOfManyNodes, 1},
+                                                       {&Self::PauseHost, 6},      {&Self::ChangeClockRate, 2},
+                                                       {&Self::PartitionHosts, 4}, {&Self::IsolateFrozenServers, 2},
+                                                       {&Self::BlockLinks, 4},     {&Self::DelayNetwork, 1},
+                                                       {&Self::DelayDisk, 2},      {&Self::FailDisk, 2},
+                                                       {&Self::FillDisk, 2},       {&Self::WipeDisk, 2},
+                                                       {&Self::RollBackDisk, 3},   {&Self::CorruptDisk, 3},
+                                                       {&Self::FenceGateway, 2},   {&Self::ReplaceNode, 2},
+                                                       {&Self::CollectGarbage, 2}, {&Self::DuplicateRequests, 4},
+                                                       {&Self::MoveVolume, 4},     {&Self::RollBackMetaServer, 1}}) {
     if (random_.DrawBoolean(enabled_fraction) || faults_.empty()) faults_.insert(faults_.end(), weight, fault);
   }
-  const std::vector<std::string> meta_names = cluster.ListNodes(NodeKind::kMeta);
-  while (victims_.size() < meta_names.size() / 2) victims_.insert(random_.Choose(meta_names));
+  std::map<uint32_t, std::vector<std::string>> cells;
+  for (const std::string& name : cluster.ListNodes(NodeKind::kMeta)) cells[cluster.GetNode(name).cell].push_back(name);
+  for (const auto& [cell, names] : cells) {
+    for (const size_t count = victims_.size() + names.size() / 2; victims_.size() < count;) {
+      victims_.insert(random_.Choose(names));
+    }
+  }
   victims_.insert(random_.Choose(cluster.ListNodes(NodeKind::kStore)));
 }
 
@@ -54,7 +57,8 @@ Task<> FaultInjector::Run(Duration duration) {
     if (fault == &FaultInjector::RollBackMetaServer) {
       co_await RollBackMetaServer();
     } else {
-      (fault == &FaultInjector::ReplaceNode ? replacements_ : active_faults_).Spawn((this->*fault)());
+      const bool is_reconfiguration = fault == &FaultInjector::ReplaceNode || fault == &FaultInjector::MoveVolume;
+      (is_reconfiguration ? reconfigurations_ : active_faults_).Spawn((this->*fault)());
     }
   }
   co_await active_faults_.Join();
@@ -62,7 +66,8 @@ Task<> FaultInjector::Run(Duration duration) {
   do {
     co_await runtime.Sleep(500ms);
     WipeNodesThatCannotStart();
-  } while (replacements_.size() > 0);
+  } while (reconfigurations_.size() > 0);
+  if (std::ranges::count(faults_, &FaultInjector::DuplicateRequests) > 0) co_await DuplicateRequests();
 }
 
 bool FaultInjector::IsClient(const std::string& name) const {
@@ -330,16 +335,46 @@ Task<> FaultInjector::CollectGarbage() {
       cluster_.CallNode(random_.Choose(cluster_.ListNodes(NodeKind::kStore)), CollectStoreGarbageRequest{}));
 }
 
+Task<> FaultInjector::DuplicateRequests() {
+  LogInfo("fault: duplicate requests");
+  TaskGroup replays;
+  for (const Frame& frame : recorder_.DrawRequests()) {
+    replays.Spawn(cluster_.ReplayRequest(frame.header.method_id, frame.body));
+    co_await cluster_.runtime().Sleep(random_.DrawDuration(100us, 20ms));
+  }
+  co_await replays.Join();
+}
+
+Task<> FaultInjector::MoveVolume() {
+  const Result<std::vector<VolumeOverview>> volumes = co_await cluster_.CallCatalog(ListVolumesRequest{});
+  if (!volumes.ok()) co_return;
+  const MoveVolumeRequest request{cluster_.MakeRequestId(), random_.Choose(*volumes).info.name,
+                                  random_.Choose(cluster_.shard_ids())};
+  if (!moving_volumes_.insert(request.name).second) co_return;
+  LogInfo("fault: move {} to shard {}", request.name, request.target);
+  Result<Empty> started;
+  while (IsRetryable(started.code())) started = co_await cluster_.CallCatalog(request);
+  // A volume that is being published cannot move.
+  if (started.code() != ErrorCode::kBusy) EXPECT_THAT(started, IsOk());
+  for (Result<VolumeInfo> volume; started.ok() && (!volume.ok() || volume->group != request.target);) {
+    co_await cluster_.runtime().Sleep(100ms);
+    volume = co_await cluster_.CallCatalog(LookUpVolumeRequest{.name = request.name});
+  }
+  moving_volumes_.erase(request.name);
+}
+
 Task<> FaultInjector::ReplaceNode() {
-  const NodeKind kind = cluster_.GetNode(random_.Choose(ListHosts(/*includes_clients=*/false))).kind;
+  const NodeInfo model = cluster_.GetNode(random_.Choose(ListHosts(/*includes_clients=*/false)));
+  const NodeKind kind = model.kind;
   if (!replaced_kinds_.insert(kind).second) co_return;
-  const std::string added_name = co_await cluster_.AddNode(kind);
+  const std::string added_name = co_await cluster_.AddNode(kind, model.cell);
   LogInfo("fault: added {}", added_name);
   co_await WaitForFaultDuration();
   std::vector<std::string> names = cluster_.ListNodes(kind);
   // Clients without failover may depend on these.
-  std::erase_if(names,
-                [](const std::string& name) { return name == "gateway-0" || name == "gateway-1" || name == "site-0"; });
+  std::erase_if(names, [&](const std::string& name) {
+    return cluster_.GetNode(name).cell != model.cell || name == "gateway-0" || name == "gateway-1" || name == "site-0";
+  });
   co_await DrainAndRemoveNode(random_.Choose(names));
 }
 

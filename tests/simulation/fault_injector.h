@@ -1,19 +1,20 @@
 // Random, overlapping faults, within what the promises cover.
 //
-// Faults that lose no synced data hit any host, in any number. Data is lost only on the victims: a metadata minority
-// and one store, and on gateways and sites, which have nothing irreplaceable. A meta server returns with an old disk
-// only while its peers are reachable (journal/disk-rollback.md). Clock rates stay within 20% of each other, and only
-// servers' clocks freeze.
+// Faults that lose no synced data hit any host, in any number. Data is lost only on the victims: a minority of each
+// cell and one store, and on gateways and sites, which have nothing irreplaceable. A meta server returns with an old
+// disk only while its peers are reachable (journal/disk-rollback.md). Clock rates stay within 20% of each other, and
+// only servers' clocks freeze.
 #pragma once
 
 #include "simulation/cluster_load.h"
+#include "simulation/request_recorder.h"
 
 namespace rowan {
 
 class FaultInjector {
  public:
   // Enables a random subset of the fault kinds, because a few faults that repeat reach states that all at once do not.
-  FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RandomSource random);
+  FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, RequestRecorder& recorder, RandomSource random);
 
   // Starts faults for `duration`, and completes when all have ended.
   Task<> Run(Duration duration);
@@ -38,6 +39,8 @@ class FaultInjector {
   Task<> FenceGateway();
   Task<> ReplaceNode();
   Task<> CollectGarbage();
+  Task<> DuplicateRequests();
+  Task<> MoveVolume();
 
   // Runs alone.
   Task<> RollBackMetaServer();
@@ -57,6 +60,7 @@ class FaultInjector {
 
   SimulatedCluster& cluster_;
   ClusterLoad& load_;
+  RequestRecorder& recorder_;
   RandomSource random_;
   std::vector<Fault> faults_;
   Duration max_fault_duration_;
@@ -65,7 +69,9 @@ class FaultInjector {
   std::set<std::string> paused_hosts_;
   std::set<std::string> fenced_gateways_;
   std::set<NodeKind> replaced_kinds_;
-  TaskGroup replacements_;
+  std::set<std::string> moving_volumes_;
+  // Replacements and moves, which may end only after all faults have.
+  TaskGroup reconfigurations_;
   TaskGroup active_faults_;
 };
 

@@ -51,6 +51,7 @@ constexpr std::array kRareMetrics = {
     "shard_deleted_objects_total",
     "shard_expired_attachments_total",
     "shard_expired_holds_total",
+    "shard_move_attempts_total",
     "shard_relocated_bytes_total",
     "site_staged_peer_bytes_total",
     "store_corrupt_objects_total",
@@ -82,21 +83,24 @@ std::optional<uint64_t> GetEnvironmentNumber(const char* name) {
 uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
   SCOPED_TRACE(fmt::format("ROWAN_SIMULATION_SEED={}", seed));
   RandomSource random(seed);
+  RequestRecorder recorder(random.Split());
   SimulatedCluster cluster(
       {.seed = seed,
+       .cell_count = random.DrawBoolean(0.7) ? 1U : 2U,
        .meta_count = random.DrawBoolean(0.7) ? 3U : 5U,
        .store_count = random.DrawInteger(3, 6),
        .gateway_count = random.DrawInteger(2, 3),
        .site_count = random.DrawBoolean() ? 0 : random.DrawInteger(1, 4),
-       .configure = [source = random.Split()](NodeConfig& config) mutable { RandomizeTunables(config, source); }});
+       .configure = [source = random.Split()](NodeConfig& config) mutable { RandomizeTunables(config, source); },
+       .prepare_simulator = [&](Simulator& simulator) { recorder.Observe(simulator); }});
   const size_t volume_count = random.DrawInteger(1, 2);
   ClusterLoad load(cluster,
                    {.seed = ~seed, .volume_count = volume_count, .volume_client_count = random.DrawInteger(3, 4)});
-  FaultInjector faults(cluster, load, random.Split());
+  FaultInjector faults(cluster, load, recorder, random.Split());
   if (cluster.simulator().RunUntilComplete(faults.Run(kFaultDuration), 5min)) {
     load.Finish();
   } else {
-    ADD_FAILURE() << "a repair or a drain does not end: " << cluster.Run(cluster.CheckHealth()).ToString();
+    ADD_FAILURE() << "a repair, a drain or a move does not end: " << cluster.Run(cluster.CheckHealth()).ToString();
   }
   for (size_t index = 0; index < kRareMetrics.size(); ++index) {
     coverage[index] += cluster.GetMetric(kRareMetrics[index]) > 0 ? 1 : 0;

@@ -83,6 +83,12 @@ class RangeWorkload final : public Workload {
       }
       for (const auto& snapshot : snapshots_) co_await ReadSnapshot(client, snapshot, file);
     }
+    const Result<std::vector<SnapshotInfo>> listed = co_await client.reader().Ask(ListSnapshotsQuery{});
+    if (context_.CheckStatus(client, "ListSnapshots", listed.status())) {
+      for (const SnapshotInfo& snapshot : *listed) {
+        EXPECT_FALSE(deleted_names_.contains(snapshot.name)) << snapshot.name << " exists after its deletion";
+      }
+    }
     for (const std::string& violation : CheckHistory(history_)) ADD_FAILURE() << volume_.name << ": " << violation;
   }
 
@@ -150,13 +156,16 @@ class RangeWorkload final : public Workload {
       const DeleteSnapshotRequest request{volume_.group, volume_.id, (*position)->snapshot_name};
       (*position)->is_deleted = true;
       snapshots_.erase(position);
-      std::ignore = co_await cluster.CallShard(request);
+      if ((co_await cluster.CallVolume(request)).ok()) deleted_names_.insert(request.name);
       co_return;
     }
-    const uint64_t id = cluster.MakeRequestId().value();
+    // Names are reused, so that a delayed duplicate of a deletion can hit another snapshot.
+    const std::string name = !deleted_names_.empty() && random_.DrawBoolean()
+                                 ? deleted_names_.extract(deleted_names_.begin()).value()
+                                 : fmt::format("daily-{}", ++snapshot_name_count_);
     const uint64_t start_time = context_.TakeTimestamp();
     const Result<SnapshotInfo> created =
-        co_await cluster.CallShard(CreateSnapshotRequest{volume_.group, volume_.id, fmt::format("daily-{}", id), id});
+        co_await cluster.CallVolume(CreateSnapshotRequest{volume_.group, volume_.id, name});
     if (!context_.CheckStatus(client, "CreateSnapshot", created.status())) co_return;
     snapshots_.push_back(std::make_shared<FrozenView>(View{volume_.id, created->version}, start_time,
                                                       context_.TakeTimestamp(), created->name));
@@ -170,6 +179,8 @@ class RangeWorkload final : public Workload {
   uint64_t last_write_id_ = 0;
   History history_;
   std::vector<std::shared_ptr<FrozenView>> snapshots_;
+  uint64_t snapshot_name_count_ = 0;
+  std::set<std::string> deleted_names_;
 };
 
 }  // namespace

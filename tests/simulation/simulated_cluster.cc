@@ -16,20 +16,22 @@ constexpr std::array kKindNames = {"meta", "store", "gateway", "site"};
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options) : simulator_(options.seed) {
+  if (options.prepare_simulator) options.prepare_simulator(simulator_);
   config_.cluster_id = kClusterId;
   ScaleTunablesDown(config_);
   if (options.configure) options.configure(config_);
 
   std::vector<NodeInfo>& initial_nodes = config_.meta.catalog.initial_nodes;
-  for (const auto& [kind, count] : {std::pair{NodeKind::kMeta, options.meta_count},
+  for (const auto& [kind, count] : {std::pair{NodeKind::kMeta, options.meta_count * options.cell_count},
                                     {NodeKind::kStore, options.store_count},
                                     {NodeKind::kGateway, options.gateway_count},
                                     {NodeKind::kSite, options.site_count}}) {
     for (size_t index = 0; index < count; ++index) {
-      NodeInfo& node = initial_nodes.emplace_back(MakeNodeInfo(kind));
+      NodeInfo& node =
+          initial_nodes.emplace_back(MakeNodeInfo(kind, kind == NodeKind::kMeta ? index / options.meta_count : 0));
       node.id = NodeId(initial_nodes.size());
       if (kind != NodeKind::kMeta) continue;
-      config_.catalog_members.push_back({node.id, node.address});
+      if (node.cell == 0) config_.catalog_members.push_back({node.id, node.address});
       unformatted_meta_names_.insert(node.name);
     }
   }
@@ -41,9 +43,9 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options) : sim
   }
 }
 
-NodeInfo SimulatedCluster::MakeNodeInfo(NodeKind kind) {
+NodeInfo SimulatedCluster::MakeNodeInfo(NodeKind kind, uint32_t cell) {
   const std::string name = fmt::format("{}-{}", kKindNames.at(static_cast<size_t>(kind)), node_counts_[kind]++);
-  return {.name = name, .kind = kind, .address = name + ":1", .failure_domain = name};
+  return {.name = name, .kind = kind, .address = name + ":1", .failure_domain = name, .cell = cell};
 }
 
 void SimulatedCluster::AddNodeHost(const NodeInfo& node) {
@@ -105,8 +107,8 @@ Task<> SimulatedCluster::RunNode(Runtime& runtime, std::string name) {
   }
 }
 
-Task<std::string> SimulatedCluster::AddNode(NodeKind kind) {
-  const AddNodesRequest request{MakeRequestId(), {MakeNodeInfo(kind)}};
+Task<std::string> SimulatedCluster::AddNode(NodeKind kind, uint32_t cell) {
+  const AddNodesRequest request{MakeRequestId(), {MakeNodeInfo(kind, cell)}};
   Result<std::vector<NodeInfo>> added;
   while (IsRetryable(added.code())) added = co_await CallCatalog(request);
   EXPECT_THAT(added, IsOk());
@@ -144,6 +146,14 @@ Task<Result<ReleaseNumber>> SimulatedCluster::WaitForPublish(RequestId request_i
     if (status->phase == PublishPhase::kFailed) co_return status->error;
     if (status->phase == PublishPhase::kActivated) co_return status->number;
   }
+}
+
+Task<> SimulatedCluster::ReplayRequest(uint16_t method_id, Buffer body) {
+  std::vector<Task<Result<Buffer>>> calls;
+  for (const Address& address : ListMetaAddresses()) {
+    calls.push_back(rpc_client_.CallEncoded(address, {method_id, "Replayed", Role::kAdmin}, body, 1s));
+  }
+  co_await RunAll(std::move(calls));
 }
 
 Task<Status> SimulatedCluster::SetFence(std::string gateway_name, bool is_fenced) {

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "node/node.h"
+#include "rpc/schema/catalog.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/gateway.h"
 #include "rpc/schema/release_admin.h"
@@ -19,12 +20,15 @@ namespace rowan {
 
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
-  size_t meta_count = 3;
+  size_t cell_count = 1;
+  size_t meta_count = 3;  // Of each cell.
   size_t store_count = 4;
   size_t gateway_count = 2;
   size_t site_count = 0;
   // Applied once, after ScaleTunablesDown, to the configuration that all nodes share.
   std::function<void(NodeConfig&)> configure;
+  // Called before any node starts.
+  std::function<void(Simulator&)> prepare_simulator;
 };
 
 class SimulatedCluster {
@@ -53,7 +57,7 @@ class SimulatedCluster {
   // The outcome of the node's last start.
   Status GetStartStatus(const std::string& name) { return start_statuses_[name]; }
   // Registers a node with the catalog and starts it. Completes with its name.
-  Task<std::string> AddNode(NodeKind kind);
+  Task<std::string> AddNode(NodeKind kind, uint32_t cell = 0);
   // Removes the node from the catalog and stops it.
   Task<Status> RemoveNode(std::string name);
 
@@ -70,13 +74,28 @@ class SimulatedCluster {
   }
   template <typename Request>
   Task<Result<typename Request::Response>> CallShard(Request request, Duration timeout = kCallTimeout) {
+    if constexpr (requires { request.request_id; }) {
+      if (!request.request_id) request.request_id = MakeRequestId();
+    }
     co_return co_await GetGroupClient(request.group).Call(request, timeout);
   }
+  // As CallShard, and follows `request.volume` to the shard that has it.
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallVolume(Request request) {
+    for (const TimePoint deadline = runtime().Now() + kCallTimeout;; co_await runtime().Sleep(50ms)) {
+      auto result = co_await CallShard(request);
+      if (result.code() != ErrorCode::kVolumeMoved || runtime().Now() >= deadline) co_return result;
+      ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await CallCatalog(LookUpVolumeRequest{request.volume}));
+      request.group = volume.group;
+    }
+  }
+  // Sends a recorded request to every meta server, and ignores the responses.
+  Task<> ReplayRequest(uint16_t method_id, Buffer body);
   template <typename Request>
   Task<Result<typename Request::Response>> CallNode(std::string name, Request request) {
     co_return co_await rpc_client_.Call(GetNode(name).address, request, kCallTimeout);
   }
-  RequestId MakeRequestId() { return ++last_request_id_; }
+  RequestId MakeRequestId() { return {++request_count_}; }
   // Follows a publish or rollback to its end, through any outage.
   Task<Result<ReleaseNumber>> WaitForPublish(RequestId request_id);
   // On every shard, through any outage.
@@ -108,7 +127,7 @@ class SimulatedCluster {
   uint64_t GetMetric(const std::string& name, const std::string& host_name = {});
 
  private:
-  NodeInfo MakeNodeInfo(NodeKind kind);
+  NodeInfo MakeNodeInfo(NodeKind kind, uint32_t cell);
   void AddNodeHost(const NodeInfo& node);
   GroupClient& GetGroupClient(GroupId group);
   std::vector<Address> ListMetaAddresses() const;
@@ -121,7 +140,7 @@ class SimulatedCluster {
   std::set<std::string> unformatted_meta_names_;
   std::map<std::string, Status> start_statuses_;
   std::vector<GroupId> shard_ids_;
-  RequestId last_request_id_;
+  uint64_t request_count_ = 0;
   Simulator simulator_;
   RpcClient rpc_client_{simulator_.runtime()};
   std::map<GroupId, GroupClient> group_clients_;

@@ -13,7 +13,7 @@ Task<Result<std::vector<ObjectId>>> ListReferencedObjects(SimulatedCluster& clus
   std::vector<ObjectId> objects;
   for (const VolumeInfo& volume : volumes) {
     for (ListVolumeObjectsRequest request{volume.group, volume.id};; request.after = objects.back()) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, co_await cluster.CallShard(request));
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, co_await cluster.CallVolume(request));
       if (page.empty()) break;
       for (const ObjectUsage& usage : page) objects.push_back(usage.object);
     }

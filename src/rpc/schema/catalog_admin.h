@@ -1,6 +1,6 @@
 // Administration of nodes, volumes and access, at the catalog's leader (GroupClient for kCatalogGroup).
 //
-// Every mutation carries a RequestId, which the caller draws at random once and keeps for all retries: a repeated
+// Every mutation carries a RequestId, which the caller makes once and keeps for all retries: a repeated
 // request returns the first result. A mutation that changes the topology returns once the live nodes have the change,
 // or after 2 s. Names of nodes, volumes, channels and holds have 1 to 64 characters from [A-Za-z0-9._-], and start with
 // a letter or digit. Every error message is ready to be printed.
@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/schema/request_id.h"
 #include "rpc/schema/topology.h"
 
 namespace rowan {

@@ -6,6 +6,7 @@
 
 #include "rpc/schema/release.h"
 #include "rpc/schema/release_site.h"
+#include "rpc/schema/request_id.h"
 
 namespace rowan {
 

@@ -9,13 +9,20 @@
 
 namespace rowan {
 
-// Fences the node's previous attachment and returns a new generation. kFenced while an administrator's fence holds.
+struct AttachResponse {
+  Generation generation;
+  bool is_new = false;  // Otherwise the node has another attachment, and the caller may ask to replace that.
+};
+
+// Fences the node's attachment `replaced_generation`, if it has one, and starts a new generation. It has no effect on
+// any other attachment, so a delayed duplicate fences nothing. kFenced while an administrator's fence holds.
 struct AttachRequest {
   static constexpr Method kMethod{300, "Attach", Role::kServer};
-  using Response = Generation;
+  using Response = AttachResponse;
 
   GroupId group;
   NodeId node;
+  Generation replaced_generation;
 };
 
 // Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. It fails with

@@ -1,4 +1,5 @@
-// What the catalog, sites, stores and administrators ask of a shard's leader. All of it is safe to retry.
+// What the catalog, sites, stores and administrators ask of a shard's leader. All of it is safe to retry, and a delayed
+// duplicate undoes no later command: an administrator's requests carry a RequestId, and the catalog's are ordered.
 #pragma once
 
 #include <optional>
@@ -7,10 +8,11 @@
 
 #include "rpc/schema/group_status.h"
 #include "rpc/schema/query.h"
+#include "rpc/schema/request_id.h"
 
 namespace rowan {
 
-// Succeeds if the volume already exists.
+// Succeeds without effect if the volume exists, or has moved to another shard.
 struct CreateShardVolumeRequest {
   static constexpr Method kMethod{310, "CreateShardVolume", Role::kServer};
   using Response = Empty;
@@ -40,21 +42,22 @@ struct ResizeShardVolumeRequest {
   VolumeId volume;
   std::optional<uint64_t> block_size_bytes;  // Only grows.
   std::optional<uint64_t> quota_bytes;
+  RequestId request_id;
 };
 
 // Stops the volume's mutations until ResumeVolumeRequest or `timeout`. kBusy while another hold lasts, or while a file
-// or import is unfinished; the message then names path and host.
+// or import is unfinished; the message then names path and host. kConflict once this or a higher `hold_id` has ended.
 struct HoldVolumeRequest {
   static constexpr Method kMethod{313, "HoldVolume", Role::kServer};
   using Response = Empty;
 
   GroupId group;
   VolumeId volume;
-  uint64_t hold_id = 0;
+  uint64_t hold_id = 0;  // Increases from one hold to the next.
   Duration timeout{};
 };
 
-// Ends the hold `hold_id`, if it still lasts.
+// Ends the hold `hold_id`, if it still lasts, and keeps it from beginning later.
 struct ResumeVolumeRequest {
   static constexpr Method kMethod{314, "ResumeVolume", Role::kServer};
   using Response = Empty;
@@ -73,10 +76,12 @@ struct CreateSnapshotRequest {
   GroupId group;
   VolumeId volume;
   std::string name;
-  // Random. An existing name is a success if it has this id, and otherwise kAlreadyExists.
-  uint64_t request_id = 0;
+  RequestId request_id;
   uint64_t hold_id = 0;     // If set, kConflict unless that hold still lasts.
   Version source_snapshot;  // If set, names that snapshot instead of the live volume.
+  // For a release's snapshot, instead of `request_id`: the publish attempt. An existing name is then a success.
+  // kConflict once a snapshot of this or a later attempt has been deleted.
+  LogIndex attempt;
 };
 
 struct DeleteSnapshotRequest {
@@ -86,6 +91,8 @@ struct DeleteSnapshotRequest {
   GroupId group;
   VolumeId volume;
   std::string name;
+  RequestId request_id;
+  LogIndex attempt;  // As in CreateSnapshotRequest. It counts even if the name does not exist yet.
 };
 
 // A map record that differs between two snapshots; opaque outside src/volume.
@@ -149,7 +156,6 @@ struct SetFenceRequest {
   GroupId group;
   NodeId node;
   bool is_fenced = false;
-  // If set, a repeated request has no effect, so that a delayed attempt cannot undo a later command.
   RequestId request_id;
 };
 

@@ -188,6 +188,17 @@ TEST(Volumes, SpreadOverShardsAndRetriesAreIdempotent) {
   EXPECT_EQ(cluster.Call(ListVolumesRequest())->size(), 4);
 }
 
+TEST(Volumes, DuplicateIsRefusedAfterItsOutcomeIsEvicted) {
+  TestCluster cluster;
+  cluster.CreateVolume("assets");
+  const DeleteVolumeRequest deletion{cluster.MakeRequestId(), "assets"};
+  ASSERT_THAT(cluster.Call(deletion), IsOk());
+  cluster.CreateVolume("assets");
+  for (int count = 0; count < 4096; ++count) std::ignore = cluster.Call(DeleteVolumeRequest{.name = "absent"});
+  EXPECT_THAT(cluster.Call(deletion), IsError(ErrorCode::kConflict, "may be a duplicate"));
+  EXPECT_THAT(cluster.Call(LookUpVolumeRequest{.name = "assets"}), IsOk());
+}
+
 TEST(Volumes, RefusalByTheShardFreesTheName) {
   TestCluster cluster;
   EXPECT_FALSE(cluster.Call(CreateVolumeRequest{.name = "disk", .block_size_bytes = ~uint64_t{0}}).ok());

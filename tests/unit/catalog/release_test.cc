@@ -182,17 +182,17 @@ TEST_F(ReleaseTest, UnfinishedFileFailsThePublishAndConsumesNoNumber) {
   EXPECT_EQ(Publish(), 1);
 }
 
-TEST_F(ReleaseTest, SnapshotThatArrivesAfterItsAttemptWasAbandonedIsDeleted) {
+TEST_F(ReleaseTest, SnapshotThatArrivesAfterItsAttemptWasAbandonedIsRefused) {
   texture_writer.Apply(MarkImport{"/"});
   PublishReleaseRequest request = MakePublishRequest();
   request.unfinished_file_timeout = 1s;
   StartPublish(request);
   const AttemptId attempt = cluster.GetStatus().groups.front().status.applied_index;
   ASSERT_EQ(WaitForPublish(request.request_id).phase, PublishPhase::kFailed);
-  cluster.simulator().RunFor(1s);
-  const CreateSnapshotRequest delayed{models.group, models.id, MakeSnapshotName(kChannel, attempt), 1};
-  ASSERT_THAT(cluster.simulator().Run(cluster.GetShard(models.group).Call(delayed, 5s)), IsOk());
-  cluster.simulator().RunFor(20s);
+  cluster.simulator().RunFor(10min);
+  const CreateSnapshotRequest delayed{
+      .group = models.group, .volume = models.id, .name = MakeSnapshotName(kChannel, attempt), .attempt = attempt};
+  EXPECT_EQ(cluster.simulator().Run(cluster.GetShard(models.group).Call(delayed, 5s)).code(), ErrorCode::kConflict);
   ExpectSnapshotCount(0);
 }
 
@@ -205,13 +205,14 @@ TEST_F(ReleaseTest, NamedSnapshotIsPublishedAndAMissingOneLeavesNothingBehind) {
 
   texture_writer.Apply(SetAttributes{.inode = kRootInode, .user_id = 1});
   GroupClient& shard = cluster.GetShard(textures.group);
-  ASSERT_THAT(
-      cluster.simulator().Run(shard.Call(CreateSnapshotRequest{textures.group, textures.id, "approved", 1}, 5s)),
-      IsOk());
+  ASSERT_THAT(cluster.simulator().Run(shard.Call(
+                  CreateSnapshotRequest{textures.group, textures.id, "approved", cluster.MakeRequestId()}, 5s)),
+              IsOk());
   texture_writer.Apply(SetAttributes{.inode = kRootInode, .user_id = 2});
   request.request_id = cluster.MakeRequestId();
   ASSERT_EQ(WaitForPublish(StartPublish(request)).phase, PublishPhase::kActivated);
-  ASSERT_THAT(cluster.simulator().Run(shard.Call(DeleteSnapshotRequest{textures.group, textures.id, "approved"}, 5s)),
+  ASSERT_THAT(cluster.simulator().Run(shard.Call(
+                  DeleteSnapshotRequest{textures.group, textures.id, "approved", cluster.MakeRequestId()}, 5s)),
               IsOk());
   EXPECT_EQ(ReadCounters(ListReleases().back().release).second, 1);
 }

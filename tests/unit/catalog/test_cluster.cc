@@ -137,9 +137,10 @@ std::vector<SnapshotInfo> TestCluster::ListSnapshots(const VolumeInfo& volume) {
 }
 
 TestWriter::TestWriter(TestCluster& cluster, VolumeInfo volume)
-    : cluster_(cluster), volume_(std::move(volume)), node_(1000 + cluster.MakeRequestId().value()) {
-  generation_ =
-      *cluster.simulator().Run(cluster.GetShard(volume_.group).Call(AttachRequest{volume_.group, node_}, 30s));
+    : cluster_(cluster), volume_(std::move(volume)), node_(1000 + cluster.MakeRequestId().time) {
+  generation_ = cluster.simulator()
+                    .Run(cluster.GetShard(volume_.group).Call(AttachRequest{volume_.group, node_}, 30s))
+                    ->generation;
   session_ = Apply(OpenSession{.host_name = "workstation-7", .is_writer = true}).session;
 }
 

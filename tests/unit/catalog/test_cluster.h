@@ -48,7 +48,7 @@ class TestCluster {
     }
     return simulator_.Run(catalog_->Call(request, 30s));
   }
-  RequestId MakeRequestId() { return ++last_request_id_; }
+  RequestId MakeRequestId() { return {++request_count_}; }
 
   ClusterStatus GetStatus() { return *Call(GetClusterStatusRequest()); }
   Topology GetTopology() { return *Call(GetTopologyRequest()); }
@@ -72,7 +72,7 @@ class TestCluster {
   std::map<std::string, NodeInfo> nodes_;
   std::set<std::string> started_nodes_;
   std::map<std::string, ClusterView*> views_;
-  RequestId last_request_id_;
+  uint64_t request_count_ = 0;
   Simulator simulator_;
   RpcClient rpc_client_{simulator_.runtime()};
   std::optional<GroupClient> catalog_;

@@ -8,7 +8,7 @@ class InvariantsTest : public testing::Test, public TestShard {
  protected:
   Mutation MakeAppend() { return MakeMutation(WriteData{file_, 0, true, MakePayload(10)}); }
   uint64_t GetSize() { return GetAttributes(file_).size; }
-  void Reattach() { generation = *Apply(AttachRequest{kGroup, kGateway}); }
+  void Reattach() { generation = Apply(AttachRequest{kGroup, kGateway, generation})->generation; }
   size_t CountDeadObjects() { return state->ListDeadObjects(SIZE_MAX).size(); }
 
   InodeId file_ = Create("file");
@@ -34,7 +34,7 @@ TEST_F(InvariantsTest, I1GenerationsDifferBetweenShards) {
   MemoryStore other_disk;
   const auto other_shard = ShardState::Create(kGroup + 1, *other_disk.store, {});
   const ShardCommand attach{{}, AttachRequest{kGroup + 1, kGateway}};
-  EXPECT_NE(*std::any_cast<Result<Generation>>(other_shard->Apply(attach)), generation);
+  EXPECT_NE(std::any_cast<Result<AttachResponse>>(other_shard->Apply(attach))->generation, generation);
 }
 
 TEST_F(InvariantsTest, I2WriteAcrossChunksIsOneVersionOrNothing) {

@@ -46,19 +46,18 @@ TEST_F(ReleaseTest, HoldDelaysChangesOfFilesOnly) {
   EXPECT_TRUE(Mutate(CreatePin()).ok());
   const Mutation write = MakeMutation(WriteData{file_, 0, false, MakePayload(10)});
   EXPECT_EQ(Commit(write).code(), ErrorCode::kUnavailable);
-  EXPECT_TRUE(Apply(CreateSnapshotRequest{kGroup, kVolume, "first", 1, 1}).ok());
+  EXPECT_TRUE(Apply(CreateSnapshotRequest{kGroup, kVolume, "first", {}, 1}).ok());
   ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, 1}).ok());
   EXPECT_TRUE(Commit(write).ok());
   EXPECT_EQ(Hold(1).code, ErrorCode::kConflict);
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "second", 1, 1}).code(), ErrorCode::kConflict);
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "second", {}, 1}).code(), ErrorCode::kConflict);
 }
 
 TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
   const Version snapshot = CreateSnapshot("b");
-  EXPECT_EQ(CreateSnapshot("b"), snapshot);
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "b", 2}).code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "b"}).code(), ErrorCode::kAlreadyExists);
   CreateSnapshot("a");
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "c", 3, 0, snapshot})->version, snapshot);
+  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "c", {}, 0, snapshot})->version, snapshot);
   DeleteSnapshot("b");
   EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).name, "c");
   EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery())->inode_count, 3u);

@@ -81,7 +81,7 @@ TestShard::TestShard(MapOptions shard_options, CreateShardVolumeRequest volume)
     : options(shard_options), state(ShardState::Create(kGroup, *disk.store, options)) {
   volume.volume = kVolume;
   EXPECT_TRUE(Apply(volume).ok());
-  generation = *Apply(AttachRequest{kGroup, kGateway});
+  generation = Apply(AttachRequest{kGroup, kGateway})->generation;
   session = OpenWriter("host-a");
 }
 

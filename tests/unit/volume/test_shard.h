@@ -73,7 +73,7 @@ class TestShard {
   SessionId OpenWriter(std::string host_name) { return Mutate(OpenSession{host_name, {}, true})->session; }
   InodeId Create(std::string name, uint32_t mode = S_IFREG | 0644, InodeId directory = kRootInode);
   ObjectId Write(InodeId file, uint64_t offset, uint32_t length);
-  Version CreateSnapshot(std::string name) { return Apply(CreateSnapshotRequest{kGroup, kVolume, name, 1})->version; }
+  Version CreateSnapshot(std::string name) { return Apply(CreateSnapshotRequest{kGroup, kVolume, name})->version; }
   void DeleteSnapshot(std::string name) { ASSERT_TRUE(Apply(DeleteSnapshotRequest{kGroup, kVolume, name}).ok()); }
   Status Relocate(const CompactionCandidate& candidate);
   void SealObjects();

@@ -1,0 +1,91 @@
+// A command that arrives again after later ones must not undo them.
+#include "unit/volume/test_shard.h"
+
+namespace rowan {
+namespace {
+
+class DelayedDuplicateTest : public testing::Test, public TestShard {
+ protected:
+  RequestId MakeId() { return {++request_count_}; }
+  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeRequest{kGroup, kVolume, hold_id, 1s}).status(); }
+  void Resume(uint64_t hold_id) { ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, hold_id}).ok()); }
+
+  uint64_t request_count_ = 0;
+};
+
+TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
+  const CreateSnapshotRequest creation{kGroup, kVolume, "daily", MakeId()};
+  const Version version = Apply(creation)->version;
+  ASSERT_TRUE(Apply(DeleteSnapshotRequest{kGroup, kVolume, "daily", MakeId()}).ok());
+  Reopen();
+  EXPECT_EQ(Apply(creation)->version, version);
+  EXPECT_TRUE(Ask(ListSnapshotsQuery())->empty());
+}
+
+TEST_F(DelayedDuplicateTest, DeletionSparesALaterSnapshotOfTheSameName) {
+  CreateSnapshot("daily");
+  const DeleteSnapshotRequest deletion{kGroup, kVolume, "daily", MakeId()};
+  ASSERT_TRUE(Apply(deletion).ok());
+  CreateSnapshot("daily");
+  EXPECT_TRUE(Apply(deletion).ok());
+  EXPECT_EQ(Ask(ListSnapshotsQuery())->size(), 1U);
+}
+
+TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIsEvicted) {
+  const ResizeShardVolumeRequest first{kGroup, kVolume, {}, kMiB, MakeId()};
+  ASSERT_TRUE(Apply(first).ok());
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_TRUE(Apply(ResizeShardVolumeRequest{kGroup, kVolume, {}, kGiB, MakeId()}).ok());
+    std::ignore = Apply(first);
+    ASSERT_EQ(Ask(GetUsageQuery())->quota_bytes, kGiB) << count;
+  }
+  EXPECT_EQ(Apply(first).code(), ErrorCode::kConflict);
+}
+
+TEST_F(DelayedDuplicateTest, SenderWithAFastClockDoesNotBlockTheOthers) {
+  ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, {UINT64_MAX}}).ok());
+  for (int count = 0; count < 2000; ++count)
+    ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, MakeId()}).ok());
+}
+
+TEST_F(DelayedDuplicateTest, SnapshotOfAnAttemptCannotFollowItsCleanup) {
+  const auto create = [&](uint64_t attempt) {
+    return Apply(CreateSnapshotRequest{
+        .group = kGroup, .volume = kVolume, .name = std::to_string(attempt), .attempt = LogIndex(attempt)});
+  };
+  EXPECT_EQ(Apply(DeleteSnapshotRequest{kGroup, kVolume, "7", {}, LogIndex(7)}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(create(7).code(), ErrorCode::kConflict);
+  const Version version = create(8)->version;
+  EXPECT_EQ(create(8)->version, version);
+}
+
+TEST_F(DelayedDuplicateTest, HoldDoesNotBeginAgainAfterAnotherHasEnded) {
+  for (const uint64_t hold_id : {1, 2}) {
+    ASSERT_EQ(Hold(hold_id), Status());
+    Resume(hold_id);
+  }
+  EXPECT_EQ(Hold(1).code, ErrorCode::kConflict);
+  Resume(3);
+  EXPECT_EQ(Hold(3).code, ErrorCode::kConflict);
+}
+
+TEST_F(DelayedDuplicateTest, AttachDoesNotFenceALaterAttachment) {
+  const AttachRequest request{kGroup, kGateway, generation};
+  generation = Apply(request)->generation;
+  const AttachResponse repeated = *Apply(request);
+  EXPECT_FALSE(repeated.is_new);
+  EXPECT_EQ(repeated.generation, generation);
+  EXPECT_TRUE(Mutate(CreatePin()).ok());
+}
+
+TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateAVolumeThatMoves) {
+  for (const DepartureStep step : {DepartureStep::kFreeze, DepartureStep::kFinish}) {
+    ASSERT_TRUE(Apply(ChangeDeparture{kVolume, step}).ok());
+    ReclaimAll();
+    EXPECT_TRUE(Apply(CreateShardVolumeRequest{kGroup, kVolume}).ok());
+    ASSERT_EQ(state->GetVolumeSummary(kVolume).code(), ErrorCode::kVolumeMoved);
+  }
+}
+
+}  // namespace
+}  // namespace rowan
