@@ -33,6 +33,36 @@ Each has a test. The first four were also run against the code before the fix, a
   it releases that lock. The price is that one idle lock holder stops a whole mount after an outage of 60 s.
 - A user other than root could not replace the mount of a killed process.
 
+## Mappings that programs take for shared memory
+
+With default options, a second host could open a SQLite database in WAL mode and commit beside the first, each with its own
+copy of the WAL index. Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| Refuse shared mappings, as plain `direct_io` does | Breaks these programs on one host too, and `numpy.memmap`. |
+| Keep a copy of each page, and write only the changed bytes | LMDB's mutex is a futex in the mapping, which no write-back makes atomic across hosts. |
+| Recognize `-shm` and `lock.mdb` | Misses every other program. |
+| One host at a time for any writable mapping | Stops hosts that fill disjoint parts of one array, which is correct. |
+| One host at a time for a file that is locked and mapped for writing | The kernel does not report `mmap`, so the first page fault reads `/proc/PID/maps`. |
+
+The other hosts' first lock conflicts, which both programs handle. A host that already had a lock can only be stopped in
+its page fault.
+
+## Locks after an outage
+
+A lost lock stops every change on its mount, and one idle lock holder was enough after any outage of 60 s. Stopping only
+the holder's process or user was rejected: `flock(1)` and job wrappers hold a lock for other processes. Instead, an expired
+session's locks stay in the map, conflicting with nothing, until somebody locks that file. A returning host reclaims
+them, so the mount stops only if mutual exclusion could really be broken.
+
+## `copy_file_range` and the cached size
+
+The kernel shortens a copy to its cached size before it sends the request, so a copy loop ended at the size of the `open`.
+The handler now raises that size when the file has grown. Wrong guess: that an empty `FUSE_NOTIFY_STORE` would do it; the
+kernel accepts it and changes nothing, so the mount stores the last byte and invalidates it. A call that starts at the
+cached size never reaches the mount.
+
 ## Unlinking a million files
 
 Wrong guess: that it was quadratic, because a run did not finish in 200 s. In `volume_benchmark`, unlinking and

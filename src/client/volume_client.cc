@@ -84,12 +84,36 @@ class SessionVolumeClient final : public VolumeClient {
       }
       const std::shared_ptr<Session> session = session_;
       Result<MutationResult> result = co_await session->Mutate(operation, data, privilege);
-      if (const auto* set = std::get_if<SetLock>(&operation);
-          set && set->lock.type != LockType::kUnlocked && result.ok()) {
-        (session == session_ ? locked_inodes_ : inodes_with_lost_locks_).insert(set->inode);
+      if (const auto* set = std::get_if<SetLock>(&operation); set && result.ok()) {
+        RecordLocks(set->inode, session->id(), result->held_lock_type != LockType::kUnlocked);
       }
       if (result.code() != ErrorCode::kSessionExpired) co_return result;
       ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceSession(session->id()));
+    }
+  }
+
+  void RecordLocks(InodeId inode, SessionId session, bool has_locks) {
+    if (session != this->session()) {
+      if (has_locks && !locked_inodes_.contains(inode)) inodes_with_lost_locks_.insert(inode);
+    } else if (has_locks) {
+      locked_inodes_.insert(inode);
+    } else {
+      locked_inodes_.erase(inode);
+    }
+  }
+
+  // An inode leaves `locked_inodes_` only at the end, so that a cancelled attempt is repeated in full.
+  Task<> ReclaimLocks(Session& successor, SessionId expired_session) {
+    std::set<InodeId> reclaimed_inodes;
+    for (const InodeId inode : std::set(locked_inodes_)) {
+      const auto result = co_await successor.Mutate(SetLock{.inode = inode, .expired_session = expired_session});
+      if (result.ok()) reclaimed_inodes.insert(inode);
+      if (!result.ok() && result.code() != ErrorCode::kStale) break;
+    }
+    for (const InodeId inode : std::set(locked_inodes_)) {
+      if (reclaimed_inodes.contains(inode)) continue;
+      LogWarning("the locks on inode {} of volume {:?} are lost", inode, volume_.name);
+      inodes_with_lost_locks_.insert(locked_inodes_.extract(inode));
     }
   }
 
@@ -110,9 +134,9 @@ class SessionVolumeClient final : public VolumeClient {
                                                                  options_.is_exclusive}));
     // Saved before its first use, so that a successor can close every session that has mutations in flight.
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
-    inodes_with_lost_locks_.merge(locked_inodes_);
-    locked_inodes_.clear();
-    session_ = std::make_shared<Session>(pool_, reader_, opened.session);
+    auto successor = std::make_shared<Session>(pool_, reader_, opened.session);
+    co_await ReclaimLocks(*successor, predecessor);
+    session_ = std::move(successor);
     co_return {};
   }
 

@@ -263,6 +263,14 @@ Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, Task<Status
   fuse_reply_err(request, error);
 }
 
+Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte) {
+  return SendNotification([node, offset = static_cast<off_t>(offset), byte](fuse_session* session) mutable {
+    fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
+    fuse_lowlevel_notify_store(session, node, offset, &data, {});
+    fuse_lowlevel_notify_inval_inode(session, node, offset, 1);
+  });
+}
+
 Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {
   return SendNotification([directory, name = std::move(name)](fuse_session* session) {
     fuse_lowlevel_notify_inval_entry(session, directory, name.data(), name.size());

@@ -50,6 +50,8 @@ class FuseSession {
   // These wait for kernel locks that a request may hold, so they run on a worker thread.
   Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
   Task<> InvalidateContent(fuse_ino_t node);
+  // Makes the kernel's size include `byte`, which is the file's content at `offset`. It leaves no page behind.
+  Task<> ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte);
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 

@@ -6,6 +6,7 @@
 #include "fuse/caller.h"
 #include "fuse/live_file_system.h"
 #include "fuse/replies.h"
+#include "fuse/shared_mappings.h"
 
 namespace rowan {
 namespace {
@@ -123,8 +124,20 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int
 
 Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
   // Only a direct read has a lock owner.
-  if (const auto open_file = file.lock_owner == 0 ? FindOpenFile(node) : nullptr) open_file->MarkPageCached();
+  if (file.lock_owner == 0) return ReadPages(request, node, size, offset, file);
   return FileSystem::Read(request, node, size, offset, file);
+}
+
+Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
+                                       fuse_file_info file) {
+  if (const auto open_file = FindOpenFile(node)) {
+    open_file->MarkPageCached();
+    if (open_file->needs_mapping_lock() &&
+        co_await MayHaveSharedWritableMapping(session().runtime(), fuse_req_ctx(request)->pid, InodeId(node))) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
+    }
+  }
+  co_return co_await FileSystem::Read(request, node, size, offset, file);
 }
 
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
@@ -170,7 +183,21 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                        .target_offset = static_cast<uint64_t>(target_offset),
                        .clears_privilege_bits = !IsCallerPrivileged(request)};
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
+  if (result.range.length == length) std::ignore = co_await RefreshCachedSize(source, source_offset + length);
   fuse_reply_write(request, result.range.length);
+  co_return Status{};
+}
+
+// The kernel ends a copy at the size that it last saw, without a request. Only storing data raises that size, which
+// must not race with a mapping's changes.
+Task<Status> LiveFileSystem::RefreshCachedSize(fuse_ino_t node, uint64_t known_size) {
+  const InodeId inode(node);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await client_.reader().Ask(GetAttributesQuery{inode}));
+  if (attributes.size <= known_size) co_return Status{};
+  const uint64_t offset = attributes.size - 1;
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList last_byte, co_await client_.reader().Read(inode, {offset, 1}));
+  if (last_byte.empty() || FindOpenFile(node)->is_page_cached()) co_return Status{};
+  co_await session().ExtendCachedSize(node, offset, last_byte.Flatten().view().front());
   co_return Status{};
 }
 

@@ -59,11 +59,13 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> OpenExisting(fuse_req_t request, InodeId inode, int flags, std::optional<Attributes> entry_attributes);
   Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
+  Task<Status> ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
                              fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
                              int flags);
+  Task<Status> RefreshCachedSize(fuse_ino_t node, uint64_t known_size);
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
   Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinLockPollInterval = 1ms;
 constexpr Duration kMaxLockPollInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
+// The other host may be waiting for a lock of this one.
+constexpr Duration kMappingLockTimeout = 30s;
 
 bool MaySucceedLater(const Status& status) {
   return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
@@ -100,14 +102,38 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   co_await DrainWrites();
   // Recorded first, because a request that fails or is cancelled may still apply.
   lock_handles_[holder] = handle;
-  const auto result = co_await client_.Mutate(rowan::SetLock{inode_, lock});
-  if (result.ok()) lock_changed_.NotifyAll();
-  if (result.code() == ErrorCode::kWouldBlock) {
+  const Status status = co_await CommitLock(lock);
+  if (status.ok()) lock_changed_.NotifyAll();
+  if (status.code == ErrorCode::kWouldBlock) {
     if (!was_holder) lock_handles_.erase(holder);
     // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
     if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseLocks(holder));
   }
-  co_return result.status();
+  co_return status;
+}
+
+Task<Status> OpenFile::CommitLock(FileLock lock) {
+  // An unlock that fails or is cancelled may still apply.
+  if (lock.type == LockType::kUnlocked) held_lock_type_ = LockType::kUnlocked;
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(rowan::SetLock{inode_, lock}));
+  held_lock_type_ = result.held_lock_type;
+  co_return Status{};
+}
+
+Task<Status> OpenFile::AcquireMappingLock() {
+  const FileLock lock{.type = LockType::kMapping};
+  const TimePoint deadline = runtime_.Now() + kMappingLockTimeout;
+  while (true) {
+    {
+      const auto permit = co_await lock_mutex_.Acquire();
+      const Status status = needs_mapping_lock() ? co_await CommitLock(lock) : Status{};
+      if (status.code != ErrorCode::kWouldBlock) co_return status;
+    }
+    const auto is_overdue = [&] { return runtime_.Now() > deadline; };
+    const Status status = co_await WaitForLock(lock, [&] { return !needs_mapping_lock() || is_overdue(); });
+    if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode_);
+    if (status.code != ErrorCode::kInterrupted) ROWAN_CO_RETURN_IF_ERROR(status);
+  }
 }
 
 Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
@@ -135,7 +161,7 @@ Task<Status> OpenFile::ReleaseProcessLocks(uint64_t owner) {
 Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
   co_await DrainWrites();
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(rowan::SetLock{inode_, unlock}));
+  ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
   lock_handles_.erase(holder);
   if (lock_handles_.empty()) client_.ForgetLocks(inode_);
   lock_changed_.NotifyAll();

@@ -35,6 +35,13 @@ class OpenFile {
   // Whether the kernel may have pages of the file, as for a mapping.
   bool is_page_cached() const { return is_page_cached_; }
 
+  // Whether a shared writable mapping needs AcquireMappingLock before it gets a page.
+  bool needs_mapping_lock() const {
+    return writable_handle_count_ > 0 && !lock_handles_.empty() && held_lock_type_ != LockType::kMapping;
+  }
+  // Waits while another host has the file locked and mapped: see LockType::kMapping.
+  Task<Status> AcquireMappingLock();
+
   // kWouldBlock on a conflict.
   Task<Status> SetLock(FileLock lock, uint64_t handle);
   Task<Result<FileLock>> TestLock(FileLock lock);
@@ -49,7 +56,8 @@ class OpenFile {
 
   Task<Status> Commit(WriteData write, BufferList data);
   Task<Status> ReleaseHandleLocks(uint64_t handle);
-  // Requires `lock_mutex_`.
+  // These require `lock_mutex_`.
+  Task<Status> CommitLock(FileLock lock);
   Task<Status> ReleaseLocks(LockHolder holder);
 
   Runtime& runtime_;
@@ -66,6 +74,7 @@ class OpenFile {
   Semaphore lock_mutex_{1};
   // Whoever may hold a lock, and the handle that it used.
   std::map<LockHolder, uint64_t> lock_handles_;
+  LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
 
   WriteBackQueue write_back_;

@@ -19,7 +19,7 @@ PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeC
 Access GetRequiredAccess(const Operation& operation) {
   const bool changes_files = std::visit(Overloaded{
                                             [](const OpenSession& open) { return open.is_writer || open.is_exclusive; },
-                                            [](const SetLock& set) { return set.lock.type == LockType::kExclusive; },
+                                            [](const SetLock& set) { return set.lock.type >= LockType::kExclusive; },
                                             [](const CloseSession&) { return false; },
                                             [](const CreatePin&) { return false; },
                                             [](const DeletePin&) { return false; },

@@ -102,7 +102,6 @@ std::map<SessionId, Version> ListSessions(LiveVolume& volume) {
 void EndSession(LiveVolume& volume, SessionId id) {
   Cached<Session>& session = LoadSession(volume, id);
   if (!session.exists()) return;
-  ReleaseSessionLocks(volume, id);
   for (const Version pin : session->pins) volume.map.history().RemoveSnapshotReference(pin);
   if (volume.header.exclusive_session == id) volume.header.exclusive_session = SessionId();
   --volume.header.session_count;
@@ -167,6 +166,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   if (header.session_count >= kMaxSessions) {
     return MakeError(ErrorCode::kBusy, "volume has reached the limit of {} sessions", kMaxSessions);
   }
+  if (LoadSession(volume, operation.predecessor).exists()) ReleaseSessionLocks(volume, operation.predecessor);
   EndSession(volume, operation.predecessor);
   if (operation.is_exclusive) {
     header.exclusive_session = context.session;
@@ -181,6 +181,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CloseSession&) {
+  ReleaseSessionLocks(context.volume, context.session);
   EndSession(context.volume, context.session);
   return MutationResult();
 }

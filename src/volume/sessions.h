@@ -29,7 +29,7 @@ inline bool IsOpenFor(const Cached<Session>& session, PrincipalId principal) {
 }
 
 std::map<SessionId, Version> ListSessions(LiveVolume& volume);
-// A missing session is ignored.
+// A missing session is ignored. Its locks remain for its host to reclaim, unless the caller releases them.
 void EndSession(LiveVolume& volume, SessionId id);
 
 // Applies `mutation`, or returns its original result. `admission` is the verdict on its attachment and object: if it is

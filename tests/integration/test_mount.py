@@ -153,6 +153,16 @@ def test_sparse_files_and_shared_extents(mounts):
             file.seek(file.tell(), os.SEEK_DATA)
 
 
+def test_copy_file_range_continues_past_the_size_at_open(mounts):
+    (mounts[0] / "source").write_bytes(b"old")
+    with open(mounts[1] / "source", "rb") as source, open(mounts[1] / "target", "wb") as target:
+        with open(mounts[0] / "source", "ab") as writer:
+            writer.write(b" and new")
+        while os.copy_file_range(source.fileno(), target.fileno(), MIB) > 0:
+            pass
+    assert (mounts[0] / "target").read_bytes() == b"old and new"
+
+
 def test_listing_returns_each_old_name_once_while_the_directory_changes(mounts):
     names = [f"{index:0200}" for index in range(400)]
     for name in names:

@@ -84,6 +84,29 @@ def test_silent_host_loses_its_locks_and_cannot_write_until_it_releases_them(cre
         assert data.write(b"S") == 1
 
 
+def test_silent_host_keeps_the_locks_that_no_other_host_has_needed(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--set", "meta.session_timeout=10")
+    cluster.run("volume", "create", "shots")
+    silent = cluster.mount("shots")
+    # This process must have no file open on the paused mount, because each of its children would close it.
+    holder = start_python("""import fcntl, sys
+file = open(sys.argv[1], "wb", 0)
+fcntl.flock(file, fcntl.LOCK_EX)
+print(flush=True)
+print(file.write(input().encode()), flush=True)
+input()""", silent.path / "lock")
+    assert holder.stdout.readline()
+    os.kill(silent.get_pid(), signal.SIGSTOP)
+    wait_until(lambda: cluster.run_json("volume", "show", "shots")["session_count"] == 0, "the session expires")
+    os.kill(silent.get_pid(), signal.SIGCONT)
+    holder.stdin.write("x\n")
+    assert holder.stdout.readline() == "1\n"
+    with open(cluster.mount("shots").path / "lock") as other:
+        assert not try_lock(fcntl.flock, other, EXCLUSIVE_WITHOUT_WAITING)
+        holder.communicate("\n", 60)
+        wait_until(lambda: try_lock(fcntl.flock, other, EXCLUSIVE_WITHOUT_WAITING), "the lock is released")
+
+
 def test_restarted_mount_releases_the_locks_of_its_predecessor(shots_cluster):
     client, other = shots_cluster.mount("shots"), shots_cluster.mount("shots")
     script = "import fcntl, sys; file = open(sys.argv[1], 'w'); fcntl.flock(file, fcntl.LOCK_EX); print(); input()"

@@ -58,7 +58,10 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
-enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
+// A session takes kMapping for a file that it has both locked and mapped for writing, because such programs take the
+// mapping for shared memory. It conflicts with another session's kMapping and first lock on the file, whatever their
+// ranges, and ends with the session's last other lock.
+enum class LockType : uint8_t { kUnlocked, kShared, kExclusive, kMapping };
 
 // An advisory lock, held by (session, owner). flock and fcntl locks do not conflict with each other.
 struct FileLock {

@@ -120,6 +120,9 @@ struct SetXattr {
 struct SetLock {
   InodeId inode;
   FileLock lock;
+  // If set, `lock` is ignored, and that session's locks on the inode become this one's. They are kStale once any
+  // session has locked the inode after their expiry.
+  SessionId expired_session;
 };
 
 // A file that a session has created, truncated or written is unfinished, and blocks releases, until that session
@@ -180,6 +183,8 @@ struct MutationResult {
   // The bytes that WriteData or CopyRange wrote.
   ByteRange range;
   SessionId session;  // Of OpenSession.
+  // Of SetLock: the highest type among the session's locks on the inode.
+  LockType held_lock_type = LockType::kUnlocked;
 };
 
 // True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other
