@@ -6,6 +6,10 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxRoundDuration = 2s;
+// The payload in memory. Nobody waits for a periodic pass, and its bursts, in three copies, would delay the leader's
+// answers in the network.
+constexpr size_t kMaxBufferBytes = 4 * kMaxObjectBytes;
+constexpr size_t kMaxPeriodicBufferBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -33,6 +37,7 @@ Task<> Compactor::Run() {
 Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
   PayloadClient& target = mode == CompactionMode::kUrgent ? reserve_payload_ : payload_;
+  Semaphore buffer_space(mode == CompactionMode::kPeriodic ? kMaxPeriodicBufferBytes : kMaxBufferBytes);
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
     const TimePoint start_time = context_.runtime.Now();
@@ -48,7 +53,7 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
     for (CompactionCandidate& candidate : *candidates) {
       const VolumeId volume = candidate.extents.front().source.object.volume;
       ObjectPacker& packer = packers.try_emplace(volume, context_.runtime, target, attachment_, volume).first->second;
-      relocations.push_back(Relocate(std::move(candidate), packer));
+      relocations.push_back(Relocate(std::move(candidate), packer, buffer_space));
     }
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
@@ -62,14 +67,15 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   co_return report;
 }
 
-Task<Result<uint64_t>> Compactor::Relocate(CompactionCandidate candidate, ObjectPacker& packer) {
+Task<Result<uint64_t>> Compactor::Relocate(CompactionCandidate candidate, ObjectPacker& packer,
+                                           Semaphore& buffer_space) {
   // Mapping the extents back to back makes their concatenation an ordinary read.
   ExtentMap concatenation;
   for (const Extent& extent : candidate.extents) {
     concatenation.extents.push_back({concatenation.file_size, extent.source});
     concatenation.file_size += extent.source.length;
   }
-  const Semaphore::Permit space = co_await buffer_space_.Acquire(concatenation.file_size);
+  const Semaphore::Permit space = co_await buffer_space.Acquire(concatenation.file_size);
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data,
                             co_await ReadFileRange(payload_, concatenation, {0, concatenation.file_size}));
   ROWAN_CO_ASSIGN_OR_RETURN(const PackedData packed, co_await packer.Store(std::move(data)));

@@ -18,7 +18,7 @@ class Compactor {
  private:
   Task<> Run();
   // Returns the number of bytes moved.
-  Task<Result<uint64_t>> Relocate(CompactionCandidate candidate, ObjectPacker& packer);
+  Task<Result<uint64_t>> Relocate(CompactionCandidate candidate, ObjectPacker& packer, Semaphore& buffer_space);
 
   NodeContext context_;
   Shard& shard_;
@@ -28,8 +28,6 @@ class Compactor {
   ShardOptions options_;
   Attachment attachment_;
   Semaphore pass_mutex_{1};
-  // Bounds the payload in memory, in bytes.
-  Semaphore buffer_space_{4 * kMaxObjectBytes};
   TaskGroup tasks_;
 };
 

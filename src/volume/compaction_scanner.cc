@@ -19,7 +19,7 @@ constexpr uint64_t kStoredBytesPerVictimByte = 50;
 constexpr uint64_t kMinVictimBudgetBytes = kMiB;
 constexpr size_t kMaxVictimCount = 1 << 20;
 // A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
-constexpr size_t kMaxCandidateExtents = 256;
+constexpr size_t kMaxCandidateExtents = 64;
 constexpr size_t kKeysPerScan = 64;
 
 void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent) {
