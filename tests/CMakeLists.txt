@@ -41,6 +41,10 @@ add_executable(namespace_benchmark benchmark/namespace_benchmark.cc)
 target_link_libraries(namespace_benchmark PRIVATE rowan_bench rowan_node)
 add_dependencies(tests namespace_benchmark)
 
+add_executable(session_benchmark benchmark/session_benchmark.cc)
+target_link_libraries(session_benchmark PRIVATE rowan_bench rowan_node)
+add_dependencies(tests session_benchmark)
+
 add_executable(farm_benchmark benchmark/farm_benchmark.cc simulation/simulated_cluster.cc simulation/tunables.cc)
 target_include_directories(farm_benchmark PRIVATE .)
 target_link_libraries(farm_benchmark PRIVATE rowan_bench rowan_node rowan_simulator GTest::gmock)
