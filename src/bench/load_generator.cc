@@ -51,9 +51,11 @@ Task<Status> LoadGenerator::OpenSession(LoadSession& session, size_t session_ind
   const Endpoint& gateway = context_.gateways[(session_index + shift) % gateway_count];
   session.checker = context_.checkers[volume_index].get();
   if (options_.has_connection_per_session) session.own_rpc_client = std::make_unique<RpcClient>(runtime_);
-  session.pool = std::make_unique<ServerPool>(
-      session.own_rpc_client ? *session.own_rpc_client : shared_rpc_client_,
-      ServerPoolOptions{.servers = context_.gateways, .preferred_server = gateway.name, .cache_bytes = 0});
+  session.pool =
+      std::make_unique<ServerPool>(session.own_rpc_client ? *session.own_rpc_client : shared_rpc_client_,
+                                   ServerPoolOptions{.servers = context_.gateways,
+                                                     .preferred_server = options_.balances_sessions ? "" : gateway.name,
+                                                     .cache_bytes = 0});
   ROWAN_CO_RETURN_IF_ERROR(co_await session.pool->Connect());
   ROWAN_CO_ASSIGN_OR_RETURN(
       session.client, co_await VolumeClient::Open(*session.pool, {.volume_name = options_.volume_names[volume_index],

@@ -25,6 +25,8 @@ struct LoadOptions {
   uint32_t session_count = 64;
   // Otherwise the sessions of a thread share one connection per gateway.
   bool has_connection_per_session = false;
+  // Otherwise each volume's sessions are spread evenly over all gateways, and stay there.
+  bool balances_sessions = false;
 
   // Operations per second, with Poisson arrivals. If 0, `depth` operations are kept in flight instead.
   uint64_t arrival_rate = 0;

@@ -132,6 +132,7 @@ Json ConvertToJson(const LoadReport& report) {
                {"seconds", ConvertToSeconds(report.options.duration)},
                {"sessions", report.options.session_count},
                {"connection_per_session", report.options.has_connection_per_session},
+               {"balanced", report.options.balances_sessions},
                {"gateways", report.gateway_count},
                {"read_ms", ConvertToJson(summary.total.reads)},
                {"write_ms", ConvertToJson(summary.total.writes)},

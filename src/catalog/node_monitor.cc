@@ -16,6 +16,7 @@ constexpr Duration kPropagationCheckInterval = 20ms;
 void NodeMonitor::Reset() {
   start_time_ = replica_.runtime().Now();
   heartbeats_.clear();
+  gateway_loads_.clear();
   available_bytes_.reset();
 }
 
@@ -28,11 +29,17 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
 
   if (request.report.problems.size() > kMaxProblemsPerNode) request.report.problems.resize(kMaxProblemsPerNode);
   if (!request.report.groups.empty()) group_status_received_.NotifyAll();
+  if (request.report.gateway_load) {
+    gateway_loads_[node] = *request.report.gateway_load;
+  } else {
+    gateway_loads_.erase(node);
+  }
   const bool has_first_capacity = request.report.capacity_bytes != 0 && heartbeats_[node].report.capacity_bytes == 0;
   heartbeats_[node] = {replica_.runtime().Now(), request.topology_version, std::move(request.report)};
   if (has_first_capacity) UpdateAvailableBytes();
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
+  if (nodes.at(node).kind == NodeKind::kGateway) response.gateway_loads = gateway_loads_;
   replica_.state_machine().FillTopologyUpdate(request.topology_version, response);
   co_return response;
 }

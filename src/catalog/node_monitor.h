@@ -44,6 +44,7 @@ class NodeMonitor {
   CatalogReplica& replica_;
   TimePoint start_time_;
   std::map<NodeId, NodeHeartbeat> heartbeats_;
+  GatewayLoads gateway_loads_;
   std::optional<uint64_t> available_bytes_;
   WaitQueue group_status_received_;
 };

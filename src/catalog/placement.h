@@ -13,8 +13,6 @@
 
 namespace rowan {
 
-inline constexpr size_t kCopyCount = 3;
-
 using PlacementChanges = std::map<PlacementGroupId, PlacementGroup>;
 
 // What the leader knows from heartbeats, beyond NodeInfo::is_live.

@@ -89,6 +89,8 @@ struct LoadArguments {
     command.AddParameter("--threads COUNT", thread_count, "Event loops (default: a quarter of the cores)");
     command.AddFlag("--connection-per-session", load.has_connection_per_session,
                     "Do not share a thread's connections among its sessions");
+    command.AddFlag("--balance", load.balances_sessions,
+                    "Let the cluster choose each session's gateway, as for a mount without --gateway");
     command.AddParameter("--reads-per-write RATIO", load.reads_per_write, "0 is only writes (default: 10)");
     command.AddParameter("--zipf EXPONENT", load.zipf_exponent, "0 is uniform (default: 0.99)");
     command.AddParameter("--warmup TIME", load.warmup_duration, "Checked, but not measured (default: 2s)");

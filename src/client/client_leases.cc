@@ -45,7 +45,13 @@ Task<> ClientLeases::RunRenewals() {
   for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
     const TimePoint send_time = runtime.Now();
     if (std::exchange(was_used_, false)) use_time = send_time;
+    const Address previous_address = grantor_address_;
+    const LeaseHolderId previous_id = holder_.id();
     if ((co_await holder_.Renew()).ok()) term_end_time_ = send_time + kUsableLeaseTerm;
+    // The previous server's leases have been dropped. Its revocations would otherwise wait for the end of their term.
+    if (previous_id && holder_.id() != previous_id && grantor_address_ != previous_address) {
+      pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
+    }
     co_await runtime.Sleep(std::max(send_time + kRenewalInterval - runtime.Now(), Duration::zero()));
   }
   term_end_time_ = TimePoint::min();

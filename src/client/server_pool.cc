@@ -14,6 +14,15 @@ constexpr size_t kMinConnectAttempts = 4;
 // doubles while the client keeps having to leave.
 constexpr Duration kMinReturnInterval = 15s;
 constexpr Duration kMaxReturnInterval = 8min;
+constexpr Duration kAdviceInterval = 1s;
+constexpr Duration kAdviceTimeout = 400ms;
+// A client with fewer operations per interval adds too little load to be worth moving.
+constexpr size_t kMinBalancedOperationCount = 8;
+constexpr Duration kAvoidanceDuration = 60s;
+// After a failure, this many servers are probed with staggered starts, so that a partition which cuts off many of them
+// costs one silence timeout instead of one for each.
+constexpr size_t kMaxProbeCount = 12;
+constexpr Duration kProbeInterval = 50ms;
 
 std::string_view GetKindName(NodeKind kind) { return kind == NodeKind::kSite ? "site" : "gateway"; }
 
@@ -23,7 +32,9 @@ ServerPool::Attempts::Attempts(ServerPool& pool)
     : pool_(pool),
       start_time_(pool.runtime().Now()),
       address_(pool.current_address_),
-      backoff_(pool.runtime(), 5ms, 200ms) {}
+      backoff_(pool.runtime(), 5ms, 200ms) {
+  ++pool_.operation_count_;
+}
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
@@ -31,6 +42,7 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   const Duration io_timeout = pool_.options_.io_timeout;
   if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
   if (failure_count_++ > 0) co_await backoff_.Wait();
+  co_await pool_.failover_search_.Join();
   address_ = pool_.current_address_;
   co_return true;
 }
@@ -96,13 +108,74 @@ Task<> ServerPool::ReturnToPreferredServer() {
   }
 }
 
+Task<> ServerPool::StartBalancing(VolumeId volume) {
+  if (!options_.preferred_server.empty() || !options_.allows_failover || servers_.size() < 2) co_return;
+  co_await FollowAdvice({volume, /*is_new_session=*/true});
+  balancing_.Cancel();
+  balancing_.Spawn(RunBalancing(volume));
+}
+
+Task<> ServerPool::RunBalancing(VolumeId volume) {
+  while (true) {
+    co_await runtime().Sleep(kAdviceInterval / 2 + runtime().GetRandomDuration(kAdviceInterval));
+    if (std::exchange(operation_count_, 0) >= kMinBalancedOperationCount) co_await FollowAdvice({volume});
+  }
+}
+
+Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
+  const Address origin = current_address_;
+  Result<std::optional<Endpoint>> advice = co_await rpc_client_.Call(origin, request, kAdviceTimeout);
+  if (advice.code() == ErrorCode::kOutcomeUnknown) {
+    // The request waits behind this client's others, so only another gateway can answer in time.
+    request.delayed_gateway = origin;
+    const Address adviser = (servers_.front().address != origin ? servers_.front() : servers_.back()).address;
+    advice = co_await rpc_client_.Call(adviser, request, kListTimeout);
+  }
+  if (!advice.ok() || !advice->has_value()) co_return;
+  const Address target = (*advice)->address;
+  std::erase_if(avoided_until_, [now = runtime().Now()](const auto& entry) { return entry.second <= now; });
+  if (avoided_until_.contains(target)) co_return;
+  // This also opens the connection, so that no operation waits for the handshake.
+  if (!(co_await RefreshServers(target)).ok()) {
+    avoided_until_[target] = runtime().Now() + kAvoidanceDuration;
+  } else if (current_address_ == origin) {
+    ++runtime().metrics().GetValue("client_gateway_moves_total");
+    current_address_ = preferred_address_ = target;
+  }
+}
+
 void ServerPool::ReportFailure(const Address& address) {
   if (!options_.allows_failover || address != current_address_) return;
+  avoided_until_[address] = runtime().Now() + kAvoidanceDuration;
   const auto failed = std::ranges::find(servers_, address, &Endpoint::address);
-  const Endpoint& next = servers_[failed == servers_.end() ? 0 : (failed - servers_.begin() + 1) % servers_.size()];
-  LogDebug("failing over from {} to {}", address, next.name);
+  const size_t next_index = failed == servers_.end() ? 0 : (failed - servers_.begin() + 1) % servers_.size();
+  LogDebug("failing over from {} to {}", address, servers_[next_index].name);
   ++runtime().metrics().GetValue("client_failovers_total");
-  current_address_ = next.address;
+  current_address_ = servers_[next_index].address;
+
+  std::vector<Address> candidates;
+  while (candidates.size() < std::min(servers_.size() - 1, kMaxProbeCount)) {
+    candidates.push_back(servers_[(next_index + candidates.size()) % servers_.size()].address);
+  }
+  if (candidates.size() > 1 && failover_search_.size() == 0) {
+    failover_search_.Spawn(FindResponsiveServer(std::move(candidates)));
+  }
+}
+
+Task<> ServerPool::FindResponsiveServer(std::vector<Address> candidates) {
+  const Future<Address> first_responsive;
+  TaskGroup probes;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    probes.Spawn(ProbeServer(candidates[index], index * kProbeInterval, first_responsive));
+  }
+  const Timer timeout(runtime(), runtime().Now() + candidates.size() * kProbeInterval,
+                      [&] { first_responsive.Set(current_address_); });
+  current_address_ = co_await first_responsive.Get();
+}
+
+Task<> ServerPool::ProbeServer(Address address, Duration delay, Future<Address> first_responsive) {
+  co_await runtime().Sleep(delay);
+  if ((co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout)).ok()) first_responsive.Set(address);
 }
 
 }  // namespace rowan

@@ -1,6 +1,8 @@
-// The gateways or the sites that a client may use, and failover between them (I8).
+// The gateways or the sites that a client may use, failover between them (I8), and moves to a better
+// gateway.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,7 +16,7 @@ struct ServerPoolOptions {
   NodeKind kind = NodeKind::kGateway;
   // From the configuration; the pool learns the others from them.
   std::vector<Endpoint> servers;
-  // The name of the first choice; a random server if empty.
+  // The name of the first choice; if empty, a random site, or the gateway that the cluster advises.
   std::string preferred_server;
   bool allows_failover = true;
   // How long one operation keeps trying; zero is forever.
@@ -60,6 +62,9 @@ class ServerPool {
   // Learns the cluster's servers. Fails within a few seconds, with one clear line, if none answers or if
   // `preferred_server` does not exist.
   Task<Status> Connect();
+  // Moves to the gateway that suits `volume`, and later follows the gateways' advice for the volume of the last call.
+  // Does nothing with a `preferred_server`, or without failover.
+  Task<> StartBalancing(VolumeId volume);
 
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
   template <typename Request>
@@ -78,13 +83,23 @@ class ServerPool {
  private:
   Task<Status> RefreshServers(Address address);
   Task<> ReturnToPreferredServer();
+  Task<> RunBalancing(VolumeId volume);
+  Task<> FollowAdvice(ChooseGatewayRequest request);
   void ReportFailure(const Address& address);
+  Task<> FindResponsiveServer(std::vector<Address> candidates);
+  Task<> ProbeServer(Address address, Duration delay, Future<Address> first_responsive);
 
   RpcClient& rpc_client_;
   ServerPoolOptions options_;
   std::vector<Endpoint> servers_;
   Address preferred_address_;
   Address current_address_;
+  // Operations since the last request for advice.
+  size_t operation_count_ = 0;
+  // Servers that this client could not use. Advice to move there is ignored until the given time.
+  std::map<Address, TimePoint> avoided_until_;
+  TaskGroup failover_search_;
+  TaskGroup balancing_;
   TaskGroup tasks_;
 };
 

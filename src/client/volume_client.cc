@@ -191,6 +191,7 @@ Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, c
 
 Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeClientOptions options) {
   ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
+  co_await pool.StartBalancing(volume.id);
   Version snapshot;
   if (!options.snapshot_name.empty()) {
     ROWAN_CO_ASSIGN_OR_RETURN(snapshot, co_await FindSnapshot(pool, volume, options.snapshot_name));

@@ -58,6 +58,7 @@ struct ClusterView::State {
   size_t enforced_revocation_count = 0;
   std::map<GroupId, GroupClient> group_clients;
   uint64_t available_bytes = 0;
+  GatewayLoads gateway_loads;
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
@@ -170,6 +171,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
   available_bytes = response.available_bytes.value_or(available_bytes);
+  gateway_loads = response.gateway_loads;
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   const Status status = ApplyTopologyUpdate(response);
   if (topology.version != request.topology_version) {
@@ -237,6 +239,7 @@ NodeReport ClusterView::CreateReport() const { return state_->CreateReport(); }
 void ClusterView::SetHttpAddress(Address address) { state_->http_address = std::move(address); }
 bool ClusterView::HasCatalogContact() const { return state_->runtime.Now() < state_->topology_expiry_time; }
 LoadMeter& ClusterView::load_meter() { return state_->load_meter; }
+const GatewayLoads& ClusterView::gateway_loads() const { return state_->gateway_loads; }
 uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
 GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }
 

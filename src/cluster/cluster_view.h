@@ -55,6 +55,8 @@ class ClusterView {
   LoadMeter& load_meter();
   // Logical bytes that the stores can still take, as of the last heartbeat.
   uint64_t GetAvailableBytes() const;
+  // As of the last heartbeat; empty except on a gateway.
+  const GatewayLoads& gateway_loads() const;
 
   // Valid as long as this object, and follows membership changes.
   GroupClient& GetGroupClient(GroupId group);

@@ -47,6 +47,12 @@ void LoadMeter::Record(const std::string& client_name, const Sample& sample, Err
   AddSample(counted, is_failure, FindCounters(clients_, client_name, /*may_insert=*/true));
 }
 
+Duration LoadMeter::GetTotalLatency() const {
+  Duration total_latency{};
+  for (const LatencyCounts& counts : latencies_) total_latency += counts.total_latency;
+  return total_latency;
+}
+
 LoadReport LoadMeter::CreateReport() const {
   return {start_time_.time_since_epoch(),     runtime_.Now().time_since_epoch(), total_, latencies_,
           {volumes_.begin(), volumes_.end()}, {clients_.begin(), clients_.end()}};

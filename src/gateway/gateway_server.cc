@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "cluster/load_meter.h"
 #include "gateway/file_reader.h"
+#include "gateway/session_balancer.h"
 #include "gateway/squashed_reads.h"
 
 namespace rowan {
@@ -114,6 +115,12 @@ struct GatewayServer::State {
     co_return volume;
   }
 
+  Task<Result<std::optional<Endpoint>>> HandleChooseGateway(const PeerIdentity& peer, ChooseGatewayRequest request) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(request.volume));
+    ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, Access::kRead));
+    co_return balancer.ChooseGateway(volume.group, request);
+  }
+
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.volume, Access::kRead));
     co_return co_await route.link->attachment.GetGeneration();
@@ -208,6 +215,7 @@ struct GatewayServer::State {
   uint64_t& write_count = context.runtime.metrics().GetValue("gateway_writes_total");
   uint64_t& written_bytes = context.runtime.metrics().GetValue("gateway_written_bytes_total");
   uint64_t& mutation_count = context.runtime.metrics().GetValue("gateway_metadata_mutations_total");
+  SessionBalancer balancer{context};
   PayloadClient payload;
   AnswerCache answers;
   FileReader file_reader;
@@ -223,6 +231,7 @@ Task<Status> GatewayServer::Start() {
   RpcServer& server = state_->context.rpc_server;
   LoadMeter& load_meter = state_->context.cluster.load_meter();
   server.Register(state_.get(), &State::HandleFindVolume);
+  server.Register(state_.get(), &State::HandleChooseGateway);
   server.Register(state_.get(), &State::HandleGetGeneration);
   load_meter.RegisterMetered(server, state_.get(), &State::HandleQuery);
   load_meter.RegisterMetered(server, state_.get(), &State::HandleRead);

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kHandOverTimeout = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
-constexpr size_t kMaxGatewayRequestCount = 1024;
 constexpr size_t kReservedGatewayRequestCount = 16;
 
 ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
@@ -19,12 +18,12 @@ ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
   return options;
 }
 
-// The requests that a gateway has admitted share its queues in arrival order, so it admits only enough to stay busy:
-// about 1,000. The others wait in their own connections, where they delay no other client (journal/overload.md).
+// The requests that a gateway has admitted share its queues in arrival order, so it admits only enough to stay busy.
+// The others wait in their own connections, where they delay no other client (journal/overload.md).
 RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
   RpcServerOptions options = config.rpc_server;
   if (config.self.kind != NodeKind::kGateway) return options;
-  options.request_overhead_bytes = options.request_budget_bytes / kMaxGatewayRequestCount;
+  options.request_overhead_bytes = options.request_budget_bytes / config.gateway.max_request_count;
   options.reserved_bytes_per_connection = kReservedGatewayRequestCount * options.request_overhead_bytes;
   return options;
 }

@@ -12,6 +12,7 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kMinCacheBytes = 16 * kMiB;
+constexpr uint32_t kMaxGatewayRequestCount = 65'536;
 // Clients renew their sessions about every 5 s.
 constexpr Duration kMinSessionTimeout = 10s;
 // The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
@@ -80,6 +81,11 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   table.Read("meta.session_timeout", node.meta.shard.session_timeout);
   if (node.meta.shard.session_timeout < kMinSessionTimeout) {
     table.Fail(fmt::format("meta.session_timeout must be at least {:g} s", ConvertToSeconds(kMinSessionTimeout)));
+  }
+  table.Read("gateway.max_requests", node.gateway.max_request_count);
+  if (node.gateway.max_request_count == 0 || node.gateway.max_request_count > kMaxGatewayRequestCount) {
+    table.Fail(fmt::format("gateway.max_requests {} is not between 1 and {}", node.gateway.max_request_count,
+                           kMaxGatewayRequestCount));
   }
   table.ReadSize("store.capacity", node.store.capacity_bytes);
   table.Read("store.scrub_interval", node.store.scrub_interval);

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "payload/placement.h"
 #include "rpc/schema/shard.h"
 #include "runtime/batcher.h"
 
@@ -32,7 +33,7 @@ class Attachment {
   Generation generation() const { return generation_; }
 
   // kUnavailable while detached.
-  Result<ObjectReservation> ReserveObject(VolumeId volume, PlacementGroupId placement_group);
+  Result<ObjectReservation> ReserveObject(VolumeId volume, const ObjectPlacement& placement);
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
   Task<Status> Relocate(Relocation relocation);
   Task<Result<Version>> RenewSession(SessionReport report);

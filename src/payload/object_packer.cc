@@ -50,9 +50,8 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
 }
 
 Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementGroupId placement_group, payload_client_.ChoosePlacementGroup());
-  ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation,
-                            attachment_.ReserveObject(volume_, placement_group));
+  ROWAN_CO_ASSIGN_OR_RETURN(const ObjectPlacement placement, payload_client_.ChoosePlacement(data.size()));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, placement));
   ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data)));
   co_return reservation;
 }

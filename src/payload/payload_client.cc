@@ -96,6 +96,14 @@ void PayloadClient::SetLocalSource(BlockSource source) { state_->local_source = 
 
 Result<PlacementGroupId> PayloadClient::ChoosePlacementGroup() { return state_->writer.ChoosePlacementGroup(); }
 
+Result<ObjectPlacement> PayloadClient::ChoosePlacement(size_t object_bytes) {
+  if (object_bytes <= state_->options.max_home_object_bytes) {
+    if (const std::optional<ObjectPlacement> placement = state_->writer.ChooseHomePlacement()) return *placement;
+  }
+  ROWAN_ASSIGN_OR_RETURN(const PlacementGroupId group, ChoosePlacementGroup());
+  return ObjectPlacement{group};
+}
+
 Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data) {
   if (data.empty() || data.size() > kMaxObjectBytes) {
     co_return MakeError(ErrorCode::kInvalidArgument, "object {} has {} bytes; expected 1 to {}", object, data.size(),

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "payload/placement.h"
 #include "payload/range_reader.h"
 
 namespace rowan {
@@ -24,6 +25,8 @@ struct PayloadOptions {
   // Either moves puts on to another placement group.
   uint64_t group_rotation_bytes = 8 * kMiB;
   Duration group_rotation_interval = 250ms;
+  // Larger objects are bound by bandwidth, not by messages, so they spread over all stores.
+  size_t max_home_object_bytes = 128 * kKiB;
   // As PutObjectRequest::uses_reserve.
   bool uses_reserve = false;
 };
@@ -42,6 +45,8 @@ class PayloadClient : public RangeReader {
   // A group whose stores are responsive and have space. Successive calls stay on a few groups, and move on over time.
   // Errors: kUnavailable, kNoSpace.
   Result<PlacementGroupId> ChoosePlacementGroup();
+  // As ChoosePlacementGroup, but a gateway's small object goes to a home store (payload/home_store.h) if possible.
+  Result<ObjectPlacement> ChoosePlacement(size_t object_bytes);
   // Succeeds once two stores have made the object durable (I2); the third copy continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data);

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "payload/block_checksums.h"
 #include "rpc/schema/topology.h"
@@ -14,6 +15,12 @@ namespace rowan {
 inline constexpr size_t kWriteQuorum = 2;
 
 using StoreList = absl::InlinedVector<NodeId, 4>;
+
+struct ObjectPlacement {
+  PlacementGroupId group;
+  // If set, the object's id should make this member of the group its preferred store (GetPreferredStoreIndex).
+  std::optional<size_t> preferred_index;
+};
 
 // Null if the topology has no such group.
 inline const PlacementGroup* FindPlacementGroup(const Topology& topology, PlacementGroupId id) {

@@ -1,10 +1,13 @@
 #include "payload/replica_writer.h"
 
+#include "payload/home_store.h"
+
 namespace rowan {
 namespace {
 
 // How many groups are rated before a degraded one is good enough.
 constexpr size_t kMaxCandidateGroups = 64;
+constexpr uint64_t kFractionResolution = 1 << 20;
 
 }  // namespace
 
@@ -61,6 +64,37 @@ Result<PlacementGroupId> ReplicaWriter::ChoosePlacementGroup() {
   }
   if (current_rating_ == GroupRating::kFull) return MakeError(ErrorCode::kNoSpace, "every placement group is full");
   return current_group_;
+}
+
+std::optional<ObjectPlacement> ReplicaWriter::ChooseHomePlacement() {
+  const TimePoint now = context_.runtime.Now();
+  const PlacementGroup* current =
+      home_placement_ ? FindPlacementGroup(context_.cluster.topology(), home_placement_->group) : nullptr;
+  if (now >= home_rotation_time_ || (current != nullptr && RateGroup(*current) != GroupRating::kHealthy)) {
+    home_placement_ = FindHomePlacement();
+    home_rotation_time_ = now + options_.group_rotation_interval;
+  }
+  return home_placement_;
+}
+
+std::optional<ObjectPlacement> ReplicaWriter::FindHomePlacement() {
+  Runtime& runtime = context_.runtime;
+  const Topology& topology = context_.cluster.topology();
+  const double fraction = static_cast<double>(runtime.GetRandomBelow(kFractionResolution)) / kFractionResolution;
+  const std::optional<NodeId> home_store =
+      ChooseHomeStore(topology, context_.cluster.self().id, fraction, runtime.GetWallTime());
+  if (!home_store) return std::nullopt;
+  std::vector<ObjectPlacement> candidates;
+  for (size_t index = 0; index < topology.placement_groups.size(); ++index) {
+    const PlacementGroup& group = topology.placement_groups[index];
+    const size_t member_index = std::ranges::find(group.stores, *home_store) - group.stores.begin();
+    if (member_index < std::min(group.stores.size(), kCopyCount) && group.previous_stores.empty() &&
+        RateGroup(group) == GroupRating::kHealthy) {
+      candidates.push_back({PlacementGroupId(index + 1), member_index});
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  return candidates[runtime.GetRandomBelow(candidates.size())];
 }
 
 Task<Status> ReplicaWriter::Put(ObjectId object, Buffer blocks) {

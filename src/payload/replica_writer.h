@@ -14,6 +14,8 @@ class ReplicaWriter {
       : context_(context), options_(options), health_(health) {}
 
   Result<PlacementGroupId> ChoosePlacementGroup();
+  // Nothing unless this node has a home store in a healthy group.
+  std::optional<ObjectPlacement> ChooseHomePlacement();
   Task<Status> Put(ObjectId object, Buffer blocks);
 
  private:
@@ -22,6 +24,7 @@ class ReplicaWriter {
   enum class GroupRating : uint8_t { kFull, kNoQuorum, kDegraded, kHealthy };
 
   GroupRating RateGroup(const PlacementGroup& group);
+  std::optional<ObjectPlacement> FindHomePlacement();
   Task<Status> PutInEpoch(PutObjectRequest request, StoreList stores, TimePoint deadline);
   void StartCopy(const std::shared_ptr<Attempt>& attempt, NodeId store);
   Task<> PutCopy(std::shared_ptr<Attempt> attempt, NodeId store);
@@ -34,6 +37,8 @@ class ReplicaWriter {
   GroupRating current_rating_ = GroupRating::kFull;
   TimePoint rotation_time_;
   uint64_t bytes_since_rotation_ = 0;
+  std::optional<ObjectPlacement> home_placement_;
+  TimePoint home_rotation_time_;
   TaskGroup copies_;
 };
 

@@ -70,9 +70,8 @@ class Farm {
       const Endpoint& gateway = gateways[index % gateways.size()];
       host_names_.push_back(fmt::format("client-{}", index));
       // Administrators need no grant, which would take a catalog commit per host.
-      clients_.emplace_back(
-          cluster_.simulator().AddHost(host_names_.back(), Role::kAdmin),
-          ServerPoolOptions{.servers = {gateway}, .preferred_server = gateway.name, .uses_leases = uses_leases});
+      clients_.emplace_back(cluster_.simulator().AddHost(host_names_.back(), Role::kAdmin),
+                            ServerPoolOptions{.servers = {gateway}, .uses_leases = uses_leases});
     }
   }
 

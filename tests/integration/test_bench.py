@@ -13,6 +13,7 @@ from harness import run_rowan
 SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
 SMALL_LOAD = ["--size", "2M", "--threads", "2", "--sessions", "6", "--depth", "16", "--warmup", "0"]
 BENCHMARK_SCRIPT = Path(__file__).resolve().parents[2] / "tools/benchmark.py"
+MERGE_SCRIPT = BENCHMARK_SCRIPT.with_name("merge_load_reports.py")
 
 
 def run_local_wave(directory):
@@ -35,10 +36,10 @@ def test_render_wave_counts_only_verified_tasks(tmp_path):
     assert (exit_status, report["verified_tasks"], report["wrong_answers"]) == (1, 0, 6)
 
 
-def test_load_processes_share_volumes(create_cluster):
+def test_load_processes_share_volumes(create_cluster, tmp_path):
     cluster = create_cluster("--sites", 0)
     options = ["bench", "load", *SMALL_LOAD, "--volumes", 2, "--duration", 2]
-    variants = [["--cluster-directory", cluster.directory], ["--rate", 500, "--connection-per-session"]]
+    variants = [["--cluster-directory", cluster.directory], ["--rate", 500, "--connection-per-session", "--balance"]]
     cluster.run("bench", "load", *SMALL_LOAD, "--volumes", 2, "--duration", 0)
     with ThreadPoolExecutor() as executor:
         reports = list(executor.map(lambda variant: cluster.run_json(*options, *variant), variants))
@@ -47,6 +48,15 @@ def test_load_processes_share_volumes(create_cluster):
         assert len(report["timeline"]) == 2
         assert report["read_histogram"]
     assert reports[0]["cpu_us_per_operation"].keys() >= {"servers", "gateway", "meta", "store"}
+
+    paths = [tmp_path / f"report-{index}.json" for index in range(len(reports))]
+    for path, report in zip(paths, reports):
+        path.write_text(json.dumps(report))
+    merged = json.loads(subprocess.check_output([MERGE_SCRIPT, *paths]))
+    assert merged["reads_per_second"] == sum(report["reads_per_second"] for report in reports)
+    assert merged["timeline"][1]["writes"] == sum(report["timeline"][1]["writes"] for report in reports)
+    medians = [report["read_ms"]["p50"] for report in reports]
+    assert min(medians) <= merged["read_ms"]["p50"] <= max(medians) * 33 / 32
 
 
 def test_load_detects_data_that_it_did_not_write(create_cluster, tmp_path):

@@ -6,8 +6,6 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kCopyCount = 3;
-
 Task<Result<std::vector<ObjectId>>> ListReferencedObjects(SimulatedCluster& cluster,
                                                           const std::vector<VolumeInfo>& volumes) {
   std::vector<ObjectId> objects;

@@ -31,6 +31,7 @@ struct HeartbeatResponse {
   std::vector<Buffer> changes;              // Encoded TopologyChanges that follow the sender's version, in order.
   std::optional<uint64_t> available_bytes;  // Unknown to a new leader until the live stores have reported.
   CommitPoint commit_point;                 // Of the catalog.
+  GatewayLoads gateway_loads;               // Only for a gateway.
 };
 
 struct HeartbeatRequest {

@@ -77,6 +77,17 @@ struct MutateRequest {
   BufferList data;  // Of WriteData: from 1 to kMaxIoBytes bytes.
 };
 
+// Returns the gateway to which the session should move, if any. An active session asks about once per second.
+struct ChooseGatewayRequest {
+  static constexpr Method kMethod{520, "ChooseGateway", Role::kClient};
+  using Response = std::optional<Endpoint>;
+
+  VolumeId volume;
+  bool is_new_session = false;
+  // If set, the session uses that gateway instead of the one asked, and its requests there wait for admission.
+  Address delayed_gateway;
+};
+
 // Returns the volume's version, or kSessionExpired.
 struct RenewSessionRequest {
   static constexpr Method kMethod{506, "RenewSession", Role::kClient};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct GroupInfo {
   // False until the group has had a leader. Until then its members may format themselves as voters (I15).
   bool has_started = false;
 };
+
+inline constexpr size_t kCopyCount = 3;
 
 struct PlacementGroup {
   Epoch epoch;
@@ -91,6 +94,11 @@ struct NodeReport {
   std::vector<std::string> problems;
   std::set<NodeId> fenced_nodes;  // Of a meta server: those that an administrator has fenced on a shard that it leads.
   Address http_address;           // Of the metrics and health endpoints; empty if they are off.
+  // Of a gateway that can take more sessions: the mean number of client requests in progress.
+  std::optional<uint32_t> gateway_load;
 };
+
+// The last NodeReport::gateway_load of each gateway that has reported one.
+using GatewayLoads = std::map<NodeId, uint32_t>;
 
 }  // namespace rowan

@@ -1,0 +1,112 @@
+#include "gateway/session_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/load_meter.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMeasurementInterval = 500ms;
+constexpr Duration kFailurePenalty = 10s;
+constexpr size_t kMinHomeGatewayCount = 4;
+// Added to every load, so that differences between nearly idle gateways move no session.
+constexpr double kBaseCost = 16;
+constexpr double kForeignCostFactor = 3;
+// The load of a gateway at its admission limit leaves out the requests that wait.
+constexpr double kDelayedForeignCostFactor = 1.5;
+constexpr double kMinCostRatio = 1.25;
+// Loads are about a second old and rise steeply near saturation, so only a few sessions may move at a time.
+constexpr double kMaxMoveProbability = 0.2;
+constexpr uint64_t kProbabilityResolution = 1 << 20;
+
+// Indexes into the list of active gateways. The range wraps around.
+struct HomeRange {
+  bool Contains(size_t index) const { return (index + gateway_count - first_index) % gateway_count < size; }
+
+  size_t first_index = 0;
+  size_t size = 0;
+  size_t gateway_count = 0;
+};
+
+HomeRange GetHomeRange(const Topology& topology, GroupId shard, size_t gateway_count) {
+  size_t shard_index = 0;
+  size_t shard_count = 0;
+  for (const auto& [id, group] : topology.groups) {
+    if (id == kCatalogGroup) continue;
+    if (id == shard) shard_index = shard_count;
+    ++shard_count;
+  }
+  shard_count = std::max<size_t>(shard_count, 1);
+  const size_t first_index = shard_index * gateway_count / shard_count;
+  const size_t end_index = (shard_index + 1) * gateway_count / shard_count;
+  return {first_index, std::min(std::max(end_index - first_index, kMinHomeGatewayCount), gateway_count), gateway_count};
+}
+
+}  // namespace
+
+SessionBalancer::SessionBalancer(NodeContext context) : context_(context) {
+  context_.cluster.SetReportFiller([this](NodeReport& report) {
+    if (context_.runtime.Now() >= unhealthy_until_) report.gateway_load = static_cast<uint32_t>(std::lround(load_));
+  });
+  tasks_.Spawn(MeasureLoad());
+}
+
+SessionBalancer::~SessionBalancer() { context_.cluster.SetReportFiller({}); }
+
+Task<> SessionBalancer::MeasureLoad() {
+  const LoadMeter& meter = context_.cluster.load_meter();
+  while (true) {
+    const TimePoint start_time = context_.runtime.Now();
+    const Duration start_latency = meter.GetTotalLatency();
+    const uint64_t start_error_count = meter.error_count();
+    co_await context_.runtime.Sleep(kMeasurementInterval);
+    const TimePoint now = context_.runtime.Now();
+    // Little's law, averaged with the previous estimate.
+    load_ =
+        (load_ + ConvertToSeconds(meter.GetTotalLatency() - start_latency) / ConvertToSeconds(now - start_time)) / 2;
+    if (meter.error_count() != start_error_count) unhealthy_until_ = now + kFailurePenalty;
+  }
+}
+
+std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const ChooseGatewayRequest& request) {
+  const Topology& topology = context_.cluster.topology();
+  std::vector<const NodeInfo*> gateways;
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.kind == NodeKind::kGateway && node.state == NodeState::kActive) gateways.push_back(&node);
+  }
+  const bool is_delayed = !request.delayed_gateway.empty();
+  const auto own = is_delayed ? std::ranges::find(gateways, request.delayed_gateway, &NodeInfo::address)
+                              : std::ranges::find(gateways, context_.cluster.self().id, &NodeInfo::id);
+  if (own == gateways.end() || !context_.cluster.HasCatalogContact()) return std::nullopt;
+  const size_t own_index = own - gateways.begin();
+  const GatewayLoads& loads = context_.cluster.gateway_loads();
+  if (is_delayed && !loads.contains((*own)->id)) return std::nullopt;
+
+  const HomeRange home = GetHomeRange(topology, shard, gateways.size());
+  const auto get_cost = [&](size_t index, double load) {
+    const double foreign_factor = is_delayed ? kDelayedForeignCostFactor : kForeignCostFactor;
+    return (load + kBaseCost) * (home.Contains(index) ? 1 : foreign_factor);
+  };
+  const double own_cost = get_cost(own_index, is_delayed ? loads.at((*own)->id) : load_);
+  // Random candidates, because every gateway would send its sessions to the same least busy one.
+  Runtime& runtime = context_.runtime;
+  double best_cost = own_cost / kMinCostRatio;
+  const NodeInfo* best = nullptr;
+  for (const size_t index : {(home.first_index + runtime.GetRandomBelow(home.size)) % gateways.size(),
+                             runtime.GetRandomBelow(gateways.size())}) {
+    const auto load = loads.find(gateways[index]->id);
+    if (index == own_index || load == loads.end() || !gateways[index]->is_live) continue;
+    if (const double cost = get_cost(index, load->second); cost < best_cost) {
+      best_cost = cost;
+      best = gateways[index];
+    }
+  }
+  if (best == nullptr) return std::nullopt;
+  const double probability = request.is_new_session ? 1 : kMaxMoveProbability * (1 - best_cost / own_cost);
+  if (runtime.GetRandomBelow(kProbabilityResolution) >= probability * kProbabilityResolution) return std::nullopt;
+  return Endpoint{best->name, best->address};
+}
+
+}  // namespace rowan

@@ -1,0 +1,36 @@
+// Advises each session which gateway to use. The advice affects only speed: every gateway serves every volume.
+//
+// Each shard has a range of home gateways. Sessions that stay in it share caches, objects and validation batches, and a
+// leader has few peers however large the cluster is. Sessions move gradually from busier gateways to less busy ones,
+// and leave the range when it is much busier than the rest. journal/gateway-choice.md has the measurements.
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_view.h"
+#include "rpc/schema/gateway.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+class SessionBalancer {
+ public:
+  // Adds this gateway's load to its heartbeats.
+  explicit SessionBalancer(NodeContext context);
+  ~SessionBalancer();
+
+  // The gateway to which a session on `shard` should move, if any.
+  std::optional<Endpoint> ChooseGateway(GroupId shard, const ChooseGatewayRequest& request);
+
+ private:
+  Task<> MeasureLoad();
+
+  NodeContext context_;
+  // The mean number of client requests in progress.
+  double load_ = 0;
+  // A gateway that fails requests has few in progress, and must not attract sessions.
+  TimePoint unhealthy_until_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
