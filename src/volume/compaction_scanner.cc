@@ -19,14 +19,17 @@ constexpr uint64_t kStoredBytesPerVictimByte = 50;
 constexpr uint64_t kMinVictimBudgetBytes = kMiB;
 constexpr size_t kMaxVictimCount = 1 << 20;
 // A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
-constexpr size_t kMaxCandidateExtents = 64;
+constexpr size_t kMaxCandidateExtents = 256;
+// Smaller steps delay the requests of a busy volume less.
+constexpr size_t kMaxBusyCandidateExtents = 64;
 constexpr size_t kKeysPerScan = 64;
 
-void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent) {
+void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent,
+               size_t max_extent_count) {
   const auto has_capacity = [&](const std::vector<Extent>& extents) {
     uint64_t length = extent.source.length;
     for (const Extent& other : extents) length += other.source.length;
-    return extents.size() < kMaxCandidateExtents && length <= kMaxObjectBytes;
+    return extents.size() < max_extent_count && length <= kMaxObjectBytes;
   };
   if (candidates.empty() || candidates.back().inode != inode ||
       extent.file_offset < candidates.back().extents.back().GetEndOffset() ||
@@ -137,7 +140,7 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
   // A chunk that is still being written would only fragment again.
   const bool should_merge = is_fragmented && !is_volume_busy_ && chunk->version <= pass.previous_version;
   for (const Extent& extent : should_merge ? movable_extents : sparse_object_extents) {
-    AddExtent(candidates, key.inode, extent);
+    AddExtent(candidates, key.inode, extent, is_volume_busy_ ? kMaxBusyCandidateExtents : kMaxCandidateExtents);
   }
   return chunk->extents.size();
 }
