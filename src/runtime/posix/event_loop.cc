@@ -1,45 +1,73 @@
 #include "runtime/posix/event_loop.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
 #include <csignal>
 #include <ctime>
+#include <mutex>
+#include <span>
+#include <tuple>
 
+#include "runtime/file_descriptor.h"
+#include "runtime/posix/poll_policy.h"
 #include "runtime/posix/timer_queue.h"
 
 namespace rowan {
 namespace {
 
-namespace asio = boost::asio;
-using AsioError = boost::system::error_code;
-using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
-
 // About a millisecond of copying or encryption.
 constexpr size_t kMaxInlineBytesPerEvent = 2 * kMiB;
 // What a system call costs, in bytes copied.
 constexpr size_t kInlineOperationCost = 4 * kKiB;
-// A poll that finds an event adds one credit, and one that times out takes one. Without credit, few waits poll.
-constexpr int kMaxPollCredit = 8;
-constexpr int kEventsPerTrialPoll = 32;
+constexpr size_t kMaxEventsPerTurn = 256;
 
-class AsioEventLoop final : public EventLoop {
+// The read end and the write end of the pipe that carries signal numbers out of the handler. They are never closed.
+std::array<int, 2> signal_pipe = {-1, -1};
+
+void ReportSignal(int signal_number) {
+  const int saved_errno = errno;
+  const auto byte = static_cast<char>(signal_number);
+  std::ignore = write(signal_pipe[1], &byte, 1);
+  errno = saved_errno;
+}
+
+void SetTerminationHandler(void (*handler)(int)) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+}
+
+class EpollEventLoop final : public EventLoop {
  public:
-  void Run(Task<> task) override {
-    TaskGroup group;
-    group.Spawn(RunAndStop(std::move(task)));
-    context_.restart();
-    Post([] {});
-    const auto work = asio::make_work_guard(context_);
-    while (!context_.stopped()) {
-      if (!PollForEvent()) context_.run_one();
+  EpollEventLoop() {
+    // These two only end a sleep. Being edge-triggered, they need no read.
+    for (const int descriptor : {wake_event_.get(), system_timer_.get()}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET};
+      ROWAN_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
     }
   }
 
-  void SetPollDuration(Duration duration) override { poll_duration_ = duration; }
+  ~EpollEventLoop() override {
+    if (signal_watcher_) SetTerminationHandler(SIG_DFL);
+  }
+
+  void Run(Task<> task) override {
+    TaskGroup group;
+    bool is_complete = false;
+    group.Spawn(RunAndSetFlag(std::move(task), is_complete));
+    FinishEvent();
+    while (!is_complete) RunTurn();
+  }
+
+  void SetPollDuration(Duration duration) override { poll_policy_.SetMaxDuration(duration); }
 
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));
@@ -47,28 +75,35 @@ class AsioEventLoop final : public EventLoop {
   void CancelTimer(Runtime::TimerId id) override { timers_.Cancel(id); }
 
   Task<> Yield() override {
-    if (!std::exchange(is_yield_posted_, true)) asio::post(context_, [this] { CloseYieldBatch(); });
-    co_await open_yield_batch_.Wait();
-    co_await closed_yield_batch_.Wait();
+    Waiter waiter;
+    co_await Enqueue{{}, waiter, yielded_};
   }
 
-  std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override;
+  std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override {
+    return std::make_unique<Watcher>(*this, descriptor);
+  }
 
   Task<int> WaitForTerminationSignal() override {
-    if (!signals_) {
-      signals_.emplace(context_, SIGINT, SIGTERM);
-      ReceiveSignal();
+    if (!signal_watcher_) {
+      [[maybe_unused]] static const int result = pipe2(signal_pipe.data(), O_NONBLOCK | O_CLOEXEC);
+      ROWAN_CHECK(result == 0);
+      signal_watcher_ = Watch(signal_pipe[0]);
+      SetTerminationHandler(ReportSignal);
     }
-    if (!has_unreported_signal_) co_await signal_received_.Wait();
-    has_unreported_signal_ = false;
-    co_return last_signal_number_;
+    std::array<char, 64> signal_numbers{};
+    while (read(signal_pipe[0], signal_numbers.data(), signal_numbers.size()) <= 0) {
+      co_await signal_watcher_->WaitUntilReadable();
+    }
+    co_return signal_numbers[0];
   }
 
   void Post(std::function<void()> callback) override {
-    asio::post(context_, [this, callback = std::move(callback)] {
-      callback();
-      FinishEvent();
-    });
+    {
+      const std::lock_guard lock(posted_mutex_);
+      posted_.push_back(std::move(callback));
+      has_posted_ = true;
+    }
+    if (is_sleeping_.exchange(false)) eventfd_write(wake_event_.get(), 1);
   }
 
   bool ChargeInlineIo(size_t byte_count) override {
@@ -77,157 +112,177 @@ class AsioEventLoop final : public EventLoop {
     return is_over_budget;
   }
 
-  // Every handler ends with this call.
-  void FinishEvent() {
-    RunReadyTasks();
-    inline_byte_count_ = 0;
-    // A timeout is usually cancelled and later than the armed deadline, so it costs no system call.
-    if (timers_.GetEarliestDeadline() < armed_deadline_) ArmSystemTimer();
-  }
-
  private:
-  Task<> RunAndStop(Task<> task) {
-    co_await task;
-    context_.stop();
-  }
+  // Level-triggered. An interest stays registered until it is reported without a waiter, so a task that alternates
+  // between waiting and reading makes no epoll_ctl call.
+  class Watcher final : public DescriptorWatcher {
+   public:
+    Watcher(EpollEventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
+    ~Watcher() override {
+      SetInterests(0);
+      for (epoll_event& event : loop_.unhandled_events_) {
+        if (event.data.ptr == this) event.data.ptr = nullptr;
+      }
+    }
 
-  // Returns true if it has run a handler.
-  bool PollForEvent() {
-    if (poll_duration_ == Duration::zero()) return false;
-    if (poll_credit_ == 0 && ++unpolled_event_count_ < kEventsPerTrialPoll) return false;
-    if (context_.poll_one() > 0) return true;
-    unpolled_event_count_ = 0;
-    for (const TimePoint deadline = Now() + poll_duration_; Now() < deadline;) {
-      if (context_.poll_one() == 0) continue;
-      poll_credit_ = std::min(poll_credit_ + 1, kMaxPollCredit);
+    Task<> WaitUntilReadable() override { return Wait(EPOLLIN, readable_); }
+    Task<> WaitUntilWritable() override { return Wait(EPOLLOUT, writable_); }
+
+    void HandleEvents(uint32_t events) {
+      if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT;
+      uint32_t interests = interests_ & ~(events & EPOLLOUT);
+      if ((events & EPOLLIN) != 0 && readable_.empty()) interests &= ~EPOLLIN;
+      SetInterests(interests);
+      if ((events & EPOLLIN) != 0) readable_.NotifyAll();
+      if ((events & EPOLLOUT) != 0) writable_.NotifyAll();
+    }
+
+   private:
+    Task<> Wait(uint32_t interest, WaitQueue& ready) {
+      // The kernel may lack the memory for a registration. The caller then tries its call again.
+      if (!SetInterests(interests_ | interest)) co_return co_await loop_.Yield();
+      co_await ready.Wait();
+    }
+
+    bool SetInterests(uint32_t interests) {
+      if (interests == interests_) return true;
+      const int change = interests == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+      epoll_event event{.events = interests, .data = {.ptr = this}};
+      if (epoll_ctl(loop_.epoll_.get(), interests_ == 0 ? EPOLL_CTL_ADD : change, descriptor_, &event) != 0) {
+        return false;
+      }
+      interests_ = interests;
       return true;
     }
-    poll_credit_ = std::max(poll_credit_ - 1, 0);
-    return false;
+
+    EpollEventLoop& loop_;
+    const int descriptor_;
+    uint32_t interests_ = 0;
+    WaitQueue readable_;
+    WaitQueue writable_;
+  };
+
+  struct Enqueue : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const {
+      waiter.handle = handle;
+      waiters.push_back(waiter);
+    }
+
+    Waiter& waiter;
+    internal::IntrusiveList<Waiter>& waiters;
+  };
+
+  static Task<> RunAndSetFlag(Task<> task, bool& is_complete) {
+    co_await task;
+    is_complete = true;
   }
 
-  // Asio polls the descriptors before it runs a posted handler, but queues their handlers behind it. Hence two posts.
-  void CloseYieldBatch() {
-    is_yield_posted_ = false;
-    Post([this] { closed_yield_batch_.NotifyAll(); });
-    open_yield_batch_.NotifyAll();
+  void RunTurn() {
+    // A task that yields during this turn resumes at the end of the next one.
+    internal::IntrusiveList<Waiter> yielded;
+    yielded.swap(yielded_);
+    if (yielded.empty()) {
+      WaitForEvents();
+    } else {
+      CollectEvents(0);
+    }
+    while (!unhandled_events_.empty()) {
+      const epoll_event event = unhandled_events_.front();
+      unhandled_events_ = unhandled_events_.subspan(1);
+      if (event.data.ptr == nullptr) continue;
+      static_cast<Watcher*>(event.data.ptr)->HandleEvents(event.events);
+      FinishEvent();
+    }
+    RunPosted();
+    FireTimers();
+    while (!yielded.empty()) yielded.front().Schedule();
     FinishEvent();
   }
 
-  void ArmSystemTimer() {
-    armed_deadline_ = timers_.GetEarliestDeadline();
-    const TimePoint now = Now();
-    system_timer_.expires_after(std::max(armed_deadline_, now) - now);
-    system_timer_.async_wait([this](AsioError error) {
-      if (!error) FireTimers();
-    });
+  void FinishEvent() {
+    RunReadyTasks();
+    inline_byte_count_ = 0;
+  }
+
+  // Returns true if there is an event or a posted callback.
+  bool CollectEvents(int timeout_milliseconds) {
+    const int count = epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerTurn, timeout_milliseconds);
+    unhandled_events_ = std::span(events_).first(std::max(count, 0));
+    return count > 0 || has_posted_;
+  }
+
+  void WaitForEvents() {
+    const TimePoint start_time = Now();
+    const TimePoint deadline = timers_.GetEarliestDeadline();
+    if (deadline <= start_time) {
+      CollectEvents(0);
+      return;
+    }
+    if (!poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
+      ArmSystemTimer(start_time, deadline);
+      is_sleeping_ = true;
+      CollectEvents(has_posted_ ? 0 : -1);
+      is_sleeping_ = false;
+    }
+    poll_policy_.RecordWait(start_time);
+  }
+
+  // A timeout is usually cancelled and later than the armed deadline, so it costs no system call.
+  void ArmSystemTimer(TimePoint now, TimePoint deadline) {
+    if (deadline == TimePoint::max() || (now < armed_deadline_ && armed_deadline_ <= deadline)) return;
+    armed_deadline_ = deadline;
+    const int64_t nanoseconds = deadline.time_since_epoch().count();
+    const itimerspec setting{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
+    ROWAN_CHECK(timerfd_settime(system_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  }
+
+  void RunPosted() {
+    if (!has_posted_) return;
+    std::vector<std::function<void()>> callbacks;
+    {
+      const std::lock_guard lock(posted_mutex_);
+      callbacks.swap(posted_);
+      has_posted_ = false;
+    }
+    for (std::function<void()>& callback : callbacks) {
+      std::exchange(callback, nullptr)();
+      FinishEvent();
+    }
   }
 
   void FireTimers() {
-    armed_deadline_ = TimePoint::max();
     const TimePoint now = Now();
     // The count bounds the loop when a callback starts a timer that is already due.
     for (size_t count = timers_.size(); count > 0 && timers_.GetEarliestDeadline() <= now; --count) {
       timers_.TakeEarliest()();
-      RunReadyTasks();
-    }
-    FinishEvent();
-  }
-
-  void ReceiveSignal() {
-    signals_->async_wait([this](AsioError error, int signal_number) {
-      if (error) return;
-      last_signal_number_ = signal_number;
-      has_unreported_signal_ = true;
-      signal_received_.NotifyAll();
-      ReceiveSignal();
       FinishEvent();
-    });
+    }
   }
 
-  // Descriptors need no locks, but the handler queue does, because worker threads post to it.
-  asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
+  const FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  const FileDescriptor wake_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  const FileDescriptor system_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  std::array<epoll_event, kMaxEventsPerTurn> events_{};
+  std::span<epoll_event> unhandled_events_;
   size_t inline_byte_count_ = 0;
-
-  Duration poll_duration_{};
-  int poll_credit_ = 0;
-  int unpolled_event_count_ = 0;
+  PollPolicy poll_policy_;
 
   TimerQueue timers_;
-  asio::steady_timer system_timer_{context_};
   TimePoint armed_deadline_ = TimePoint::max();
+  internal::IntrusiveList<Waiter> yielded_;
 
-  bool is_yield_posted_ = false;
-  WaitQueue open_yield_batch_;
-  WaitQueue closed_yield_batch_;
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+  // Each side sets its flag before it reads the other's, so a callback is never left with a sleeping loop.
+  std::atomic<bool> has_posted_ = false;
+  std::atomic<bool> is_sleeping_ = false;
 
-  std::optional<asio::signal_set> signals_;
-  int last_signal_number_ = 0;
-  bool has_unreported_signal_ = false;
-  WaitQueue signal_received_;
+  std::unique_ptr<DescriptorWatcher> signal_watcher_;
 };
-
-// The state of a watcher, which Asio's pending handlers keep alive.
-class Registration : public std::enable_shared_from_this<Registration> {
- public:
-  Registration(AsioEventLoop& loop, asio::io_context& context, int descriptor)
-      : loop_(loop), descriptor_(context.get_executor(), descriptor) {}
-
-  Task<> Wait(Descriptor::wait_type type) {
-    Direction& direction = GetDirection(type);
-    if (!std::exchange(direction.is_armed, true)) Arm(type);
-    co_await direction.ready.Wait();
-  }
-
-  void Release() { descriptor_.release(); }
-
- private:
-  struct Direction {
-    bool is_armed = false;
-    WaitQueue ready;
-  };
-
-  Direction& GetDirection(Descriptor::wait_type type) { return type == Descriptor::wait_read ? reads_ : writes_; }
-
-  void Arm(Descriptor::wait_type type) {
-    descriptor_.async_wait(type, [self = shared_from_this(), type](AsioError error) { self->Complete(type, error); });
-  }
-
-  void Complete(Descriptor::wait_type type, AsioError error) {
-    if (!descriptor_.is_open()) return;
-    if (error == asio::error::operation_aborted) return Arm(type);
-    // Asio never unsubscribes from EPOLLOUT, which would then wake the loop at every later wait for input.
-    if (type == Descriptor::wait_write) descriptor_.assign(descriptor_.release());
-    GetDirection(type).is_armed = false;
-    GetDirection(type).ready.NotifyAll();
-    loop_.FinishEvent();
-  }
-
-  AsioEventLoop& loop_;
-  Descriptor descriptor_;
-  Direction reads_;
-  Direction writes_;
-};
-
-class AsioWatcher final : public DescriptorWatcher {
- public:
-  explicit AsioWatcher(std::shared_ptr<Registration> registration) : registration_(std::move(registration)) {}
-  ~AsioWatcher() override { registration_->Release(); }
-
-  Task<> WaitUntilReadable() override { return registration_->Wait(Descriptor::wait_read); }
-  Task<> WaitUntilWritable() override { return registration_->Wait(Descriptor::wait_write); }
-
- private:
-  std::shared_ptr<Registration> registration_;
-};
-
-std::unique_ptr<DescriptorWatcher> AsioEventLoop::Watch(int descriptor) {
-  return std::make_unique<AsioWatcher>(std::make_shared<Registration>(*this, context_, descriptor));
-}
 
 }  // namespace
 
-std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<AsioEventLoop>(); }
+std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<EpollEventLoop>(); }
 
 TimePoint EventLoop::Now() {
   timespec now{};

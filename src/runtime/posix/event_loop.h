@@ -1,4 +1,4 @@
-// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one Asio io_context. Only Post may be
+// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one epoll instance. Only Post may be
 // called from another thread. Ready tasks run after every event.
 #pragma once
 
