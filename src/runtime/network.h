@@ -32,6 +32,8 @@ class Connection {
   virtual Task<Status> CompleteHandshake() = 0;
   virtual const PeerIdentity& peer() const = 0;
 
+  // Optional before Read. It lets the caller choose the destination once there is input, and may complete early.
+  virtual Task<> WaitForInput() { co_return; }
   // Reads at least one byte. The end of the stream is an error.
   virtual Task<Result<size_t>> Read(std::span<char> destination) = 0;
   // Completes when the transport has accepted every byte.
