@@ -6,6 +6,14 @@
 #include "cli/commands.h"
 #include "cli/mount_helper.h"
 
+// Read by jemalloc. A loop allocates for hundreds of requests and then frees for as many, which overflows the default
+// thread cache; and receive chunks should be reused while they are in the CPU's cache (journal/read-path.md).
+extern "C" {
+const char* malloc_conf =
+    "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:4,tcache_gc_incr_bytes:4194304,tcache_max:327680,"
+    "tcache_nslots_large:8";
+}
+
 namespace {
 
 // Makes a crash write its stack trace to the log.

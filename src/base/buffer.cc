@@ -25,6 +25,12 @@ Buffer Buffer::Copy(std::string_view bytes) {
   return buffer;
 }
 
+bool Buffer::IsShared() const {
+  // Unlike use_count alone, releasing a copy is ordered after the reads of threads that have released theirs.
+  std::shared_ptr<char>(data_).reset();
+  return data_.use_count() > 1;
+}
+
 Buffer Buffer::Slice(size_t offset, size_t length) const {
   ROWAN_CHECK(offset <= size_ && length <= size_ - offset);
   return {std::shared_ptr<char>(data_, data_.get() + offset), length};

@@ -2,6 +2,7 @@
 // slice of a network frame must Copy() it.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -45,6 +46,9 @@ class Buffer {
   std::string_view view() const { return {data(), size_}; }
   std::span<char> mutable_span() { return {data_.get(), size_}; }
 
+  // Whether another Buffer refers to the same allocation. If not, its bytes may be overwritten.
+  bool IsShared() const;
+
   Buffer Slice(size_t offset, size_t length) const;
   bool operator==(const Buffer& other) const { return view() == other.view(); }
 
@@ -64,7 +68,7 @@ class BufferList {
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  std::span<const Buffer> buffers() const { return buffers_; }
+  std::span<const Buffer> buffers() const { return {buffers_.data(), buffers_.size()}; }
 
   BufferList Slice(size_t offset, size_t length) const;
   // Requires destination.size() >= size().
@@ -74,7 +78,8 @@ class BufferList {
   bool operator==(const BufferList& other) const { return Flatten() == other.Flatten(); }
 
  private:
-  std::vector<Buffer> buffers_;
+  // Most lists have one element.
+  boost::container::small_vector<Buffer, 1> buffers_;
   internal::MovableSize size_;
 };
 

@@ -9,6 +9,9 @@ namespace {
 
 // Below this size a copy is cheaper than another reference count and gather element.
 constexpr size_t kMinReferencedSize = 2 * kKiB;
+// Each chunk of an Encoder is twice as large as the last. The allocator has a size class just above the first.
+constexpr size_t kMinChunkBytes = 1000;
+constexpr size_t kMaxChunkBytes = 64 * kKiB;
 // Memory that decoded containers may take: kBaseAllocationBudget plus kMaxExpansion per input byte.
 constexpr size_t kBaseAllocationBudget = 4 * kMiB;
 constexpr size_t kMaxExpansion = 64;
@@ -17,19 +20,41 @@ constexpr size_t kMaxExpansion = 64;
 
 void Encoder::WriteBuffer(const Buffer& buffer) {
   if (buffer.size() < kMinReferencedSize) return WriteBytes(buffer.view());
-  finished_.Append(Buffer::Copy(pending_));
-  pending_.clear();
+  FinishPending();
   finished_.Append(buffer);
 }
 
+void Encoder::StartChunk(size_t min_size) {
+  // Output that outgrows the inline bytes continues in one piece.
+  const std::string_view moved = chunk_.empty() ? std::string_view(begin_, cursor_) : std::string_view();
+  if (!chunk_.empty()) FinishPending();
+  const size_t usual_size = std::clamp(2 * chunk_.size(), kMinChunkBytes, kMaxChunkBytes);
+  chunk_ = Buffer::Allocate(std::max(usual_size, moved.size() + min_size));
+  begin_ = chunk_.mutable_span().data();
+  cursor_ = std::ranges::copy(moved, begin_).out;
+  end_ = begin_ + chunk_.size();
+}
+
+void Encoder::FinishPending() {
+  if (begin_ == cursor_) return;
+  finished_.Append(chunk_.empty() ? Buffer::Copy({begin_, cursor_})
+                                  : chunk_.Slice(begin_ - chunk_.data(), cursor_ - begin_));
+  begin_ = cursor_;
+}
+
 BufferList Encoder::TakeBuffers() {
-  finished_.Append(Buffer::Copy(pending_));
-  pending_.clear();
+  FinishPending();
+  chunk_ = {};
+  begin_ = cursor_ = inline_bytes_;
+  end_ = inline_bytes_ + kInlineBytes;
   return std::exchange(finished_, {});
 }
 
 std::string Encoder::TakeString() {
-  return finished_.empty() ? std::exchange(pending_, {}) : std::string(TakeBuffers().Flatten().view());
+  if (finished_.empty() && chunk_.empty()) return {begin_, std::exchange(cursor_, begin_)};
+  std::string bytes(size(), '\0');
+  TakeBuffers().CopyTo(bytes);
+  return bytes;
 }
 
 Decoder::Decoder(std::string_view input, const Buffer* owner)

@@ -6,6 +6,7 @@
 // a slice of the input, not a copy.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <concepts>
@@ -31,22 +32,47 @@ struct Empty {
 
 class Encoder {
  public:
+  Encoder() = default;
+  Encoder(const Encoder&) = delete;
+  Encoder& operator=(const Encoder&) = delete;
+
   void WriteVarint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) pending_.push_back(static_cast<char>(value | 0x80));
-    pending_.push_back(static_cast<char>(value));
+    char* cursor = Reserve(kMaxVarintBytes);
+    for (; value >= 0x80; value >>= 7) *cursor++ = static_cast<char>(value | 0x80);
+    *cursor++ = static_cast<char>(value);
+    cursor_ = cursor;
   }
-  void WriteBytes(std::string_view bytes) { pending_.append(bytes); }
+  void WriteBytes(std::string_view bytes) {
+    char* const cursor = Reserve(bytes.size());
+    cursor_ = std::copy(bytes.begin(), bytes.end(), cursor);
+  }
   // References a large buffer instead of copying it.
   void WriteBuffer(const Buffer& buffer);
 
-  size_t size() const { return finished_.size() + pending_.size(); }
-  // Both leave the encoder empty.
+  size_t size() const { return finished_.size() + (cursor_ - begin_); }
+  // Both leave the encoder empty, and without memory of its own.
   BufferList TakeBuffers();
   std::string TakeString();
 
  private:
+  static constexpr size_t kMaxVarintBytes = 10;
+  static constexpr size_t kInlineBytes = 256;
+
+  char* Reserve(size_t size) {
+    if (static_cast<size_t>(end_ - cursor_) < size) StartChunk(size);
+    return cursor_;
+  }
+  void StartChunk(size_t min_size);
+  // Moves the bytes from `begin_` to `cursor_` to `finished_`.
+  void FinishPending();
+
   BufferList finished_;
-  std::string pending_;
+  // Short output never leaves `inline_bytes_`. Longer output goes to chunks, which are shared with the result.
+  Buffer chunk_;
+  char inline_bytes_[kInlineBytes];
+  char* begin_ = inline_bytes_;
+  char* cursor_ = inline_bytes_;
+  char* end_ = inline_bytes_ + kInlineBytes;
 };
 
 // After the first malformed value, failed() stays true and every read returns zero or empty.

@@ -140,18 +140,44 @@ struct GatewayServer::State {
     co_return response;
   }
 
-  Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.view.volume, Access::kRead));
-    if (route.is_root_squashed) {
-      const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
-      ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*route.link, query));
+  struct ClientRead final : FileReader::Operation {
+    ClientRead(State& state, const ReadRequest& request, RpcReply reply)
+        : Operation(request), gateway(state), reply(std::move(reply)) {}
+
+    void Complete(Result<ReadResponse> response) override {
+      const VolumeId volume = request().view.volume;
+      const size_t byte_count = response.ok() ? response->data.size() : 0;
+      gateway.read_count += response.ok() ? 1 : 0;
+      gateway.read_bytes += byte_count;
+      gateway.context.cluster.load_meter().Record(reply.peer().name, {LoadKind::kRead, volume, byte_count},
+                                                  response.code(), gateway.context.runtime.Now() - start_time);
+      reply.Send(gateway.ForgetIfMoved(volume, std::move(response)));
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(
-        ReadResponse response,
-        ForgetIfMoved(request.view.volume, co_await file_reader.Read(route.link->validator, request)));
-    ++read_count;
-    read_bytes += response.data.size();
-    co_return response;
+
+    State& gateway;
+    RpcReply reply;
+    TimePoint start_time = gateway.context.runtime.Now();
+  };
+
+  void HandleRead(const ReadRequest& request, RpcReply reply) {
+    auto read = std::make_unique<ClientRead>(*this, request, std::move(reply));
+    if (const VolumeInfo* volume = context.cluster.FindCachedVolume(request.view.volume)) {
+      const Result<VolumeRoute> route = GetRoute(read->reply.peer(), *volume, Access::kRead);
+      if (route.ok() && !route->is_root_squashed) return file_reader.StartRead(route->link->validator, std::move(read));
+    }
+    tasks.Spawn(RouteAndRead(std::move(read)));
+  }
+
+  Task<> RouteAndRead(std::unique_ptr<ClientRead> read) {
+    const ReadRequest& request = read->request();
+    const Result<VolumeRoute> route = co_await Route(read->reply.peer(), request.view.volume, Access::kRead);
+    if (!route.ok()) co_return read->Complete(route.status());
+    if (route->is_root_squashed) {
+      const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
+      const Result<Empty> checked = co_await CheckSquashedRead(*route->link, query);
+      if (!checked.ok()) co_return read->Complete(checked.status());
+    }
+    file_reader.StartRead(route->link->validator, std::move(read));
   }
 
   Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request) {
@@ -220,6 +246,7 @@ struct GatewayServer::State {
   AnswerCache answers;
   FileReader file_reader;
   std::map<GroupId, ShardLink> links;
+  TaskGroup tasks;
 };
 
 GatewayServer::GatewayServer(NodeContext context, GatewayOptions options)
@@ -234,7 +261,7 @@ Task<Status> GatewayServer::Start() {
   server.Register(state_.get(), &State::HandleChooseGateway);
   server.Register(state_.get(), &State::HandleGetGeneration);
   load_meter.RegisterMetered(server, state_.get(), &State::HandleQuery);
-  load_meter.RegisterMetered(server, state_.get(), &State::HandleRead);
+  server.RegisterInline<ReadRequest>(std::bind_front(&State::HandleRead, state_.get()));
   load_meter.RegisterMetered(server, state_.get(), &State::HandleMutate);
   server.Register(state_.get(), &State::HandleRenewSession);
   server.Register(state_.get(), &State::HandleSyncLeases);

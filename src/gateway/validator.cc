@@ -37,6 +37,11 @@ Task<Result<VersionedAnswer>> Validator::Ask(ViewQuery query) {
   return queries_.Submit(std::move(query), cost);
 }
 
+void Validator::Ask(ViewQuery query, absl::AnyInvocable<void(Result<VersionedAnswer>)> callback) {
+  const size_t cost = EstimateAnswerCost(query.query);
+  queries_.Submit(std::move(query), cost, std::move(callback));
+}
+
 Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryRequest request) {
   const ViewQuery& query = request.query;
   const AnswerCache::Entry* entry =

@@ -20,6 +20,8 @@ class Validator {
 
   // An error in routing or at the leader is the outer error; the answer's own error has a version.
   Task<Result<VersionedAnswer>> Ask(ViewQuery query);
+  // The same without a coroutine.
+  void Ask(ViewQuery query, absl::AnyInvocable<void(Result<VersionedAnswer>)> callback);
   // As Ask, but under a lease if the client's claim allows, and with a lease for the client.
   Task<Result<VersionedAnswer>> AnswerClient(AnswerCache& cache, QueryRequest request);
 

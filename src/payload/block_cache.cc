@@ -5,6 +5,30 @@
 #include "payload/block_checksums.h"
 
 namespace rowan {
+namespace {
+
+// A miss is remembered for about as many misses as half of the cache has blocks.
+constexpr size_t kBytesPerRecentMiss = 2 * kChecksumBlockBytes;
+constexpr size_t kMaxRecentMissCount = 1 << 20;
+
+}  // namespace
+
+const BlockCache::Run* BlockCache::Find(const ObjectRange& range) {
+  const auto object = runs_.find(range.object);
+  if (object == runs_.end()) return nullptr;
+  const auto next = std::ranges::upper_bound(object->second, range.offset, {}, &RunReference::end_offset);
+  if (next == object->second.end() || next->offset >= range.offset + range.length) return nullptr;
+  if (next->offset <= range.offset && !next->run->is_pending) Protect(*next->run);
+  return next->run.get();
+}
+
+bool BlockCache::Admit(const ObjectRange& range) {
+  if (size_bytes() + 2 * kMaxRunBytes < capacity_bytes_) return true;
+  recent_misses_.resize(std::clamp<size_t>(capacity_bytes_ / kBytesPerRecentMiss, 1, kMaxRecentMissCount));
+  const uint64_t hash = HashObjectId(range.object) + range.offset / kChecksumBlockBytes;
+  const auto fingerprint = static_cast<uint16_t>(hash >> 48);
+  return std::exchange(recent_misses_[hash % recent_misses_.size()], fingerprint) == fingerprint;
+}
 
 size_t BlockCache::GetCost(const Run& run) { return run.data->size() + sizeof(Run) + 2 * sizeof(ObjectId); }
 
@@ -14,18 +38,14 @@ std::pair<std::shared_ptr<BlockCache::Run>, bool> BlockCache::FindOrReserve(cons
       std::min<uint32_t>(CountBlocks(range.offset + range.length) * kChecksumBlockBytes, begin + kMaxRunBytes);
   auto& runs = runs_[range.object];
   const auto next = std::ranges::upper_bound(runs, range.offset, {}, &RunReference::end_offset);
-  // A run that ends this far on cannot overlap, which saves a cache miss on its header.
-  if (next != runs.end() && next->end_offset < end + kMaxRunBytes) {
-    Run& run = *next->run;
-    if (run.range.offset <= range.offset) {
-      if (!run.is_pending) Protect(run);
-      return {next->run, false};
-    }
-    end = std::min(end, run.range.offset);
+  if (next != runs.end() && next->offset <= range.offset) {
+    if (!next->run->is_pending) Protect(*next->run);
+    return {next->run, false};
   }
+  if (next != runs.end()) end = std::min(end, next->offset);
   auto run = std::make_shared<Run>();
   run->range = {range.object, begin, end - begin};
-  runs.insert(next, {end, run});
+  runs.insert(next, {begin, end, run});
   return {std::move(run), true};
 }
 

@@ -40,6 +40,12 @@ class BlockCache {
 
   explicit BlockCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
+  // The first run that overlaps `range`, or null. It counts as a hit if it has data and contains the first byte.
+  const Run* Find(const ObjectRange& range);
+  // Records a miss of a short read, and returns whether to cache it. A full cache admits only a recently repeated miss:
+  // most blocks are not read again before they would be evicted, and caching one costs as much as fetching it.
+  bool Admit(const ObjectRange& range);
+
   // The run that contains the first byte of `range`, and whether it is new. A new run is pending and covers as much of
   // `range` as it can; the caller must pass it to Complete.
   std::pair<std::shared_ptr<Run>, bool> FindOrReserve(const ObjectRange& range);
@@ -50,6 +56,7 @@ class BlockCache {
 
  private:
   struct RunReference {
+    uint32_t offset;
     uint32_t end_offset;
     std::shared_ptr<Run> run;
   };
@@ -68,6 +75,8 @@ class BlockCache {
 
   size_t capacity_bytes_;
   std::array<Queue, 3> queues_;
+  // Fingerprints of recent misses, by hash.
+  std::vector<uint16_t> recent_misses_;
   // Sorted by offset.
   absl::flat_hash_map<ObjectId, absl::InlinedVector<RunReference, 1>> runs_;
 };

@@ -18,6 +18,42 @@ ObjectRange SkipRun(const ObjectRange& range, const BlockCache::Run& run) {
   return {range.object, offset, GetEndOffset(range) - offset};
 }
 
+struct BlockRange {
+  ObjectId object;
+  uint32_t first_block;
+  uint32_t block_count;
+};
+
+BlockRange GetBlockRange(const ObjectRange& range) {
+  const uint32_t first_block = range.offset / kChecksumBlockBytes;
+  return {range.object, first_block, static_cast<uint32_t>(CountBlocks(GetEndOffset(range)) - first_block)};
+}
+
+BlockRange GetBlockRange(const RunList& adjacent_runs) {
+  const ObjectRange& first = adjacent_runs.front()->range;
+  return GetBlockRange({first.object, first.offset, GetEndOffset(adjacent_runs.back()->range) - first.offset});
+}
+
+Status MakeShortObjectError(const ObjectRange& range) {
+  return MakeError(ErrorCode::kOutOfRange, "object {} ends before offset {}", range.object, GetEndOffset(range));
+}
+
+// The bytes of `range`, without a copy. `blocks` start with the block of its first byte.
+Result<BufferList> SliceBlocks(const Buffer& blocks, const ObjectRange& range) {
+  const size_t begin = range.offset % kChecksumBlockBytes;
+  const size_t end = begin + range.length;
+  if (end > GetDecodedSize(blocks.size())) return MakeShortObjectError(range);
+  BufferList data;
+  for (size_t offset = begin; offset < end; offset = begin + data.size()) {
+    const size_t block_number = offset / kChecksumBlockBytes + 1;
+    data.Append(blocks.Slice(offset + block_number * sizeof(uint64_t),
+                             std::min(end, block_number * kChecksumBlockBytes) - offset));
+  }
+  return data;
+}
+
+Task<> ReadAndCall(Task<Result<BufferList>> read, ReadCallback callback) { callback(co_await read); }
+
 }  // namespace
 
 struct PayloadClient::State {
@@ -40,20 +76,43 @@ struct PayloadClient::State {
       ++(is_new ? miss_count : hit_count);
       range = SkipRun(range, *run);
       if (is_new) new_runs.push_back(run);
-      if (!new_runs.empty() && (!is_new || range.length == 0)) fetches.Spawn(FetchRuns(std::exchange(new_runs, {})));
+      if (!new_runs.empty() && (!is_new || range.length == 0)) FetchRuns(std::exchange(new_runs, {}));
       runs.push_back(std::move(run));
     }
     return runs;
   }
 
   // `runs` are adjacent. The fetch outlives a cancelled reader, because others may wait for it.
-  Task<> FetchRuns(RunList runs) {
-    const ObjectRange first = runs.front()->range;
-    const uint32_t first_block = first.offset / kChecksumBlockBytes;
-    const uint32_t block_count = CountBlocks(GetEndOffset(runs.back()->range)) - first_block;
-    Result<Buffer> blocks;
-    if (local_source) blocks = co_await local_source(first.object, first_block, block_count);
-    if (!blocks.ok()) blocks = co_await reader.ReadBlocks(first.object, first_block, block_count);
+  void FetchRuns(RunList runs) {
+    local_source ? fetches.Spawn(FetchLocalRuns(std::move(runs))) : FetchRemoteRuns(std::move(runs));
+  }
+
+  Task<> FetchLocalRuns(RunList runs) {
+    const auto [object, first_block, block_count] = GetBlockRange(runs);
+    const Result<Buffer> blocks = co_await local_source(object, first_block, block_count);
+    blocks.ok() ? CompleteRuns(runs, blocks) : FetchRemoteRuns(std::move(runs));
+  }
+
+  void FetchRemoteRuns(RunList runs) {
+    const auto [object, first_block, block_count] = GetBlockRange(runs);
+    reader.StartRead(object, first_block, block_count,
+                     [this, runs = std::move(runs)](const Result<Buffer>& blocks) { CompleteRuns(runs, blocks); });
+  }
+
+  // No run overlaps `range`.
+  void FetchShortRange(const ObjectRange& range, ReadCallback callback) {
+    ++miss_count;
+    std::shared_ptr<BlockCache::Run> run = cache.Admit(range) ? cache.FindOrReserve(range).first : nullptr;
+    const auto [object, first_block, block_count] = GetBlockRange(range);
+    reader.StartRead(
+        object, first_block, block_count,
+        [this, range, run = std::move(run), callback = std::move(callback)](Result<Buffer> blocks) mutable {
+          if (run != nullptr) CompleteRuns({run}, blocks);
+          callback(blocks.ok() ? SliceBlocks(*blocks, range) : blocks.status());
+        });
+  }
+
+  void CompleteRuns(const RunList& runs, const Result<Buffer>& blocks) {
     std::string_view remaining = blocks.ok() ? blocks->view() : std::string_view();
     for (const auto& run : runs) {
       const std::string_view run_blocks = remaining.substr(0, GetEncodedSize(run->range.length));
@@ -131,13 +190,24 @@ Task<Result<BufferList>> PayloadClient::ReadRange(ObjectRange range) {
     while (run->is_pending) co_await run->completed.Wait();
     ROWAN_CO_RETURN_IF_ERROR(run->data);
     const ObjectRange rest = SkipRun(range, *run);
-    if (rest.offset - run->range.offset > run->data->size()) {
-      co_return MakeError(ErrorCode::kOutOfRange, "object {} ends before offset {}", range.object, GetEndOffset(range));
-    }
+    if (rest.offset - run->range.offset > run->data->size()) co_return MakeShortObjectError(range);
     result.Append(run->data->Slice(range.offset - run->range.offset, rest.offset - range.offset));
     range = rest;
   }
   co_return result;
+}
+
+void PayloadClient::StartRead(ObjectRange range, ReadCallback callback) {
+  if (range.length > 0 && range.length < BlockCache::kMinStreamedRunBytes && ValidateObjectRange(range).ok()) {
+    const BlockCache::Run* run = state_->cache.Find(range);
+    if (run == nullptr && !state_->local_source) return state_->FetchShortRange(range, std::move(callback));
+    if (run != nullptr && !run->is_pending && run->range.offset <= range.offset &&
+        GetEndOffset(range) - run->range.offset <= run->data->size()) {
+      ++state_->hit_count;
+      return callback(BufferList(run->data->Slice(range.offset - run->range.offset, range.length)));
+    }
+  }
+  state_->fetches.Spawn(ReadAndCall(ReadRange(range), std::move(callback)));
 }
 
 Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {

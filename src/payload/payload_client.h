@@ -55,6 +55,9 @@ class PayloadClient : public RangeReader {
   // Verifies checksums, hedges, and reports bad copies for repair (I9). kNotFound if every store lacks the object, and
   // kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
+  // As ReadRange, for a short range and without a coroutine. `callback` runs at once after a cache hit, and otherwise
+  // under the rules of PendingCall::Complete. Its bytes may be part of a network frame, so it must not keep them.
+  void StartRead(ObjectRange range, ReadCallback callback);
   // For objects that are proven dead (I13). Succeeds once the reachable stores have deleted them; a store that was
   // down finds them in its own sweep.
   Task<Status> DeleteObjects(std::vector<ObjectId> objects);

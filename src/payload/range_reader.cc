@@ -17,6 +17,8 @@ struct Piece {
 };
 
 struct ReadPlan {
+  bool IsOneRange() const { return pieces.size() == 1 && pieces[0].hole_size == 0 && trailing_hole_size == 0; }
+
   absl::InlinedVector<Piece, 1> pieces;
   uint64_t trailing_hole_size = 0;
 };
@@ -64,6 +66,31 @@ void AppendZeros(BufferList& list, uint64_t size) {
   }
 }
 
+BufferList JoinPieces(const ReadPlan& plan) {
+  BufferList result;
+  for (const Piece& piece : plan.pieces) {
+    AppendZeros(result, piece.hole_size);
+    result.Append(piece.data);
+  }
+  AppendZeros(result, plan.trailing_hole_size);
+  return result;
+}
+
+// A read of several pieces through callbacks.
+struct GatheredRead {
+  void CompletePiece(Piece& piece, Result<BufferList> data) {
+    if (!callback) return;
+    if (!data.ok()) return std::exchange(callback, nullptr)(std::move(data));
+    piece.data = *std::move(data);
+    if (++completed_count == plan.pieces.size()) callback(JoinPieces(plan));
+  }
+
+  ReadPlan plan;
+  // Empty after a failure.
+  ReadCallback callback;
+  size_t completed_count = 0;
+};
+
 Task<> ReadPieces(RangeReader& reader, std::span<Piece> pieces, ReadProgress& progress) {
   while (progress.status.ok() && progress.next_index < pieces.size()) {
     Piece& piece = pieces[progress.next_index++];
@@ -88,23 +115,25 @@ Task<Result<BufferList>> ExecutePlan(RangeReader& reader, ReadPlan plan) {
     co_await progress.finished.Wait();
     ROWAN_CO_RETURN_IF_ERROR(progress.status);
   }
-  BufferList result;
-  for (const Piece& piece : plan.pieces) {
-    AppendZeros(result, piece.hole_size);
-    result.Append(piece.data);
-  }
-  AppendZeros(result, plan.trailing_hole_size);
-  co_return result;
+  co_return JoinPieces(plan);
 }
 
 }  // namespace
 
 Task<Result<BufferList>> ReadFileRange(RangeReader& reader, const ExtentMap& map, ByteRange range) {
   ReadPlan plan = PlanRead(map, range);
-  if (plan.pieces.size() == 1 && plan.pieces[0].hole_size == 0 && plan.trailing_hole_size == 0) {
-    return reader.ReadRange(plan.pieces[0].source);
+  return plan.IsOneRange() ? reader.ReadRange(plan.pieces[0].source) : ExecutePlan(reader, std::move(plan));
+}
+
+void StartFileRangeRead(absl::FunctionRef<void(ObjectRange, ReadCallback)> start_read, const ExtentMap& map,
+                        ByteRange range, ReadCallback callback) {
+  ReadPlan plan = PlanRead(map, range);
+  if (plan.IsOneRange()) return start_read(plan.pieces[0].source, std::move(callback));
+  if (plan.pieces.empty()) return callback(JoinPieces(plan));
+  const auto read = std::make_shared<GatheredRead>(std::move(plan), std::move(callback));
+  for (Piece& piece : read->plan.pieces) {
+    start_read(piece.source, [read, &piece](Result<BufferList> data) { read->CompletePiece(piece, std::move(data)); });
   }
-  return ExecutePlan(reader, std::move(plan));
 }
 
 }  // namespace rowan

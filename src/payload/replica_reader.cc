@@ -22,12 +22,39 @@ struct ReplicaReader::Attempt {
   WaitQueue copy_completed;
 };
 
+struct ReplicaReader::Read final : PendingCall, internal::ListHook {
+  void Complete(Result<Buffer> response) override {
+    Result<Buffer> blocks = response.ok() ? Decode<ReadBlocksRequest::Response>(*response) : std::move(response);
+    if (is_linked() && blocks.ok() && VerifyBlocks(request.object, request.first_block, blocks->view()).ok()) {
+      const std::unique_ptr<Read> owner(this);
+      return callback(std::move(blocks));
+    }
+    if (is_linked()) reader->Escalate(*this);
+    if (first_result) first_result->Set(std::move(blocks));
+  }
+
+  ReadBlocksRequest request;
+  Callback callback;
+  ReplicaReader* reader = nullptr;
+  TimePoint start_time;
+  // Those of the epoch in `request`, in the order in which they are asked.
+  StoreList stores;
+  // Present after the escalation.
+  std::optional<Future<Result<Buffer>>> first_result;
+};
+
 ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health)
     : context_(context),
       options_(options),
       health_(health),
       hedge_budget_(kMaxHedgeBudget),
-      hedge_count_(context.runtime.metrics().GetValue("payload_hedged_reads_total")) {}
+      hedge_count_(context.runtime.metrics().GetValue("payload_hedged_reads_total")) {
+  tasks_.Spawn(WatchDirectReads());
+}
+
+ReplicaReader::~ReplicaReader() {
+  while (!direct_reads_.empty()) delete static_cast<Read*>(&direct_reads_.front());
+}
 
 StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId& object) {
   StoreList holders = ListHolders(group);
@@ -47,14 +74,66 @@ StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId
   return ordered;
 }
 
+void ReplicaReader::StartRead(const ObjectId& object, uint32_t first_block, uint32_t block_count, Callback callback) {
+  Read& read = *new Read();
+  read.request = {object, Epoch(), first_block, block_count};
+  read.callback = std::move(callback);
+  read.reader = this;
+  read.start_time = context_.runtime.Now();
+  direct_reads_.push_back(read);
+  direct_read_started_.NotifyAll();
+  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead, kMaxHedgeBudget);
+
+  const Topology& topology = context_.cluster.topology();
+  const PlacementGroup* group = FindPlacementGroup(topology, object.placement_group);
+  if (group != nullptr) read.stores = OrderStores(*group, object);
+  if (read.stores.empty()) return Escalate(read);
+  read.request.epoch = group->epoch;
+  Status status = context_.rpc_client.StartCall(FindStore(topology, read.stores.front())->address, read.request,
+                                                options_.timeout, options_.silence_timeout, read);
+  if (!status.ok()) read.Complete(std::move(status));
+}
+
 Task<Result<Buffer>> ReplicaReader::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  const TimePoint deadline = context_.runtime.Now() + options_.timeout;
-  for (Epoch tried_epoch;;) {
+  const Future<Result<Buffer>> result;
+  StartRead(object, first_block, block_count, [result](Result<Buffer> blocks) { result.Set(std::move(blocks)); });
+  co_return co_await result.Take();
+}
+
+Task<> ReplicaReader::WatchDirectReads() {
+  while (true) {
+    while (direct_reads_.empty()) co_await direct_read_started_.Wait();
+    Read& oldest = static_cast<Read&>(direct_reads_.front());
+    const Duration remaining = oldest.start_time + options_.min_hedge_delay - context_.runtime.Now();
+    if (remaining > Duration::zero()) {
+      co_await context_.runtime.Sleep(remaining);
+    } else {
+      Escalate(oldest);
+    }
+  }
+}
+
+void ReplicaReader::Escalate(Read& read) {
+  read.unlink();
+  read.first_result.emplace();
+  tasks_.Spawn(FinishRead(std::unique_ptr<Read>(&read)));
+}
+
+Task<> ReplicaReader::FinishRead(std::unique_ptr<Read> read) { read->callback(co_await ReadInAnyEpoch(*read)); }
+
+Task<Result<Buffer>> ReplicaReader::ReadInAnyEpoch(Read& read) {
+  const ObjectId& object = read.request.object;
+  const TimePoint deadline = read.start_time + options_.timeout;
+  if (!read.stores.empty()) {
+    Result<Buffer> blocks = co_await ReadInEpoch(read, /*has_first_call=*/true);
+    if (blocks.code() != ErrorCode::kStaleEpoch) co_return blocks;
+  }
+  while (true) {
     const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement_group);
-    if (group != nullptr && group->epoch != tried_epoch) {
-      tried_epoch = group->epoch;
-      Result<Buffer> blocks =
-          co_await ReadInEpoch({object, group->epoch, first_block, block_count}, OrderStores(*group, object), deadline);
+    if (group != nullptr && group->epoch != read.request.epoch) {
+      read.request.epoch = group->epoch;
+      read.stores = OrderStores(*group, object);
+      Result<Buffer> blocks = co_await ReadInEpoch(read, /*has_first_call=*/false);
       if (blocks.code() != ErrorCode::kStaleEpoch) co_return blocks;
       continue;
     }
@@ -66,15 +145,18 @@ Task<Result<Buffer>> ReplicaReader::ReadBlocks(ObjectId object, uint32_t first_b
   }
 }
 
-Task<Result<Buffer>> ReplicaReader::ReadInEpoch(ReadBlocksRequest request, StoreList stores, TimePoint deadline) {
-  Attempt attempt{request, deadline};
-  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead, kMaxHedgeBudget);
+Task<Result<Buffer>> ReplicaReader::ReadInEpoch(Read& read, bool has_first_call) {
+  const ReadBlocksRequest& request = read.request;
+  const StoreList& stores = read.stores;
+  Attempt attempt{request, read.start_time + options_.timeout};
   TaskGroup copies;
   for (size_t index = 0; index < stores.size() && !attempt.result.ok(); ++index) {
+    const bool is_asked = index == 0 && has_first_call && read.first_result;
     ++attempt.pending_count;
-    copies.Spawn(ReadCopy(attempt, stores[index]));
+    copies.Spawn(
+        ReadCopy(attempt, stores[index], is_asked ? read.first_result->Take() : CallStore(attempt, stores[index])));
     if (index + 1 == stores.size()) break;
-    co_await WaitForCopyOrHedge(attempt, stores[index]);
+    co_await WaitForCopyOrHedge(attempt, stores[index], is_asked ? read.start_time : context_.runtime.Now());
   }
   while (!attempt.result.ok() && attempt.pending_count > 0) co_await attempt.copy_completed.Wait();
 
@@ -87,12 +169,10 @@ Task<Result<Buffer>> ReplicaReader::ReadInEpoch(ReadBlocksRequest request, Store
                       attempt.result.status());
 }
 
-Task<> ReplicaReader::WaitForCopyOrHedge(Attempt& attempt, NodeId store) {
+Task<> ReplicaReader::WaitForCopyOrHedge(Attempt& attempt, NodeId store, TimePoint start_time) {
   Runtime& runtime = context_.runtime;
-  const TimePoint start_time = runtime.Now();
   const size_t pending_count = attempt.pending_count;
-  while (true) {
-    const TimePoint wait_time = runtime.Now();
+  for (TimePoint wait_time = start_time;; wait_time = runtime.Now()) {
     co_await WaitUntil(runtime, attempt.copy_completed, wait_time + options_.min_hedge_delay);
     if (attempt.pending_count < pending_count) co_return;
     co_await runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
@@ -118,12 +198,15 @@ bool ReplicaReader::IsSilentSince(NodeId store, TimePoint time) const {
   return node == nullptr || context_.rpc_client.GetLastReceiveTime(node->address) < time;
 }
 
-Task<> ReplicaReader::ReadCopy(Attempt& attempt, NodeId store) {
-  Result<Buffer> blocks;
-  if (const NodeInfo* node = FindStore(context_.cluster.topology(), store)) {
-    blocks = co_await context_.rpc_client.Call(node->address, attempt.request,
-                                               attempt.deadline - context_.runtime.Now(), options_.silence_timeout);
-  }
+Task<Result<Buffer>> ReplicaReader::CallStore(const Attempt& attempt, NodeId store) {
+  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+  if (node == nullptr) co_return MakeError(ErrorCode::kUnavailable, "store {} has been removed", store);
+  co_return co_await context_.rpc_client.Call(node->address, attempt.request, attempt.deadline - context_.runtime.Now(),
+                                              options_.silence_timeout);
+}
+
+Task<> ReplicaReader::ReadCopy(Attempt& attempt, NodeId store, Task<Result<Buffer>> call) {
+  Result<Buffer> blocks = co_await call;
   if (blocks.ok()) {
     const Status verified = VerifyBlocks(attempt.request.object, attempt.request.first_block, blocks->view());
     if (!verified.ok()) blocks = verified;

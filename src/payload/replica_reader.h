@@ -1,6 +1,9 @@
 // Reads verified blocks from any store that has them. It asks one store, and the next when that one fails, is silent
-// for min_hedge_delay, or takes max_hedge_delay.
+// for min_hedge_delay, or takes max_hedge_delay. Until then a read is direct: one small object, without a task or a
+// timer.
 #pragma once
+
+#include <absl/functional/any_invocable.h>
 
 #include "payload/placement.h"
 #include "payload/store_health.h"
@@ -10,20 +13,33 @@ namespace rowan {
 
 class ReplicaReader {
  public:
-  ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health);
+  using Callback = absl::AnyInvocable<void(Result<Buffer>)>;
 
-  // Blocks with their checksums; fewer than `block_count` at the end of the object. Errors: kNotFound, kOutOfRange,
-  // kUnavailable.
+  ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health);
+  ~ReplicaReader();
+
+  // Reads blocks with their checksums; fewer than `block_count` at the end of the object. Errors: kNotFound,
+  // kOutOfRange, kUnavailable. `callback` runs later, under the rules of PendingCall::Complete.
+  void StartRead(const ObjectId& object, uint32_t first_block, uint32_t block_count, Callback callback);
+  // The same as a task. The read continues if the task is cancelled.
   Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
 
  private:
   struct Attempt;
+  struct Read;
 
   StoreList OrderStores(const PlacementGroup& group, const ObjectId& object);
-  Task<Result<Buffer>> ReadInEpoch(ReadBlocksRequest request, StoreList stores, TimePoint deadline);
-  Task<> ReadCopy(Attempt& attempt, NodeId store);
+  Task<> WatchDirectReads();
+  // Continues in a task a read whose first store is slow or has failed.
+  void Escalate(Read& read);
+  Task<> FinishRead(std::unique_ptr<Read> read);
+  Task<Result<Buffer>> ReadInAnyEpoch(Read& read);
+  // `has_first_call` says that the first of the read's stores has been asked already.
+  Task<Result<Buffer>> ReadInEpoch(Read& read, bool has_first_call);
+  Task<Result<Buffer>> CallStore(const Attempt& attempt, NodeId store);
+  Task<> ReadCopy(Attempt& attempt, NodeId store, Task<Result<Buffer>> call);
   // Returns when a copy has completed, or when the next store should be asked too.
-  Task<> WaitForCopyOrHedge(Attempt& attempt, NodeId store);
+  Task<> WaitForCopyOrHedge(Attempt& attempt, NodeId store, TimePoint start_time);
   bool IsSilentSince(NodeId store, TimePoint time) const;
 
   NodeContext context_;
@@ -31,6 +47,10 @@ class ReplicaReader {
   StoreHealth& health_;
   double hedge_budget_;
   uint64_t& hedge_count_;
+  // Owns the reads that have not been escalated, oldest first.
+  internal::IntrusiveList<internal::ListHook> direct_reads_;
+  WaitQueue direct_read_started_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rowan

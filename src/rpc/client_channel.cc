@@ -11,6 +11,9 @@ namespace {
 // What a queue entry counts for besides its body, so that empty messages are bounded too.
 constexpr size_t kQueueEntryBytes = 256;
 constexpr size_t kMaxRetainedQueueCapacity = 1024;
+// Finding the expired calls scans all calls. With many, a timeout may be this much late, which bounds the scans' cost.
+constexpr size_t kCallsPerScanDelay = 256;
+constexpr Duration kScanDelay = 1ms;
 constexpr Duration kSilenceCheckInterval = 20ms;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
 
@@ -20,6 +23,10 @@ Result<Buffer> ConvertToResult(Frame response) {
 }
 
 }  // namespace
+
+PendingCall::~PendingCall() {
+  if (channel_ != nullptr) channel_->RemoveCall(*this);
+}
 
 ClientChannel::ClientChannel(Runtime& runtime, const RpcClientOptions& options, Address address)
     : runtime_(runtime), options_(options), address_(std::move(address)) {
@@ -32,26 +39,20 @@ ClientChannel::~ClientChannel() {
   FailSentCalls(error);
 }
 
-Task<Result<Buffer>> ClientChannel::Call(uint16_t method_id, BufferList request, Duration timeout,
-                                         Duration silence_timeout) {
+Status ClientChannel::StartCall(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout,
+                                PendingCall& call) {
   const TimePoint now = runtime_.Now();
-  if (Status status = CheckAdmission(request.size(), now); !status.ok()) {
-    co_await runtime_.Yield();  // A caller that retries at once must not block the event loop.
-    co_return std::move(status);
-  }
-  PendingCall call;
-  call.channel = this;
-  call.id = ++last_call_id_;
-  call.start_time = now;
-  call.silence_timeout = silence_timeout;
-  call.deadline = now + std::min(timeout, TimePoint::max() - now);
-  call.queue_index = queue_.size();
-  calls_by_id_.emplace(call.id, &call);
-  calls_by_deadline_.insert(calls_by_deadline_.end(), call);
-  ArmDeadlineTimer(call.deadline);
-  Enqueue({{.type = FrameType::kRequest, .method_id = method_id, .call_id = call.id}, std::move(request), &call});
-  co_await call.completed.Wait();
-  co_return std::move(call.result);
+  ROWAN_RETURN_IF_ERROR(CheckAdmission(request.size(), now));
+  call.channel_ = this;
+  call.id_ = ++last_call_id_;
+  call.start_time_ = now;
+  call.silence_timeout_ = silence_timeout;
+  call.deadline_ = now + std::min(timeout, TimePoint::max() - now);
+  call.queue_index_ = queue_.size();
+  calls_by_id_.emplace(call.id_, &call);
+  ArmDeadlineTimer(call.deadline_);
+  Enqueue({{.type = FrameType::kRequest, .method_id = method_id, .call_id = call.id_}, std::move(request), &call});
+  return {};
 }
 
 void ClientChannel::Send(uint16_t method_id, BufferList message) {
@@ -77,10 +78,10 @@ void ClientChannel::Enqueue(QueuedFrame frame) {
 }
 
 void ClientChannel::RemoveCall(PendingCall& call) {
-  calls_by_id_.erase(call.id);
-  calls_by_deadline_.erase(calls_by_deadline_.iterator_to(call));
-  if (!call.queue_index) return;
-  QueuedFrame& frame = queue_[*call.queue_index];
+  calls_by_id_.erase(call.id_);
+  call.channel_ = nullptr;
+  if (!call.queue_index_) return;
+  QueuedFrame& frame = queue_[*call.queue_index_];
   queued_bytes_ -= frame.body.size();
   frame.body = {};
   frame.call = nullptr;
@@ -88,15 +89,22 @@ void ClientChannel::RemoveCall(PendingCall& call) {
 
 void ClientChannel::CompleteCall(PendingCall& call, Result<Buffer> result) {
   RemoveCall(call);
-  call.result = std::move(result);
-  call.completed.NotifyAll();
+  call.Complete(std::move(result));
+}
+
+std::vector<PendingCall*> ClientChannel::ListCalls(absl::FunctionRef<bool(const PendingCall&)> predicate) const {
+  std::vector<PendingCall*> calls;
+  for (const auto& [id, call] : calls_by_id_) {
+    if (predicate(*call)) calls.push_back(call);
+  }
+  std::ranges::sort(calls, {}, &PendingCall::id_);
+  return calls;
 }
 
 void ClientChannel::FailSentCalls(const Status& cause) {
   const Status error = MakeError(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, cause);
-  for (auto next = calls_by_deadline_.begin(); next != calls_by_deadline_.end();) {
-    PendingCall& call = *next++;
-    if (!call.queue_index) CompleteCall(call, error);
+  for (PendingCall* sent : ListCalls([](const PendingCall& call) { return !call.queue_index_; })) {
+    CompleteCall(*sent, error);
   }
 }
 
@@ -118,17 +126,22 @@ void ClientChannel::ArmDeadlineTimer(TimePoint deadline) {
 void ClientChannel::ExpireCalls() {
   deadline_timer_expiry_ = TimePoint::max();
   const TimePoint now = runtime_.Now();
-  while (!calls_by_deadline_.empty()) {
-    PendingCall& call = *calls_by_deadline_.begin();
-    if (call.deadline > now) return ArmDeadlineTimer(call.deadline);
-    if (!call.queue_index && last_receive_time_ <= call.start_time) RequestPing();
-    ExpireCall(call, "response", call.deadline - call.start_time);
+  const Duration min_delay = calls_by_id_.size() / kCallsPerScanDelay * kScanDelay;
+  TimePoint next_deadline = TimePoint::max();
+  const auto is_expired = [&](const PendingCall& call) {
+    if (call.deadline_ > now) next_deadline = std::min(next_deadline, call.deadline_);
+    return call.deadline_ <= now;
+  };
+  for (PendingCall* call : ListCalls(is_expired)) {
+    if (!call->queue_index_ && last_receive_time_ <= call->start_time_) RequestPing();
+    ExpireCall(*call, "response", call->deadline_ - call->start_time_);
   }
+  ArmDeadlineTimer(std::max(next_deadline, now + min_delay));
 }
 
 void ClientChannel::ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout) {
   ++runtime_.metrics().GetValue("rpc_timeouts_total");
-  CompleteCall(call, MakeError(call.queue_index ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
+  CompleteCall(call, MakeError(call.queue_index_ ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
                                "no {} from {} within {:g} s", awaited, address_, ConvertToSeconds(timeout)));
 }
 
@@ -185,7 +198,7 @@ Task<Status> ClientChannel::WriteFrames(FrameStream& stream) {
     co_await runtime_.Yield();
     if (std::exchange(should_send_ping_, false)) stream.QueueFrame({.type = FrameType::kPing});
     for (const QueuedFrame& frame : queue_) {
-      if (frame.call != nullptr) frame.call->queue_index.reset();
+      if (frame.call != nullptr) frame.call->queue_index_.reset();
       if (frame.call != nullptr || frame.header.type == FrameType::kMessage)
         stream.QueueFrame(frame.header, frame.body);
     }
@@ -245,8 +258,8 @@ Task<Status> ClientChannel::MonitorLiveness() {
 // replaced.
 bool ClientChannel::IsPingUrgent() const {
   return calls_by_id_.empty() || runtime_.Now() - last_receive_time_ >= kMaxUnwatchedSilence ||
-         std::ranges::any_of(calls_by_deadline_,
-                             [](const PendingCall& call) { return call.silence_timeout != Duration::max(); });
+         std::ranges::any_of(calls_by_id_,
+                             [](const auto& entry) { return entry.second->silence_timeout_ != Duration::max(); });
 }
 
 // Counts intervals instead of reading the clock, so that a stall of this process is not taken for the server's.
@@ -257,11 +270,10 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
     if (last_receive_time_ != receive_time) co_return true;
     silence += kSilenceCheckInterval;
     const TimePoint now = runtime_.Now();
-    for (auto next = calls_by_deadline_.begin(); next != calls_by_deadline_.end();) {
-      PendingCall& call = *next++;
-      if (std::min(silence, now - call.start_time) >= call.silence_timeout)
-        ExpireCall(call, "data", call.silence_timeout);
-    }
+    const auto is_expired = [&](const PendingCall& call) {
+      return std::min(silence, now - call.start_time_) >= call.silence_timeout_;
+    };
+    for (PendingCall* call : ListCalls(is_expired)) ExpireCall(*call, "data", call->silence_timeout_);
   }
   co_return false;
 }

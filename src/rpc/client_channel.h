@@ -5,12 +5,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <boost/intrusive/set.hpp>
 #include <optional>
 #include <vector>
 
 #include "rpc/frame_stream.h"
+#include "rpc/pending_call.h"
 #include "rpc/rpc_options.h"
 
 namespace rowan {
@@ -20,29 +21,14 @@ class ClientChannel {
   ClientChannel(Runtime& runtime, const RpcClientOptions& options, Address address);
   ~ClientChannel();
 
-  Task<Result<Buffer>> Call(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout);
+  // After an error, the call has not started.
+  Status StartCall(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout,
+                   PendingCall& call);
+  void RemoveCall(PendingCall& call);
   void Send(uint16_t method_id, BufferList message);
   TimePoint last_receive_time() const { return last_receive_time_; }
 
  private:
-  // Lives in the frame of Call, and unregisters itself if that is cancelled.
-  struct PendingCall : boost::intrusive::set_base_hook<> {
-    ~PendingCall() {
-      if (is_linked()) channel->RemoveCall(*this);
-    }
-    bool operator<(const PendingCall& other) const { return deadline < other.deadline; }
-
-    ClientChannel* channel = nullptr;
-    uint64_t id = 0;
-    TimePoint start_time;
-    TimePoint deadline;
-    Duration silence_timeout{};
-    // Absent once the request has been sent.
-    std::optional<size_t> queue_index;
-    Result<Buffer> result;
-    WaitQueue completed;
-  };
-
   struct QueuedFrame {
     FrameHeader header;
     BufferList body;
@@ -52,7 +38,8 @@ class ClientChannel {
 
   Status CheckAdmission(size_t size, TimePoint now) const;
   void Enqueue(QueuedFrame frame);
-  void RemoveCall(PendingCall& call);
+  // In the order of their starts, which does not depend on the hash table.
+  std::vector<PendingCall*> ListCalls(absl::FunctionRef<bool(const PendingCall&)> predicate) const;
   void CompleteCall(PendingCall& call, Result<Buffer> result);
   void FailSentCalls(const Status& cause);
   void FailQueuedCalls(const Status& error);
@@ -77,7 +64,6 @@ class ClientChannel {
 
   uint64_t last_call_id_ = 0;
   absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;
-  boost::intrusive::multiset<PendingCall> calls_by_deadline_;
   std::optional<Timer> deadline_timer_;
   TimePoint deadline_timer_expiry_ = TimePoint::max();
 

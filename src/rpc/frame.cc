@@ -39,6 +39,8 @@ void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body) {
 }
 
 std::span<char> FrameParser::PrepareRead() {
+  // The start of the chunk is likely to be in the CPU's cache.
+  if (begin_ == end_ && !chunk_.IsShared()) begin_ = end_ = 0;
   const size_t unparsed_size = end_ - begin_;
   const size_t usual_size = std::clamp(kReadsPerChunk * typical_read_size_, kMinChunkBytes, kMaxChunkBytes);
   const size_t frame_size = std::min(frame_size_, std::max(kMaxUnreceivedBytes, kGrowthFactor * unparsed_size));

@@ -39,8 +39,7 @@ void FrameStream::QueueFrame(const FrameHeader& header, const BufferList& body) 
 Task<Status> FrameStream::Flush() {
   ++writes_;
   bytes_sent_ += queued_frames_.size();
-  // A new encoder, so that an idle connection does not keep the memory of its largest batch.
-  return connection_->Write(std::exchange(queued_frames_, {}).TakeBuffers());
+  return connection_->Write(queued_frames_.TakeBuffers());
 }
 
 Task<Status> FrameStream::Receive() {
@@ -49,6 +48,7 @@ Task<Status> FrameStream::Receive() {
     bytes_since_yield_ = 0;
     co_await runtime_.Yield();
   }
+  co_await connection_->WaitForInput();
   ROWAN_CO_ASSIGN_OR_RETURN(const size_t size, co_await connection_->Read(parser_.PrepareRead()));
   parser_.CommitRead(size);
   bytes_since_yield_ += size;

@@ -7,10 +7,15 @@
 #include "rpc/client_channel.h"
 
 namespace rowan {
+namespace {
+
+Result<Buffer> KeepEncoded(const Buffer& response) { return response; }
+
+}  // namespace
 
 struct RpcClient::State {
   // Counts one call of `method`, and returns the channel for it.
-  ClientChannel& PrepareCall(const Address& address, const Method& method) {
+  ClientChannel& GetChannel(const Address& address, const Method& method) {
     uint64_t*& call_count = call_counts[method.id];
     if (call_count == nullptr) {
       call_count = &runtime.metrics().GetValue(fmt::format("rpc_calls_total{{method=\"{}\"}}", method.name));
@@ -35,11 +40,20 @@ RpcClient::~RpcClient() = default;
 
 Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, Method method, BufferList request, Duration timeout,
                                             Duration silence_timeout) {
-  return state_->PrepareCall(address, method).Call(method.id, std::move(request), timeout, silence_timeout);
+  return AwaitResponse<Buffer, KeepEncoded>(PrepareCall(address, method, std::move(request), timeout, silence_timeout));
+}
+
+RpcClient::PreparedCall RpcClient::PrepareCall(const Address& address, Method method, BufferList request,
+                                               Duration timeout, Duration silence_timeout) {
+  return {state_->GetChannel(address, method), method.id, std::move(request), timeout, silence_timeout};
+}
+
+Status RpcClient::PreparedCall::Start(PendingCall& call) {
+  return channel.StartCall(method_id, std::move(request), timeout, silence_timeout, call);
 }
 
 void RpcClient::SendEncoded(const Address& address, Method method, BufferList message) {
-  state_->PrepareCall(address, method).Send(method.id, std::move(message));
+  state_->GetChannel(address, method).Send(method.id, std::move(message));
 }
 
 TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {

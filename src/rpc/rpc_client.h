@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "rpc/method.h"
+#include "rpc/pending_call.h"
 #include "rpc/rpc_options.h"
 #include "runtime/runtime.h"
 
@@ -25,8 +26,15 @@ class RpcClient {
   template <typename Request>
   Task<Result<typename Request::Response>> Call(const Address& address, const Request& request, Duration timeout,
                                                 Duration silence_timeout = Duration::max()) {
-    return DecodeResponse<typename Request::Response>(
-        CallEncoded(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout));
+    return AwaitResponse<typename Request::Response, Decode<typename Request::Response>>(
+        PrepareCall(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout));
+  }
+
+  // As Call, without a coroutine: `call` receives the encoded response. After an error it has not started.
+  template <typename Request>
+  Status StartCall(const Address& address, const Request& request, Duration timeout, Duration silence_timeout,
+                   PendingCall& call) {
+    return PrepareCall(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout).Start(call);
   }
 
   // One-way and best effort: the message is dropped if the connection fails or its queue is full.
@@ -53,6 +61,48 @@ class RpcClient {
 
  private:
   struct State;
+
+  struct PreparedCall {
+    Status Start(PendingCall& call);
+
+    ClientChannel& channel;
+    uint16_t method_id;
+    BufferList request;
+    Duration timeout;
+    Duration silence_timeout;
+  };
+
+  class AwaitedCall final : public PendingCall, public std::suspend_always {
+   public:
+    void await_suspend(std::coroutine_handle<> handle) { waiter_.handle = handle; }
+
+    Result<Buffer> result;
+
+   private:
+    void Complete(Result<Buffer> call_result) override {
+      result = std::move(call_result);
+      waiter_.Schedule();
+    }
+
+    Waiter waiter_;
+  };
+
+  PreparedCall PrepareCall(const Address& address, Method method, BufferList request, Duration timeout,
+                           Duration silence_timeout);
+
+  template <typename Response, Result<Response> (*kDecode)(const Buffer&)>
+  Task<Result<Response>> AwaitResponse(PreparedCall prepared) {
+    AwaitedCall call;
+    if (Status status = prepared.Start(call); status.ok()) {
+      co_await call;
+    } else {
+      call.result = std::move(status);
+      co_await runtime().Yield();  // A caller that retries at once must not block the event loop.
+    }
+    if (!call.result.ok()) co_return call.result.status();
+    co_return kDecode(*call.result);
+  }
+
   std::unique_ptr<State> state_;
 };
 

@@ -25,6 +25,7 @@ struct RpcServer::State {
   Task<> ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit);
   Task<Status> RunEvictableHandshake(Connection& connection, Semaphore::Permit permit);
   Task<Status> RunHandshake(Connection& connection);
+  ServerContext::RegisteredMethod& AddMethod(Method method);
   bool IsRejected(const PeerIdentity& peer) const { return rejection_predicate && rejection_predicate(peer); }
 
   ServerContext context;
@@ -99,6 +100,15 @@ Task<Status> RpcServer::State::RunHandshake(Connection& connection) {
   co_return ValidatePreamble(preamble);
 }
 
+ServerContext::RegisteredMethod& RpcServer::State::AddMethod(Method method) {
+  const auto get_counter = [&](std::string_view name) {
+    return &context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
+  };
+  ServerContext::RegisteredMethod& registered = context.methods[method.id];
+  ROWAN_CHECK(registered.request_count == nullptr || registered.method.name == method.name);
+  return registered = {method, nullptr, nullptr, get_counter("rpc_requests_total"), get_counter("rpc_errors_total")};
+}
+
 RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options) : state_(new State{{runtime, options}}) {}
 
 RpcServer::~RpcServer() = default;
@@ -119,12 +129,11 @@ void RpcServer::SetRejectionPredicate(std::function<bool(const PeerIdentity&)> p
 }
 
 void RpcServer::RegisterEncoded(Method method, EncodedHandler handler) {
-  const auto get_counter = [&](std::string_view name) {
-    return &state_->context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
-  };
-  ServerContext::RegisteredMethod& registered = state_->context.methods[method.id];
-  ROWAN_CHECK(!registered.handler || registered.method.name == method.name);
-  registered = {method, std::move(handler), get_counter("rpc_requests_total"), get_counter("rpc_errors_total")};
+  state_->AddMethod(method).handler = std::move(handler);
+}
+
+void RpcServer::RegisterInlineEncoded(Method method, InlineHandler handler) {
+  state_->AddMethod(method).inline_handler = std::move(handler);
 }
 
 }  // namespace rowan

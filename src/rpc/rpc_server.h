@@ -10,6 +10,7 @@
 
 #include "rpc/method.h"
 #include "rpc/rpc_options.h"
+#include "rpc/rpc_reply.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
@@ -18,6 +19,7 @@ class RpcServer {
  public:
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
+  using InlineHandler = std::function<void(const Buffer& request, RpcReply reply)>;
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
   ~RpcServer();
@@ -43,10 +45,22 @@ class RpcServer {
     Register<Request>(std::bind_front(handler, service));
   }
 
+  // For the most frequent requests, which cannot afford coroutine frames (journal/read-path.md). `handler` is callable
+  // as void(Request, RpcReply). It runs when the request is parsed, so before the other handlers of earlier requests.
+  template <typename Request, typename Handler>
+  void RegisterInline(Handler handler) {
+    RegisterInlineEncoded(Request::kMethod, [handler = std::move(handler)](const Buffer& encoded, RpcReply reply) {
+      Result<Request> request = Decode<Request>(encoded);
+      request.ok() ? handler(*std::move(request), std::move(reply)) : reply.SendEncoded(request.status());
+    });
+  }
+
   // A one-way message arrives as a request whose result is discarded.
   void RegisterEncoded(Method method, EncodedHandler handler);
 
  private:
+  void RegisterInlineEncoded(Method method, InlineHandler handler);
+
   template <typename Request, typename Handler>
   static Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) {
     ROWAN_CO_ASSIGN_OR_RETURN(Request request, Decode<Request>(encoded));

@@ -9,15 +9,28 @@ constexpr int kChecksPerTimeout = 4;
 
 }  // namespace
 
+RpcReply::~RpcReply() {
+  if (target_ != nullptr) SendEncoded(MakeError(ErrorCode::kOutcomeUnknown, "the server has abandoned the request"));
+}
+
+void RpcReply::SendEncoded(const Result<BufferList>& response) {
+  ServerSession* const session = std::exchange(target_, nullptr)->session;
+  if (session == nullptr) return;
+  if (!response.ok()) ++*error_count_;
+  session->FinishRequest(request_, response);
+}
+
 ServerSession::ServerSession(ServerContext& context, std::unique_ptr<Connection> connection)
     : context_(context),
-      peer_(connection->peer()),
+      target_(std::make_shared<RpcReply::Target>(connection->peer(), this)),
       stream_(std::in_place, context.runtime, std::move(connection)),
-      shared_request_bytes_(peer_.role == Role::kClient ? context.client_request_bytes : context.server_request_bytes) {
+      shared_request_bytes_(peer().role == Role::kClient ? context.client_request_bytes
+                                                         : context.server_request_bytes) {
   ++context_.runtime.metrics().GetValue("rpc_server_connections");
 }
 
 ServerSession::~ServerSession() {
+  target_->session = nullptr;
   shared_request_bytes_ -= request_bytes_;
   --context_.runtime.metrics().GetValue("rpc_server_connections");
 }
@@ -28,9 +41,9 @@ Task<> ServerSession::Run() {
   stream_.reset();
   if (failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kTooLarge) {
     ++context_.runtime.metrics().GetValue("rpc_malformed_frames_total");
-    LogWarning("closed the connection from {:?}: {}", peer_.name, failure);
+    LogWarning("closed the connection from {:?}: {}", peer().name, failure);
   }
-  co_await handlers_.Join();
+  while (request_count_ > 0) co_await handler_completed_.Wait();
 }
 
 Task<Status> ServerSession::ReadFrames() {
@@ -102,7 +115,7 @@ void ServerSession::StartRequest(Frame request) {
     ++context_.runtime.metrics().GetValue("rpc_requests_shed_total");
     return QueueResponse(header,
                          MakeError(ErrorCode::kUnavailable, "server is overloaded: {} requests of {:?} are in progress",
-                                   handlers_.size(), peer_.name));
+                                   request_count_, peer().name));
   }
   const auto found = context_.methods.find(header.method_id);
   if (found == context_.methods.end()) {
@@ -110,23 +123,29 @@ void ServerSession::StartRequest(Frame request) {
   }
   const ServerContext::RegisteredMethod& method = found->second;
   ++*method.request_count;
-  if (peer_.role < method.method.required_role) {
+  if (peer().role < method.method.required_role) {
     ++*method.error_count;
     return QueueResponse(header, MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}",
-                                           peer_.name, method.method.name));
+                                           peer().name, method.method.name));
   }
-  const size_t cost = context_.options.request_overhead_bytes + request.body.size();
-  request_bytes_ += cost;
-  shared_request_bytes_ += cost;
-  handlers_.Spawn(RunHandler(method, std::move(request), cost));
+  ++request_count_;
+  request_bytes_ += GetCost(header);
+  shared_request_bytes_ += GetCost(header);
+  if (method.inline_handler) return method.inline_handler(request.body, RpcReply(target_, header, *method.error_count));
+  handlers_.Spawn(RunHandler(method, std::move(request)));
 }
 
-Task<> ServerSession::RunHandler(const ServerContext::RegisteredMethod& method, Frame request, size_t cost) {
-  const Result<BufferList> result = co_await method.handler(peer_, std::move(request.body));
+Task<> ServerSession::RunHandler(const ServerContext::RegisteredMethod& method, Frame request) {
+  const Result<BufferList> result = co_await method.handler(peer(), std::move(request.body));
   if (!result.ok()) ++*method.error_count;
-  QueueResponse(request.header, result);
-  request_bytes_ -= cost;
-  shared_request_bytes_ -= cost;
+  FinishRequest(request.header, result);
+}
+
+void ServerSession::FinishRequest(const FrameHeader& request, const Result<BufferList>& result) {
+  QueueResponse(request, result);
+  --request_count_;
+  request_bytes_ -= GetCost(request);
+  shared_request_bytes_ -= GetCost(request);
   handler_completed_.NotifyAll();
 }
 

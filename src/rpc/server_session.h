@@ -13,7 +13,9 @@ namespace rowan {
 struct ServerContext {
   struct RegisteredMethod {
     Method method;
+    // One of these two is set.
     RpcServer::EncodedHandler handler;
+    RpcServer::InlineHandler inline_handler;
     uint64_t* request_count = nullptr;
     uint64_t* error_count = nullptr;
   };
@@ -34,7 +36,9 @@ class ServerSession : public internal::ListHook {
   // Completes when the connection has closed and every handler has completed.
   Task<> Run();
   void Close(Status reason) { close_reason_.Set(std::move(reason)); }
-  const PeerIdentity& peer() const { return peer_; }
+  const PeerIdentity& peer() const { return target_->peer; }
+  // Answers a request that StartRequest has admitted.
+  void FinishRequest(const FrameHeader& request, const Result<BufferList>& result);
 
  private:
   Task<Status> ReadFrames();
@@ -45,18 +49,22 @@ class ServerSession : public internal::ListHook {
   bool HasResponseBacklog() const { return stream_->GetQueuedBytes() > context_.options.response_backlog_bytes; }
   Task<> WaitForBudget();
   void StartRequest(Frame request);
-  Task<> RunHandler(const ServerContext::RegisteredMethod& method, Frame request, size_t cost);
+  Task<> RunHandler(const ServerContext::RegisteredMethod& method, Frame request);
+  size_t GetCost(const FrameHeader& request) const {
+    return context_.options.request_overhead_bytes + request.body_size;
+  }
   void QueueResponse(const FrameHeader& request, const Result<BufferList>& result);
   void QueuePong();
 
   ServerContext& context_;
-  PeerIdentity peer_;
+  const std::shared_ptr<RpcReply::Target> target_;
   // Absent once the connection has closed.
   std::optional<FrameStream> stream_;
   Future<Status> close_reason_;
   WaitQueue frame_queued_;
   WaitQueue backlog_taken_;
 
+  size_t request_count_ = 0;
   // The cost of the requests in progress: of this session, and of all that share its budget.
   size_t request_bytes_ = 0;
   size_t& shared_request_bytes_;

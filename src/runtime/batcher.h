@@ -4,6 +4,8 @@
 // A batch is closed before its sender starts, so whatever the sender does begins after every item was submitted (I5).
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <functional>
 #include <memory>
 #include <vector>
@@ -28,34 +30,53 @@ class Batcher {
  public:
   // Returns one outcome per item, within the given time.
   using Sender = std::function<Task<Result<std::vector<Outcome>>>(std::vector<Item>, Duration)>;
+  using Callback = absl::AnyInvocable<void(Outcome)>;
 
   Batcher(Runtime& runtime, BatcherOptions options, Sender sender)
       : runtime_(runtime), options_(options), sender_(std::move(sender)), slots_(options.max_in_flight) {}
 
   // Cancelling the task does not withdraw the item.
   Task<Outcome> Submit(Item item, size_t cost = 1) {
-    if (open_batch_ == nullptr || open_batch_->cost + cost > options_.max_batch_cost) {
-      open_batch_ = std::make_shared<Batch>();
-      tasks_.Spawn(SendBatch(open_batch_, runtime_.Now() + options_.timeout));
-    }
+    const size_t index = AddItem(std::move(item), cost);
     const std::shared_ptr<Batch> batch = open_batch_;
-    const size_t index = batch->items.size();
-    batch->items.push_back(std::move(item));
-    batch->cost += cost;
     co_await batch->completed.Wait();
-    if (!batch->outcomes.ok()) co_return Outcome(batch->outcomes.status());
-    co_return std::move((*batch->outcomes)[index]);
+    co_return batch->TakeOutcome(index);
+  }
+
+  // Without a coroutine. `callback` runs in a task of the Batcher, unless that is destroyed first.
+  void Submit(Item item, size_t cost, Callback callback) {
+    const size_t index = AddItem(std::move(item), cost);
+    open_batch_->callbacks.emplace_back(index, std::move(callback));
   }
 
   void SetMinInterval(Duration interval) { options_.min_interval = interval; }
 
  private:
   struct Batch {
+    Outcome TakeOutcome(size_t index) {
+      if (!outcomes.ok()) return Outcome(outcomes.status());
+      return std::move((*outcomes)[index]);
+    }
+
     std::vector<Item> items;
     size_t cost = 0;
     Result<std::vector<Outcome>> outcomes;
     WaitQueue completed;
+    // With the indexes of their items.
+    std::vector<std::pair<size_t, Callback>> callbacks;
   };
+
+  // Returns the item's index in the open batch.
+  size_t AddItem(Item item, size_t cost) {
+    if (open_batch_ == nullptr || open_batch_->cost + cost > options_.max_batch_cost) {
+      open_batch_ = std::make_shared<Batch>();
+      open_batch_->items.reserve(last_item_count_);
+      tasks_.Spawn(SendBatch(open_batch_, runtime_.Now() + options_.timeout));
+    }
+    open_batch_->items.push_back(std::move(item));
+    open_batch_->cost += cost;
+    return open_batch_->items.size() - 1;
+  }
 
   Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
     co_await runtime_.Yield();
@@ -65,7 +86,7 @@ class Batcher {
       co_await runtime_.Sleep(last_start_time_ + options_.min_interval - runtime_.Now());
     }
     if (open_batch_ == batch) open_batch_ = nullptr;
-    const size_t item_count = batch->items.size();
+    const size_t item_count = last_item_count_ = batch->items.size();
     const TimePoint start_time = last_start_time_ = runtime_.Now();
     if (const Duration remaining = deadline - start_time; remaining > Duration::zero()) {
       batch->outcomes = co_await sender_(std::move(batch->items), remaining);
@@ -77,6 +98,7 @@ class Batcher {
           MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
     }
     batch->completed.NotifyAll();
+    for (auto& [index, callback] : batch->callbacks) callback(batch->TakeOutcome(index));
   }
 
   Runtime& runtime_;
@@ -84,6 +106,7 @@ class Batcher {
   Sender sender_;
   Semaphore slots_;
   std::shared_ptr<Batch> open_batch_;
+  size_t last_item_count_ = 0;
   TimePoint last_start_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
