@@ -11,7 +11,7 @@ from pathlib import Path
 from soak.checker import check_history
 from soak.faults import FAULT_WEIGHTS, generate_schedule
 from soak.history import FINAL_MACHINE, HistoryWriter, Window
-from soak.local_run import run_locally
+from soak.local_run import RunOptions, run_locally
 from soak.machine import FILE_MOUNTS, NBD_SERVERS, RELEASE_MOUNTS, SOURCE_MOUNTS, WRITE_BACK_MOUNT, Machine
 from soak.recording import prepare_volumes, read_final_state, record_workloads
 
@@ -46,6 +46,8 @@ def parse_arguments() -> argparse.Namespace:
             subparser.add_argument(option, type=OPTIONS[option][0], help=OPTIONS[option][1], required=True)
     subparsers.choices["run"].add_argument("--faults", nargs="+", choices=FAULT_WEIGHTS, default=list(FAULT_WEIGHTS),
                                            metavar="FAULT", help=f"any of {', '.join(FAULT_WEIGHTS)} (default: all)")
+    subparsers.choices["run"].add_argument("--load-rate", type=int, default=3000,
+                                           help="operations per second of `rowan bench load` (default: 3000)")
     return parser.parse_args()
 
 
@@ -61,7 +63,8 @@ def main() -> bool:
     arguments = parse_arguments()
     if arguments.command == "run":
         schedule = generate_schedule(arguments.faults, arguments.seed)
-        return run_locally(arguments.output, schedule, arguments.duration, arguments.seed)
+        return run_locally(arguments.output, RunOptions(schedule, arguments.duration, arguments.seed,
+                                                        "cut_power" in arguments.faults, arguments.load_rate))
     if arguments.command == "check":
         return check_history(arguments.output)
     if arguments.command == "prepare":

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -23,6 +24,7 @@ SESSION_EXPIRY_DURATION = 70
 # How long a client may take after an outage to close the files whose locks it has lost.
 CLIENT_RECOVERY_DURATION = 10
 FLIPPED_BIT_COUNT = 20
+OVERLAPPING_FAULT_COUNT = 25
 
 
 class FaultInjector:
@@ -54,8 +56,14 @@ class FaultInjector:
 
     def kill_all_nodes(self) -> None:
         self._cluster.kill_nodes(*self._cluster.list_nodes())
-        for name in self._shuffle(self._cluster.list_nodes()):
-            self._cluster.start_node(name)
+        self._start_all_nodes()
+
+    def cut_power(self) -> None:
+        """All nodes lose power at once, so no copy keeps what another has not flushed."""
+        assert self._cluster.disk_image is not None
+        self._cluster.kill_nodes(*self._cluster.list_nodes())
+        self._cluster.disk_image.drop_unflushed_writes()
+        self._start_all_nodes()
 
     def kill_many_nodes(self) -> None:
         """A majority may be down, but for less than --io-timeout."""
@@ -105,6 +113,35 @@ class FaultInjector:
         for source, destination in links:
             self._cluster.set_packet_loss(source, destination, False)
 
+    def overlap_faults(self) -> None:
+        """Short pauses, kills and partitions follow each other without recovery, during a volume move and `gc`."""
+        commands = [self._start_volume_move(), self._cluster.spawn("gc")]
+        paused_pids: set[int] = set()
+        nodes = self._cluster.list_nodes()
+        for _ in range(OVERLAPPING_FAULT_COUNT):
+            name = self._random.choice(self._random.choice([nodes, self._cluster.list_nodes("meta")]))
+            client_pid = self._random.choice(list(self._machine.clients.values())).get_pid()
+            action = self._random.choice(["pause node", "pause client", "resume", "restart", "partition", "heal"])
+            log_step(f"chose to {action} ({name})")
+            if action.startswith("pause"):
+                pid = client_pid if action == "pause client" else self._cluster.get_pid(name)
+                os.kill(pid, signal.SIGSTOP)
+                paused_pids.add(pid)
+            elif action == "resume":
+                resume_processes(paused_pids)
+            elif action == "restart":
+                paused_pids.discard(self._cluster.get_pid(name))
+                self._cluster.kill_nodes(name)
+                self._cluster.start_node(name)
+            else:
+                hosts = [host for host in (*nodes, *CLIENT_HOSTS) if self._random.random() < 0.3]
+                self._cluster.isolate_hosts(hosts if action == "partition" else [])
+            time.sleep(self._random.uniform(0, self._random.choice([0.05, 1.5])))
+        resume_processes(paused_pids)
+        self._cluster.network.heal()
+        for command in commands:
+            command.communicate(timeout=300)
+
     def wipe_disks(self) -> None:
         names = [self._choose_node(role) for role in ("meta", "store", self._random.choice(["gateway", "site"]))]
         self._cluster.kill_nodes(*names)
@@ -116,7 +153,7 @@ class FaultInjector:
 
     def roll_back_disk(self) -> None:
         name = self._choose_node()
-        copy_directory = self._cluster.root / "old-data"
+        copy_directory = self._cluster.directory / "old-data"
         self._cluster.kill_nodes(name)
         shutil.copytree(self._cluster.get_data_directory(name), copy_directory)
         self._cluster.start_node(name)
@@ -125,6 +162,7 @@ class FaultInjector:
         self._cluster.kill_nodes(name)
         self._cluster.wipe_node(name)
         copy_directory.rename(self._cluster.get_data_directory(name))
+        self._cluster.flush_disk()
         self._cluster.start_node(name)
         self._cluster.wait_until_repaired()
 
@@ -176,15 +214,9 @@ class FaultInjector:
         self._cluster.run("gateway", "unfence", gateway)
 
     def move_volume(self) -> None:
-        """Half of the moves meet another fault, and must complete although that may interrupt the command."""
-        volume = self._random.choice(VOLUMES)
-        source = next(entry["shard"] for entry in self._cluster.run_json("volume", "list") if entry["name"] == volume)
-        shards = {group["name"] for group in self._cluster.run_json("status")["groups"]}
-        shard = self._random.choice(sorted(shards - {"catalog", source}))
-        log_step(f"moving {volume} to {shard}")
-        move = self._cluster.spawn("volume", "move", volume, shard)
+        move = self._start_volume_move()
         if self._random.randrange(2):
-            time.sleep(self._random.uniform(0, 0.5))
+            time.sleep(self._random.uniform(0, 0.2))
             self._interrupt_nodes([self._random.choice(self._cluster.list_nodes("meta"))], self._cluster.kill_nodes,
                                   self._cluster.start_node)
         log_step(b"".join(move.communicate(timeout=300)).decode().strip())
@@ -210,6 +242,18 @@ class FaultInjector:
         with self._record_window("outage", [name]):
             self._machine.clients[name].stop(signal.SIGKILL)
             self._machine.clients[name].start()
+
+    def _start_volume_move(self) -> "subprocess.Popen[bytes]":
+        volume = self._random.choice(VOLUMES)
+        source = next(entry["shard"] for entry in self._cluster.run_json("volume", "list") if entry["name"] == volume)
+        shards = {group["name"] for group in self._cluster.run_json("status")["groups"]}
+        shard = self._random.choice(sorted(shards - {"catalog", source}))
+        log_step(f"moving {volume} to {shard}")
+        return self._cluster.spawn("volume", "move", volume, shard)
+
+    def _start_all_nodes(self) -> None:
+        for name in self._shuffle(self._cluster.list_nodes()):
+            self._cluster.start_node(name)
 
     def _choose_node(self, role: str = "") -> str:
         """A meta server is mostly a leader."""
@@ -260,6 +304,11 @@ class FaultInjector:
         return self._random.sample(names, len(names))
 
 
+def resume_processes(paused_pids: set[int]) -> None:
+    while paused_pids:
+        os.kill(paused_pids.pop(), signal.SIGCONT)
+
+
 def log_step(message: str) -> None:
     print(f"{time.strftime('%H:%M:%S', time.gmtime())} {time.monotonic():.3f} {message}", flush=True)
 
@@ -270,7 +319,7 @@ FAULT_WEIGHTS = {
     "kill_many_nodes": 2, "pause_gateway_for_30_seconds": 1, "isolate_minority": 3, "isolate_servers": 2,
     "isolate_minority_until_sessions_expire": 1, "drop_packets": 3, "wipe_disks": 2, "roll_back_disk": 3,
     "corrupt_disk": 3, "drain_store": 1, "destroy_and_replace_node": 1, "fence_gateway": 2, "move_volume": 4,
-    "collect_garbage": 2, "pause_client": 3, "kill_client": 3,
+    "collect_garbage": 2, "pause_client": 3, "kill_client": 3, "cut_power": 4, "overlap_faults": 4,
 }
 
 

@@ -1,16 +1,20 @@
 """A cluster on this machine in which every node, and every host of clients, has a network namespace of its own."""
 
+import random
 import shutil
+import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
 from harness import Cluster, run_rowan, wait_until
 from harness.network import Network
+from soak.disk_image import DiskImage
 from soak.machine import HOST_COUNT, Machine
 
 NODE_COUNTS = {"meta": 3, "store": 5, "gateway": 3, "site": 3}
 SETTINGS = {"cache_size": "32M", "store.capacity": "1500M", "site.capacity": "128M"}
 PORT = 7000
+MAX_CLOCK_OFFSET = 1_000_000
 ADMINISTRATOR_HOST = "administrator"
 CLIENT_HOSTS = [f"host-{index}" for index in range(HOST_COUNT)]
 # A locally administered address that no interface has.
@@ -18,8 +22,14 @@ UNUSED_LINK_ADDRESS = "02:00:00:00:00:01"
 
 
 class LocalCluster(Cluster):
-    def __init__(self) -> None:
+    def __init__(self, has_disk_image: bool) -> None:
         super().__init__()
+        self.disk_image = DiskImage(self.root / "disk") if has_disk_image else None
+        self.directory = self.root / "disk/cluster"
+        self.directory.parent.mkdir(exist_ok=True)
+        self.config = self.directory / "admin.toml"
+        self._random = random.Random(0)
+        self._has_clocks = subprocess.run(["unshare", "--time", "true"], stderr=subprocess.DEVNULL).returncode == 0
         self._node_counts = dict(NODE_COUNTS)
         names = [f"{role}-{index}" for role, count in NODE_COUNTS.items() for index in range(count)]
         self.host_indexes = {name: index for index, name in enumerate([ADMINISTRATOR_HOST, *CLIENT_HOSTS, *names])}
@@ -27,7 +37,6 @@ class LocalCluster(Cluster):
         self._spare_host_index = len(self.host_indexes)
         self.network = Network(len(self.host_indexes) + 1)
         self.command_prefix = self.get_command_prefix(ADMINISTRATOR_HOST)
-        self.node_command_prefixes = {name: self.get_command_prefix(name) for name in names}
 
     def get_command_prefix(self, host: str) -> Sequence[str]:
         return self.network.hosts[self.host_indexes[host]].command_prefix
@@ -37,20 +46,37 @@ class LocalCluster(Cluster):
 
     def initialize(self) -> None:
         nodes = [f'{{ name = "{name}", role = "{get_role(name)}", address = "{self.get_host_address(name)}:{PORT}" }},'
-                 for name in self.node_command_prefixes]
+                 for name in self.host_indexes if get_role(name) in NODE_COUNTS]
         settings = [f'{key} = "{value}"' for key, value in SETTINGS.items()]
         topology_path = self.root / "topology.toml"
         topology_path.write_text("\n".join(["nodes = [", *nodes, "]", "[settings]", *settings]))
         run_rowan("cluster", "init", topology_path, self.directory)
+        self.flush_disk()
         self.start_stopped_nodes()
         self.wait_until_healthy()
 
     def create_machine(self, index: int, name: str) -> Machine:
-        return Machine(index, self.config, self.root / name, self.list_nodes("gateway"), self.list_nodes("site"),
+        """It gets a copy of the configuration, because the disk image is not always mounted."""
+        directory = self.root / name
+        shutil.copytree(self.directory / "tls", directory / "tls")
+        config = Path(shutil.copy(self.config, directory))
+        return Machine(index, config, directory, self.list_nodes("gateway"), self.list_nodes("site"),
                        [self.get_command_prefix(host) for host in CLIENT_HOSTS], self.command_prefix)
+
+    def flush_disk(self) -> None:
+        """Makes the files durable that an administrator has installed."""
+        if self.disk_image:
+            self.disk_image.flush()
 
     def get_data_directory(self, name: str) -> Path:
         return self.get_node_directory(name) / "data"
+
+    def start_node(self, name: str) -> None:
+        """Each start has another clock, as after a reboot, and no two nodes' clocks agree."""
+        offset = self._random.randrange(MAX_CLOCK_OFFSET)
+        clock_prefix = ["unshare", "--time", f"--boottime={offset}", f"--monotonic={offset}"]
+        self.node_command_prefixes[name] = [*self.get_command_prefix(name), *(clock_prefix if self._has_clocks else [])]
+        super().start_node(name)
 
     def start_stopped_nodes(self) -> None:
         for name in self.list_nodes():
@@ -61,15 +87,16 @@ class LocalCluster(Cluster):
         name = f"{role}-{self._node_counts[role]}"
         self._node_counts[role] += 1
         self.host_indexes[name] = self._spare_host_index
-        self.node_command_prefixes[name] = self.get_command_prefix(name)
         self.run("node", "add", role, name, "--address", f"{self.get_host_address(name)}:{PORT}",
                  "--failure-domain", name, *(f"--set={key}={value}" for key, value in SETTINGS.items()))
+        self.flush_disk()
         self.start_node(name)
 
     def remove_node(self, name: str) -> None:
         self.run("node", "remove", name, timeout=300)
         shutil.rmtree(self.directory / "removed" / name / "data", ignore_errors=True)
         self._spare_host_index = self.host_indexes.pop(name)
+        self.flush_disk()
 
     def isolate_hosts(self, hosts: Sequence[str]) -> None:
         self.network.partition([self.host_indexes[host] for host in hosts])
@@ -94,6 +121,9 @@ class LocalCluster(Cluster):
         wait_until(is_repaired, "fsck finds 3 intact copies of every object", 300)
 
     def destroy(self) -> None:
+        if self.disk_image:
+            self.kill_nodes(*filter(self.find_pid, self.list_nodes()))
+            self.disk_image.unmount()
         super().destroy()
         self.network.destroy()
 

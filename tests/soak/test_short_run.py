@@ -5,11 +5,11 @@ import math
 import pytest
 
 from harness.network import supports_namespaces
-from soak.local_run import run_locally
+from soak.local_run import RunOptions, run_locally
 
 
 def test_promises_hold_through_a_short_series_of_faults(fuse, tmp_path):
     if not supports_namespaces():
         pytest.skip("network namespaces need root")
     schedule = ["kill_node_of_each_role", "isolate_minority", "fence_gateway", "pause_node", "wipe_disks"]
-    assert run_locally(tmp_path, schedule, duration=math.inf, seed=1)
+    assert run_locally(tmp_path, RunOptions(schedule, duration=math.inf, seed=1))

@@ -4,6 +4,7 @@ A replaced name must never be absent or incomplete, and a replaced file must kee
 """
 
 import contextlib
+import errno
 import mmap
 import os
 from collections.abc import Callable
@@ -66,9 +67,12 @@ def read_mapping(path: Path) -> int:
     """Only the header, because the kernel may replace the page while it is being copied."""
     with contextlib.closing(FileDevice(path, os.O_RDONLY)) as file:
         with mmap.mmap(file.descriptor, MAPPING_SIZE, prot=mmap.PROT_READ) as mapping:
-            # The kernel reports a failed page fault to this call as EFAULT, instead of raising SIGBUS.
             with open(os.memfd_create("mapping"), "r+b", buffering=0) as copy:
-                copy.write(mapping)
+                try:
+                    copy.write(mapping)
+                except OSError as error:
+                    # Where the process would get SIGBUS for a failed read, the kernel's copy gives EFAULT.
+                    raise OSError(errno.EIO, "page fault failed") if error.errno == errno.EFAULT else error
                 return get_header_value(os.pread(copy.fileno(), MAPPING_SIZE, 0))
 
 

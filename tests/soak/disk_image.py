@@ -1,0 +1,45 @@
+"""An ext4 file system in a file, which can lose what has not been flushed, as a disk does when its power fails."""
+
+import fcntl
+import os
+import struct
+import subprocess
+from pathlib import Path
+
+from harness import wait_until
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+IMAGE_SIZE = 10 << 30
+
+
+class DiskImage:
+    def __init__(self, mount_point: Path) -> None:
+        self._mount_point = mount_point
+        self._image_path = mount_point.with_suffix(".image")
+        mount_point.mkdir()
+        with self._image_path.open("wb") as image:
+            image.truncate(IMAGE_SIZE)
+        subprocess.run(["mkfs.ext4", "-q", self._image_path], check=True)
+        self._mount()
+
+    def flush(self) -> None:
+        subprocess.run(["sync", "--file-system", self._mount_point], check=True)
+
+    def drop_unflushed_writes(self) -> None:
+        """No process may have a file open."""
+        descriptor = os.open(self._mount_point, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(descriptor)
+        wait_until(lambda: subprocess.run(["umount", self._mount_point], capture_output=True).returncode == 0,
+                   "the kernel has closed the files of the killed processes")
+        self._mount()
+
+    def unmount(self) -> None:
+        subprocess.run(["umount", "--lazy", self._mount_point], check=False)
+
+    def _mount(self) -> None:
+        # With `discard`, the image occupies only as much as its files. The journal is committed only by a flush.
+        subprocess.run(["mount", "-o", "loop,discard,commit=600", self._image_path, self._mount_point], check=True)
