@@ -29,6 +29,13 @@ bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
   return is_fresh;
 }
 
+LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
+  // The gateway may hold them all the same, from grants that it could only offer to this client.
+  if (!holder_.id()) return {.keys = {keys.begin(), keys.end()}};
+  for (const LeaseKey key : keys) holder_.Drop(key);
+  return holder_.TakeReturn();
+}
+
 Task<> ClientLeases::Close() {
   renewals_.Cancel();
   term_end_time_ = TimePoint::min();

@@ -1,6 +1,8 @@
 // A client's leases from its current gateway or site, and their term. Renewals run only while they are of use.
 #pragma once
 
+#include <span>
+
 #include "client/server_pool.h"
 #include "lease/lease_holder.h"
 
@@ -17,6 +19,10 @@ class ClientLeases {
   std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
   // True if what was cached under `ticket` is a fresh answer for the read that began with `claim` (I5).
   bool CanAnswer(LeaseClaim claim, const LeaseTicket& ticket);
+
+  bool Holds(LeaseKey key) const { return holder_.Holds(key); }
+  // Gives `keys` up, for a mutation that changes them.
+  LeaseReturn ReturnKeys(std::span<const LeaseKey> keys);
 
   Task<> Close();
 

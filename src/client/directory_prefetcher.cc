@@ -1,5 +1,8 @@
 #include "client/directory_prefetcher.h"
 
+#include <sys/stat.h>
+
+#include "base/overloaded.h"
 #include "client/view_reader.h"
 
 namespace rowan {
@@ -9,60 +12,185 @@ namespace {
 constexpr size_t kMissesPerFetch = 4;
 constexpr uint32_t kPageEntryCount = 512;
 constexpr size_t kSiblingsPerFetch = 128;
-constexpr size_t kMaxNameCount = 64 * 1024;
-constexpr size_t kMaxFetchCount = 8;
-constexpr size_t kDirectoryOverheadBytes = 1024;
-constexpr size_t kNameOverheadBytes = 80;
+constexpr size_t kMaxNameFetchCount = 8;
+constexpr size_t kMaxListingBytes = 12 * kMiB;
+constexpr size_t kListingOverheadBytes = 1024;
+constexpr size_t kNameOverheadBytes = 96;
+
+// How many files a read pays for. The first bounds the waste, and the second keeps the prefetch ahead of its reader.
+constexpr size_t kCreditPerUnfetchedFile = 4;
+constexpr size_t kCreditPerPrefetchedFile = 2;
+constexpr size_t kFilesPerFetch = 16;
+constexpr size_t kMaxFileFetchCount = 64;
+constexpr size_t kMaxSkippedFileCount = 4096;
+constexpr size_t kMaxRecentFileCount = 1024;
+
+bool IsSmallFile(const Attributes& attributes) {
+  return S_ISREG(attributes.mode) && attributes.size > 0 && attributes.size <= DirectoryPrefetcher::kMaxPrefetchedBytes;
+}
+
+size_t GetNameCost(const std::string& name) { return kNameOverheadBytes + 2 * name.size(); }
 
 }  // namespace
 
-bool DirectoryPrefetcher::IsAbsent(LeaseClaim claim, const LookupQuery& lookup) {
-  const std::shared_ptr<Directory>* found = directories_.Find(lookup.directory);
-  if (found == nullptr || !(*found)->is_complete || (*found)->name_set.contains(lookup.name)) return false;
+DirectoryPrefetcher::DirectoryPrefetcher(ViewReader& reader, size_t capacity_bytes)
+    : reader_(reader), listings_(capacity_bytes), file_directories_(kMaxRecentFileCount) {}
+
+auto DirectoryPrefetcher::FindListing(InodeId directory, Version version) -> SharedListing {
+  const SharedListing* found = listings_.Find(directory);
+  return found != nullptr && (*found)->version == version ? *found : nullptr;
+}
+
+auto DirectoryPrefetcher::CreateListing(InodeId directory, Version version) -> SharedListing {
+  return listings_.Insert(directory, std::make_shared<Listing>(directory, version), kListingOverheadBytes);
+}
+
+void DirectoryPrefetcher::UpdateCost(const SharedListing& listing) {
+  listings_.Insert(listing->inode, listing, kListingOverheadBytes + listing->cost);
+}
+
+bool DirectoryPrefetcher::IsAbsent(const Attributes& directory, const std::string& name) {
+  const SharedListing listing = FindListing(directory.inode, directory.content_version);
+  if (!listing || !listing->is_complete || listing->names.contains(name)) return false;
   // A listing omits "." and "..", and an invalid name has another error.
-  const std::string& name = lookup.name;
-  const bool is_ordinary = !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
-                           name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
-  return is_ordinary && leases_.CanAnswer(claim, (*found)->ticket);
+  return !name.empty() && name.size() <= kMaxNameBytes && name != "." && name != ".." &&
+         name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
 }
 
-void DirectoryPrefetcher::RecordMiss(const LookupQuery& lookup, bool was_found, const LeaseTicket& ticket) {
-  const std::shared_ptr<Directory>* found = directories_.Find(lookup.directory);
-  if (found == nullptr || (*found)->ticket.subject_stamp != ticket.subject_stamp) {
-    found = &directories_.Insert(lookup.directory, std::make_shared<Directory>(ticket), kDirectoryOverheadBytes);
+std::optional<DirectoryPage> DirectoryPrefetcher::FindEmptyPage(const Attributes& directory, uint64_t after_cookie) {
+  const SharedListing listing = FindListing(directory.inode, directory.content_version);
+  if (!listing || !listing->is_complete || listing->has_added_names || after_cookie < listing->last_cookie) {
+    return std::nullopt;
   }
-  Directory& directory = **found;
-  if (++directory.miss_count < kMissesPerFetch || directory.is_fetching || fetches_.size() >= kMaxFetchCount) return;
-  directory.miss_count = 0;
-  directory.is_fetching = true;
-  fetches_.Spawn(Fetch(*found, lookup, was_found));
+  return DirectoryPage{.is_last = true, .parent = listing->parent, .content_version = listing->version};
 }
 
-Task<> DirectoryPrefetcher::Fetch(std::shared_ptr<Directory> directory, LookupQuery lookup, bool includes_siblings) {
-  if (!includes_siblings || directory->prefetched_count == directory->names.size()) {
-    co_await ListPage(directory, lookup.directory);
+void DirectoryPrefetcher::RecordPage(const ReadDirectoryQuery& query, const DirectoryPage& page, bool is_prefetch) {
+  const SharedListing* found = listings_.Find(query.directory);
+  const bool is_newer = found == nullptr || (*found)->version < page.content_version;
+  const SharedListing listing = is_newer && !is_prefetch && query.after_cookie == 0
+                                    ? CreateListing(query.directory, page.content_version)
+                                    : FindListing(query.directory, page.content_version);
+  if (!listing || listing->is_complete || query.after_cookie > listing->last_cookie ||
+      listing->cost > kMaxListingBytes) {
+    return;
   }
+  for (const auto& [name, cookie, attributes] : page.entries) {
+    if (cookie <= listing->last_cookie) continue;
+    listing->last_cookie = cookie;
+    if (!listing->names.insert(name).second) continue;
+    listing->cost += GetNameCost(name);
+    listing->unfetched_names.push_back(name);
+    if (IsSmallFile(attributes)) listing->unread_files.emplace(attributes.inode, false);
+  }
+  listing->parent = page.parent;
+  listing->is_complete = page.is_last;
+  // A program that lists a directory and then looks up one name will usually look up all.
+  if (!is_prefetch) listing->miss_count = kMissesPerFetch;
+  UpdateCost(listing);
+}
+
+void DirectoryPrefetcher::ChangeListing(InodeId directory, Version previous_version, Version version,
+                                        const std::string* removed_name, const std::string* added_name) {
+  const SharedListing listing = previous_version ? FindListing(directory, previous_version) : nullptr;
+  if (!listing) return;
+  if (added_name != nullptr && listing->cost > kMaxListingBytes) return listings_.Erase(directory);
+  listing->version = version;
+  // The cost of a listed name stays, because `unfetched_names` may still have it.
+  if (removed_name != nullptr && listing->names.erase(*removed_name) > 0 && listing->unfetched_names.empty()) {
+    listing->cost -= GetNameCost(*removed_name);
+  }
+  if (added_name != nullptr && listing->names.insert(*added_name).second) {
+    listing->cost += GetNameCost(*added_name);
+    listing->has_added_names = true;
+  }
+  UpdateCost(listing);
+}
+
+void DirectoryPrefetcher::RecordMutation(const Operation& operation, const MutationResult& result) {
+  const auto change = [&](InodeId directory, const std::string* removed_name, const std::string* added_name) {
+    ChangeListing(directory, result.previous_directory_version, result.version, removed_name, added_name);
+  };
+  std::visit(Overloaded{
+                 [&](const CreateInode& create) {
+                   change(create.directory, nullptr, &create.name);
+                   if (!S_ISDIR(create.mode) || !result.attributes) return;
+                   const SharedListing child =
+                       CreateListing(result.attributes->inode, result.attributes->content_version);
+                   child->parent = create.directory;
+                   child->is_complete = true;
+                 },
+                 [&](const CreateLink& link) { change(link.directory, nullptr, &link.name); },
+                 [&](const RemoveEntry& remove) { change(remove.directory, &remove.name, nullptr); },
+                 [&](const RenameEntry& rename) {
+                   const bool is_one_directory = rename.source_directory == rename.target_directory;
+                   change(rename.source_directory, rename.mode == RenameMode::kExchange ? nullptr : &rename.source_name,
+                          is_one_directory ? &rename.target_name : nullptr);
+                   if (is_one_directory) return;
+                   ChangeListing(rename.target_directory, result.previous_target_directory_version, result.version,
+                                 nullptr, &rename.target_name);
+                 },
+                 [](const auto&) {},
+             },
+             operation);
+}
+
+void DirectoryPrefetcher::RecordMiss(const Attributes& directory, const LookupQuery& lookup, bool was_found) {
+  SharedListing listing = FindListing(directory.inode, directory.content_version);
+  if (!listing) listing = CreateListing(directory.inode, directory.content_version);
+  if (++listing->miss_count < kMissesPerFetch || listing->is_fetching_names ||
+      name_fetches_.size() >= kMaxNameFetchCount) {
+    return;
+  }
+  listing->miss_count = 0;
+  listing->is_fetching_names = true;
+  name_fetches_.Spawn(FetchNames(std::move(listing), lookup, was_found));
+}
+
+Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings) {
+  if (!includes_siblings || listing->unfetched_names.empty()) co_await FetchPage(listing);
   TaskGroup siblings;
-  while (includes_siblings && siblings.size() < kSiblingsPerFetch &&
-         directory->prefetched_count < directory->names.size()) {
-    lookup.name = directory->names[directory->prefetched_count++];
-    siblings.Spawn(reader_.Prefetch(lookup));
+  for (auto& names = listing->unfetched_names;
+       includes_siblings && siblings.size() < kSiblingsPerFetch && !names.empty(); names.pop_front()) {
+    lookup.name = std::move(names.front());
+    if (listing->names.contains(lookup.name)) siblings.Spawn(reader_.Prefetch(lookup));
   }
   co_await siblings.Join();
-  directory->is_fetching = false;
+  listing->is_fetching_names = false;
 }
 
-Task<> DirectoryPrefetcher::ListPage(std::shared_ptr<Directory> directory, InodeId inode) {
-  if (directory->is_complete || directory->names.size() >= kMaxNameCount) co_return;
-  Result<DirectoryPage> page = co_await reader_.Ask(ReadDirectoryQuery{inode, directory->last_cookie, kPageEntryCount});
-  if (!page.ok()) co_return;
-  for (DirectoryEntry& entry : page->entries) {
-    directory->cost += kNameOverheadBytes + entry.name.size();
-    directory->last_cookie = entry.cookie;
-    directory->name_set.insert(directory->names.emplace_back(std::move(entry.name)));
+// The reader passes the page to RecordPage.
+Task<> DirectoryPrefetcher::FetchPage(SharedListing listing) {
+  if (listing->is_complete || listing->cost > kMaxListingBytes) co_return;
+  co_await reader_.Prefetch(ReadDirectoryQuery{listing->inode, listing->last_cookie, kPageEntryCount});
+}
+
+void DirectoryPrefetcher::RecordAnswer(const Query& query, const Result<Answer>& answer) {
+  const auto* lookup = std::get_if<LookupQuery>(&query);
+  const Attributes* file = lookup ? GetAttributes(answer) : nullptr;
+  if (file != nullptr && IsSmallFile(*file)) file_directories_.Insert(file->inode, lookup->directory);
+}
+
+// Files are often read in the order of their creation, which is that of their inode numbers.
+void DirectoryPrefetcher::RecordRead(InodeId file) {
+  const InodeId* directory = file_directories_.Find(file);
+  const SharedListing* found = directory ? listings_.Find(*directory) : nullptr;
+  if (found == nullptr) return;
+  Listing& listing = **found;
+  auto& files = listing.unread_files;
+  auto next = files.find(file);
+  if (next == files.end()) return;
+  listing.file_credit += next->second ? kCreditPerPrefetchedFile : kCreditPerUnfetchedFile;
+  next = files.erase(next);
+  if (listing.file_credit < kFilesPerFetch) return;
+  size_t credit = std::exchange(listing.file_credit, 0);
+  for (size_t step_count = std::min(files.size(), kMaxSkippedFileCount);
+       step_count > 0 && credit > 0 && file_fetches_.size() < kMaxFileFetchCount; --step_count, ++next) {
+    if (next == files.end()) next = files.begin();
+    if (std::exchange(next->second, true)) continue;
+    file_fetches_.Spawn(reader_.PrefetchFile(next->first));
+    --credit;
   }
-  directory->is_complete = page->is_last;
-  directories_.Insert(inode, directory, kDirectoryOverheadBytes + directory->cost);
 }
 
 }  // namespace rowan

@@ -1,17 +1,24 @@
-// Read-ahead for names. Once several lookups in a leased directory have missed the cache, it lists the directory, so
-// that absent names need no server, and looks up the siblings of names that were found, many per round trip.
+// Read-ahead within a leased directory. Once several lookups have missed the cache, it lists the directory, so that
+// absent names need no server, and looks up the siblings of names that were found, many per round trip. Once several
+// small files have been read, it reads their siblings.
 //
-// Its work is proportional to the misses, so a few lookups in a huge directory never list all of it.
+// A listing belongs to one content_version of its directory, so it needs no lease of its own: it is fresh whenever the
+// directory's attributes are. This host's own changes advance it to the next version.
+//
+// The work is proportional to the misses, so a few lookups in a huge directory never list all of it.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/lru_cache.h"
-#include "client/client_leases.h"
+#include "rpc/schema/mutation.h"
+#include "runtime/task.h"
 
 namespace rowan {
 
@@ -19,35 +26,62 @@ class ViewReader;
 
 class DirectoryPrefetcher {
  public:
-  DirectoryPrefetcher(ViewReader& reader, ClientLeases& leases, size_t capacity_bytes)
-      : reader_(reader), leases_(leases), directories_(capacity_bytes) {}
+  // Of a file whose data is prefetched.
+  static constexpr uint64_t kMaxPrefetchedBytes = 64 * kKiB;
 
-  // True if "absent" is a fresh answer for the read that began with `claim`.
-  bool IsAbsent(LeaseClaim claim, const LookupQuery& lookup);
-  // After a server has answered `lookup`. `ticket` is the lease of the directory's content.
-  void RecordMiss(const LookupQuery& lookup, bool was_found, const LeaseTicket& ticket);
+  DirectoryPrefetcher(ViewReader& reader, size_t capacity_bytes);
+
+  // These answers are as fresh as `directory`.
+  bool IsAbsent(const Attributes& directory, const std::string& name);
+  // The last page, if no entry follows `after_cookie`.
+  std::optional<DirectoryPage> FindEmptyPage(const Attributes& directory, uint64_t after_cookie);
+
+  void RecordPage(const ReadDirectoryQuery& query, const DirectoryPage& page, bool is_prefetch);
+  void RecordMutation(const Operation& operation, const MutationResult& result);
+  // After a server has answered `lookup`, in a directory that is leased.
+  void RecordMiss(const Attributes& directory, const LookupQuery& lookup, bool was_found);
+  // Notes the directory of a file that may be read next.
+  void RecordAnswer(const Query& query, const Result<Answer>& answer);
+  // For a read at the start of a leased file.
+  void RecordRead(InodeId file);
 
  private:
-  struct Directory {
-    // It was held before the listing began, so the names are the directory's for as long as it is still held.
-    LeaseTicket ticket;
-    std::deque<std::string> names;
-    absl::flat_hash_set<std::string_view> name_set;
-    size_t cost = 0;
+  struct Listing {
+    InodeId inode;
+    Version version;
+    InodeId parent;
+    // Every name up to `last_cookie`, and those that this host has added.
+    absl::flat_hash_set<std::string> names;
     uint64_t last_cookie = 0;
     bool is_complete = false;
-    size_t prefetched_count = 0;  // A prefix of `names`.
-    size_t miss_count = 0;
-    bool is_fetching = false;
-  };
+    bool has_added_names = false;
+    size_t cost = 0;
 
-  Task<> Fetch(std::shared_ptr<Directory> directory, LookupQuery lookup, bool includes_siblings);
-  Task<> ListPage(std::shared_ptr<Directory> directory, InodeId inode);
+    std::deque<std::string> unfetched_names;
+    size_t miss_count = 0;
+    bool is_fetching_names = false;
+
+    // The small files that have not been read, and whether each has been prefetched.
+    absl::btree_map<InodeId, bool> unread_files;
+    size_t file_credit = 0;
+  };
+  using SharedListing = std::shared_ptr<Listing>;
+
+  // Null unless it is of `version`.
+  SharedListing FindListing(InodeId directory, Version version);
+  SharedListing CreateListing(InodeId directory, Version version);
+  void UpdateCost(const SharedListing& listing);
+  // Advances the listing of `directory` from `previous_version` to `version`. Either name may be null.
+  void ChangeListing(InodeId directory, Version previous_version, Version version, const std::string* removed_name,
+                     const std::string* added_name);
+  Task<> FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings);
+  Task<> FetchPage(SharedListing listing);
 
   ViewReader& reader_;
-  ClientLeases& leases_;
-  LruCache<InodeId, std::shared_ptr<Directory>> directories_;
-  TaskGroup fetches_;
+  LruCache<InodeId, SharedListing> listings_;
+  LruCache<InodeId, InodeId> file_directories_;
+  TaskGroup name_fetches_;
+  TaskGroup file_fetches_;
 };
 
 }  // namespace rowan

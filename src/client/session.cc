@@ -24,12 +24,15 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
     abandoned_sequences_.insert(sequence);
     if (opens_file && abandoned_creations_.size() < kMaxAbandonedSequences) abandoned_creations_.insert(sequence);
   };
-  Result<MutationResult> result = co_await MutateWithRetries({.mutation = {.volume = reader_.view().volume,
-                                                                           .session = id_,
-                                                                           .sequence = sequence,
-                                                                           .operation = std::move(operation),
-                                                                           .privilege = privilege},
-                                                              .data = std::move(data)});
+  MutateRequest request{.mutation = {.volume = reader_.view().volume,
+                                     .session = id_,
+                                     .sequence = sequence,
+                                     .operation = std::move(operation),
+                                     .privilege = privilege},
+                        .data = std::move(data)};
+  reader_.PrepareMutation(request);
+  Result<MutationResult> result = co_await MutateWithRetries(request);
+  if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   co_return result;
 }
@@ -59,7 +62,7 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
   co_return result;
 }
 
-Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest request) {
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request) {
   const bool allows_failover = pool_.options().allows_failover;
   bool is_outcome_unknown = false;
   bool has_retried_stamp = false;

@@ -25,7 +25,7 @@ class Session {
 
  private:
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
-  Task<Result<MutationResult>> MutateWithRetries(MutateRequest request);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);
 
   ServerPool& pool_;

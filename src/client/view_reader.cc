@@ -7,6 +7,7 @@
 #include "client/directory_prefetcher.h"
 #include "client/read_cache.h"
 #include "lease/answer_cache.h"
+#include "lease/lease_keys.h"
 
 namespace rowan {
 
@@ -15,7 +16,7 @@ struct ViewReader::LeasedState {
       : leases(pool, reader.view().volume),
         answers(cache_bytes / 4),
         blocks(cache_bytes / 16 * 11, std::bind_front(&ViewReader::ReadUnderLease, &reader)),
-        directories(reader, leases, cache_bytes / 16),
+        directories(reader, cache_bytes / 16),
         hit_count(pool.runtime().metrics().GetValue("client_leased_answers_total")) {}
 
   // The cached answer, if it is fresh for the read that began with `claim`.
@@ -28,15 +29,22 @@ struct ViewReader::LeasedState {
   std::optional<std::pair<Attributes, LeaseTicket>> FindAttributes(LeaseClaim claim, VolumeId volume,
                                                                    GetAttributesQuery query) {
     const AnswerCache::Entry* entry = FindAnswer(claim, volume, query);
-    const auto* attributes = entry && entry->answer.ok() ? std::get_if<Attributes>(&*entry->answer) : nullptr;
+    const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;
     return attributes != nullptr ? std::optional(std::pair(*attributes, entry->ticket)) : std::nullopt;
   }
 
   // The cached answer, or one that follows from other leases.
   std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
     if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
-    if (const auto* lookup = std::get_if<LookupQuery>(&query); lookup && directories.IsAbsent(claim, *lookup)) {
-      return MakeError(ErrorCode::kNotFound);
+    if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
+      const auto parent = FindAttributes(claim, volume, {lookup->directory});
+      if (parent && directories.IsAbsent(parent->first, lookup->name)) return MakeError(ErrorCode::kNotFound);
+    }
+    if (const auto* listing = std::get_if<ReadDirectoryQuery>(&query)) {
+      const auto directory = FindAttributes(claim, volume, {listing->directory});
+      if (auto page = directory ? directories.FindEmptyPage(directory->first, listing->after_cookie) : std::nullopt) {
+        return Answer(*std::move(page));
+      }
     }
     if (const auto* xattr = std::get_if<GetXattrQuery>(&query)) {
       auto inode = FindAttributes(claim, volume, {xattr->inode});
@@ -46,10 +54,26 @@ struct ViewReader::LeasedState {
     return std::nullopt;
   }
 
-  void RecordMiss(VolumeId volume, const Query& query, bool was_found) {
+  // Returns false unless the answer is leased.
+  bool CacheAnswer(VolumeId volume, const Query& query, const VersionedAnswer& response) {
+    const std::optional<LeaseTicket> ticket = leases.Accept(response.lease);
+    if (ticket) answers.Insert(volume, query, {response.answer, response.version, *ticket});
+    return ticket.has_value();
+  }
+
+  void RecordResponse(VolumeId volume, const Query& query, const VersionedAnswer& response, bool is_prefetch) {
+    const bool is_leased = CacheAnswer(volume, query, response);
+    const auto* listing = std::get_if<ReadDirectoryQuery>(&query);
+    const auto* page = response.answer.ok() ? std::get_if<DirectoryPage>(&*response.answer) : nullptr;
+    if (listing && page && FindAttributes(leases.BeginRead(), volume, {listing->directory})) {
+      directories.RecordPage(*listing, *page, is_prefetch);
+    }
     const auto* lookup = std::get_if<LookupQuery>(&query);
-    const auto parent = lookup ? FindAttributes(leases.BeginRead(), volume, {lookup->directory}) : std::nullopt;
-    if (parent) directories.RecordMiss(*lookup, was_found, parent->second);
+    if (lookup == nullptr || is_prefetch || (response.answer.ok() && !is_leased)) return;
+    directories.RecordAnswer(query, response.answer);
+    if (const auto parent = FindAttributes(leases.BeginRead(), volume, {lookup->directory})) {
+      directories.RecordMiss(parent->first, *lookup, response.answer.ok());
+    }
   }
 
   ClientLeases leases;
@@ -81,10 +105,46 @@ Status ViewReader::AcceptVersion(Version version, Version request_floor) {
 
 Task<> ViewReader::Prefetch(Query query) { std::ignore = co_await AskUntyped(std::move(query), /*is_prefetch=*/true); }
 
+Task<> ViewReader::PrefetchFile(InodeId inode) {
+  co_await Prefetch(GetAttributesQuery{inode});
+  const auto file = leased_->FindAttributes(leased_->leases.BeginRead(), view_.volume, {inode});
+  if (!file || file->first.size > DirectoryPrefetcher::kMaxPrefetchedBytes) co_return;
+  std::ignore = co_await leased_->blocks.Read(file->first, file->second, {0, file->first.size});
+}
+
+void ViewReader::PrepareMutation(MutateRequest& request) {
+  request.claim = leased_->leases.BeginRead();
+  if (!request.claim.accepts_grants || !pool_.options().uses_leases) return;
+  Mutation& mutation = request.mutation;
+  mutation.requests_leases =
+      requests_writer_leases_ && HoldsAnyOf<CreateInode, CreateLink, RemoveEntry, RenameEntry>(mutation.operation);
+  // A wrong guess only leaves the true child's keys to be revoked.
+  const auto find_child = [&](VolumeId volume, LookupQuery lookup) {
+    lookup.is_for_traversal = true;
+    const AnswerCache::Entry* entry = leased_->answers.Find(volume, lookup);
+    const Attributes* child = entry ? GetAttributes(entry->answer) : nullptr;
+    return child != nullptr ? child->inode : InodeId();
+  };
+  std::vector<LeaseKey> keys;
+  AppendChangedKeys(mutation, find_child, keys);
+  // The lease that came with the file's creation has served its purpose, and would delay other hosts' changes.
+  if (const auto* close = std::get_if<CloseFile>(&mutation.operation))
+    keys.push_back(GetContentKey(view_.volume, close->inode));
+  // A grantor also counts the grants that this host has refused, and revoking one would end the writer leases.
+  if (!mutation.requests_leases) std::erase_if(keys, [&](LeaseKey key) { return !leased_->leases.Holds(key); });
+  request.lease_return = leased_->leases.ReturnKeys(keys);
+}
+
+void ViewReader::RecordMutation(const Operation& operation, const MutationResult& result) {
+  for (const auto& [query, response] : result.leased_answers) leased_->CacheAnswer(view_.volume, query, response);
+  if (requests_writer_leases_) leased_->directories.RecordMutation(operation, result);
+}
+
 Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
   if (auto answer = leased_ ? leased_->AnswerLocally(claim, view_.volume, query) : std::nullopt) {
     ++leased_->hit_count;
+    if (!is_prefetch) leased_->directories.RecordAnswer(query, *answer);
     co_return *std::move(answer);
   }
   QueryRequest request{{.view = view_, .query = std::move(query)}, claim};
@@ -99,10 +159,7 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
       error = has_version ? AcceptVersion(response->version, request.query.floor) : response->answer.status();
     }
     if (response.ok() && error.ok()) {
-      if (const std::optional<LeaseTicket> ticket = leased_ ? leased_->leases.Accept(response->lease) : std::nullopt) {
-        leased_->answers.Insert(view_.volume, request.query.query, {response->answer, response->version, *ticket});
-        if (!is_prefetch) leased_->RecordMiss(view_.volume, request.query.query, response->answer.ok());
-      }
+      if (leased_) leased_->RecordResponse(view_.volume, request.query.query, *response, is_prefetch);
       co_return std::move(response->answer);
     }
     if (!co_await attempts.PrepareRetry(error)) co_return error;
@@ -113,6 +170,7 @@ Task<Result<BufferList>> ViewReader::Read(InodeId inode, ByteRange range) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
   const auto file = leased_ ? leased_->FindAttributes(claim, view_.volume, {inode}) : std::nullopt;
   if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
+    if (range.offset == 0) leased_->directories.RecordRead(inode);
     if (std::optional<BufferList> data = co_await leased_->blocks.Read(file->first, file->second, range)) {
       ++leased_->hit_count;
       co_return *std::move(data);

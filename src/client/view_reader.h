@@ -25,11 +25,21 @@ class ViewReader {
 
   // Caches the answer, if it can be leased.
   Task<> Prefetch(Query query);
+  // Caches the data of a small file, if it can be leased.
+  Task<> PrefetchFile(InodeId inode);
 
   // One version of at most kMaxIoBytes (I6); short only at the end of the file.
   Task<Result<BufferList>> Read(InodeId inode, ByteRange range);
   // Walks `path` from the root without following symlinks.
   Task<Result<Attributes>> ResolvePath(std::string path);
+
+  // Makes changes of directory entries bring new leases on those directories. It pays for a host that reads a directory
+  // before each change in it, as a mount does.
+  void EnableWriterLeases() { requests_writer_leases_ = true; }
+  // Adds to `request` the leases that it would have to revoke from this host, and stops using them.
+  void PrepareMutation(MutateRequest& request);
+  // Updates the caches from the result of this host's own mutation.
+  void RecordMutation(const Operation& operation, const MutationResult& result);
 
   // Call it before the process ends, so that no writer has to wait for its leases.
   Task<> ReturnLeases();
@@ -51,6 +61,7 @@ class ViewReader {
   ServerPool& pool_;
   View view_;
   Version floor_;
+  bool requests_writer_leases_ = false;
   std::unique_ptr<LeasedState> leased_;  // Null for a snapshot.
 };
 

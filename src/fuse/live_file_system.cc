@@ -21,6 +21,7 @@ constexpr auto kMutation = RequestKind::kMutation;
 LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, bool uses_write_back)
     : FileSystem(session), client_(client), uses_write_back_(uses_write_back), write_back_memory_(kMaxWriteBackBytes) {
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
+  client_.reader().EnableWriterLeases();
 }
 
 LiveFileSystem::~LiveFileSystem() {

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
+constexpr size_t kMaxReturnedKeyCount = 64;
 
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
@@ -37,6 +38,9 @@ Status CheckMutationSize(const MutateRequest& request) {
       count > kMaxAbandonedSequences) {
     return MakeError(ErrorCode::kTooLarge, "{} abandoned sequences exceed {}", count, kMaxAbandonedSequences);
   }
+  if (const size_t count = request.lease_return.keys.size(); count > kMaxReturnedKeyCount) {
+    return MakeError(ErrorCode::kTooLarge, "{} returned lease keys exceed {}", count, kMaxReturnedKeyCount);
+  }
   if (std::holds_alternative<WriteData>(request.mutation.operation)) {
     if (!request.data.empty() && request.data.size() <= kMaxIoBytes) return {};
     return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", request.data.size(),
@@ -49,7 +53,9 @@ Status CheckMutationSize(const MutateRequest& request) {
 
 struct ShardLink {
   ShardLink(NodeContext context, GroupId group, const GatewayOptions& options)
-      : validator(context, group, options.validation), attachment(context, group, options.attachment) {}
+      : validator(context, group, options.validation), attachment(context, group, options.attachment) {
+    attachment.SetLeaseReturnSource([this] { return validator.leases().TakeReturn(); });
+  }
 
   Validator validator;
   Attachment attachment;
@@ -189,6 +195,10 @@ struct GatewayServer::State {
     Privilege& privilege = request.mutation.privilege;
     if (route.is_root_squashed && privilege != Privilege::kNobody) privilege = Privilege::kAnyUserButRoot;
     if (privilege > Privilege::kNobody) privilege = Privilege::kNobody;
+    // Leased answers would bypass CheckSquashedRead.
+    if (route.is_root_squashed) request.mutation.requests_leases = false;
+    LeaseRelay& leases = route.link->validator.leases();
+    leases.HandleReturn(request.lease_return);
     PackedData packed;
     if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
       // A generation of this gateway's previous process stays current until the next attachment fences it.
@@ -212,6 +222,9 @@ struct GatewayServer::State {
     ROWAN_CO_ASSIGN_OR_RETURN(
         MutationResult result,
         ForgetIfMoved(volume, co_await route.link->attachment.Commit(request.generation, std::move(request.mutation))));
+    for (auto& [query, response] : result.leased_answers) {
+      response.lease = leases.PassOn(request.claim, leases.Accept(response.lease));
+    }
     ++(packed.reservation ? write_count : mutation_count);
     written_bytes += packed.payload.range.length;
     co_return result;

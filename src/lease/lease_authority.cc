@@ -6,6 +6,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kHistorySlotCount = 65521;  // Prime, so that every bit of a key counts.
+constexpr size_t kMaxListedChangeCount = 16;
 
 }  // namespace
 
@@ -23,12 +24,41 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
   return grantor_.Grant(holder, keys);
 }
 
+std::vector<std::optional<LeaseGrant>> LeaseAuthority::GrantToWriter(LeaseHolderId holder,
+                                                                     std::span<const LeaseKeys> requests) {
+  const absl::flat_hash_set<LeaseKey> unapplied_keys = ListUnappliedKeys();
+  const bool grants_any = grants_leases_ && !unapplied_keys.contains(kAllLeaseKeys);
+  const auto is_grantable = [&](LeaseKey key) {
+    const KeyHistory& history = GetHistory(key);
+    return !unapplied_keys.contains(key) && history.revocation_time < runtime_.Now() - GetQuietPeriod(history);
+  };
+  std::vector<std::optional<LeaseGrant>> grants;
+  for (const LeaseKeys& keys : requests) {
+    const bool is_granted =
+        grants_any && keys.subject && is_grantable(keys.subject) && (!keys.entry || is_grantable(keys.entry));
+    grants.push_back(is_granted ? std::optional(grantor_.Grant(holder, keys)) : std::nullopt);
+  }
+  return grants;
+}
+
+// An inode that exists now can come behind a name only by a change that lists it now, so no key is missed.
+absl::flat_hash_set<LeaseKey> LeaseAuthority::ListUnappliedKeys() const {
+  if (unapplied_changes_.size() > kMaxListedChangeCount) return {kAllLeaseKeys};
+  absl::flat_hash_set<LeaseKey> keys;
+  for (const UnappliedChange& change : unapplied_changes_) {
+    for (const LeaseKey key : (*change.list_keys)()) keys.insert(key);
+  }
+  return keys;
+}
+
+Duration LeaseAuthority::GetQuietPeriod(const KeyHistory& history) const {
+  return std::min(std::max(history.quiet_period, options_.first_quiet_period), options_.quiet_period);
+}
+
 bool LeaseAuthority::IsQuiet(LeaseKey key) {
   const KeyHistory& history = GetHistory(key);
-  const TimePoint applied_time = change_start_times_.empty() ? runtime_.Now() : *change_start_times_.begin();
-  const Duration quiet_period =
-      std::min(std::max(history.quiet_period, options_.first_quiet_period), options_.quiet_period);
-  return std::max(history.change_time, last_total_change_time_) < applied_time - quiet_period;
+  const TimePoint applied_time = unapplied_changes_.empty() ? runtime_.Now() : unapplied_changes_.front().start_time;
+  return std::max(history.change_time, last_total_change_time_) < applied_time - GetQuietPeriod(history);
 }
 
 Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {

@@ -1,10 +1,11 @@
-// A leader's leases for one Raft term. It grants only keys that have been quiet for a while and that no unapplied entry
-// can touch, and it lets no change be appended until the key's leases, and all of earlier leaders, have ended.
+// A leader's leases for one Raft term. It grants only keys that no unapplied entry can touch, and that are unlikely to
+// be revoked soon. It lets no change be appended until the key's leases, and all of earlier leaders, have ended.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
+#include <list>
 #include <vector>
 
 #include "lease/lease_grantor.h"
@@ -26,16 +27,18 @@ class LeaseAuthority {
   // Create it when the term begins. Earlier leaders have granted and renewed nothing for `predecessor_silence`.
   LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration predecessor_silence = {});
 
-  // True if `key` has been unchanged for long enough to be leased.
-  bool IsQuiet(LeaseKey key);
-  // For an answer that was just read from confirmed state.
+  // For an answer that was just read from confirmed state. Its keys must have been unchanged for their quiet period.
   std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);
+  // As Grant for each element, for the holder that has just changed those keys. It returns them with its next change,
+  // so they need not be quiet. But they must not have been revoked lately, as they are where several hosts take turns.
+  std::vector<std::optional<LeaseGrant>> GrantToWriter(LeaseHolderId holder, std::span<const LeaseKeys> requests);
+  void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
 
   // Runs `proposal` once no lease on its keys is left. The proposal must fail unless this term still lasts.
   template <typename T>
   Task<T> RunChange(KeyLister list_keys, Task<T> proposal) {
-    const Change change(*this);
+    const Change change(*this, list_keys);
     co_await RevokeKeys(list_keys);
     T result = co_await proposal;
     // The entry may still apply, at a time that nothing here will notice.
@@ -53,21 +56,31 @@ class LeaseAuthority {
     Duration quiet_period{};  // As of `revocation_time`.
   };
 
+  struct UnappliedChange {
+    TimePoint start_time;
+    const KeyLister* list_keys = nullptr;
+  };
+
   // Registers a change as unapplied while it exists.
   class Change {
    public:
-    explicit Change(LeaseAuthority& authority) : authority_(authority), start_time_(authority.runtime_.Now()) {
-      authority_.change_start_times_.insert(start_time_);
-    }
+    Change(LeaseAuthority& authority, const KeyLister& list_keys)
+        : authority_(authority),
+          position_(authority.unapplied_changes_.insert(authority.unapplied_changes_.end(),
+                                                        {authority.runtime_.Now(), &list_keys})) {}
     Change(const Change&) = delete;
     Change& operator=(const Change&) = delete;
-    ~Change() { authority_.change_start_times_.erase(authority_.change_start_times_.find(start_time_)); }
+    ~Change() { authority_.unapplied_changes_.erase(position_); }
 
    private:
     LeaseAuthority& authority_;
-    TimePoint start_time_;
+    std::list<UnappliedChange>::iterator position_;
   };
 
+  Duration GetQuietPeriod(const KeyHistory& history) const;
+  bool IsQuiet(LeaseKey key);
+  // Every key that an unapplied change can touch; kAllLeaseKeys if listing them would take too long.
+  absl::flat_hash_set<LeaseKey> ListUnappliedKeys() const;
   Task<> RevokeKeys(const KeyLister& list_keys);
   void MarkRevoked(LeaseKey key);
   void MarkChanged(const std::vector<LeaseKey>& keys);
@@ -81,7 +94,7 @@ class LeaseAuthority {
   // By key hash, so that it has a fixed size. A collision only delays a grant.
   std::vector<KeyHistory> histories_;
   TimePoint last_total_change_time_ = TimePoint::min();
-  absl::btree_multiset<TimePoint> change_start_times_;
+  std::list<UnappliedChange> unapplied_changes_;  // Oldest first.
 };
 
 }  // namespace rowan

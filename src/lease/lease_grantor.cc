@@ -36,7 +36,16 @@ LeaseGrant LeaseGrantor::Grant(LeaseHolderId id, LeaseKeys keys) {
     if (key && holder.keys.insert(key).second) ++holder_counts_[key];
   }
   ++grant_count_;
-  return LeaseGrant{id, holder.revocation_count, keys};
+  return LeaseGrant{id, holder.revocation_count, keys, holder.return_count};
+}
+
+void LeaseGrantor::HandleReturn(const LeaseReturn& lease_return) {
+  const auto found = holders_.find(lease_return.holder);
+  if (found == holders_.end() || lease_return.number <= found->second.return_count) return;
+  found->second.return_count = lease_return.number;
+  for (const LeaseKey key : lease_return.keys) {
+    if (found->second.keys.erase(key) > 0) DecrementCount(holder_counts_, key);
+  }
 }
 
 bool LeaseGrantor::Revoke(LeaseKey key) {
@@ -122,6 +131,7 @@ Result<LeaseUpdate> LeaseGrantor::Renew(LeaseSync sync) {
   }
   Holder& holder = holders_[sync.holder];
   holder.expiry_time = now + kLeaseTerm;
+  holder.return_count = std::max(holder.return_count, sync.lost_return_count);
   return MakeUpdate(sync.holder, holder, sync.received_count);
 }
 

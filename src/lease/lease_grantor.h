@@ -24,6 +24,10 @@ class LeaseGrantor {
   // Only an offer for an unknown holder, or one that holds too many keys; the latter loses all of them.
   LeaseGrant Grant(LeaseHolderId holder, LeaseKeys keys);
   bool HasHolder(LeaseHolderId holder) const { return holders_.contains(holder); }
+  // Ends the holder's leases on the returned keys.
+  void HandleReturn(const LeaseReturn& lease_return);
+  // False once no holder can be using `key`.
+  bool IsInUse(LeaseKey key) { return holder_counts_.contains(key) || IsRevoking({&key, 1}); }
   // Starts to revoke `key`, which may be kAllLeaseKeys, from its holders. Returns false if it has none.
   bool Revoke(LeaseKey key);
   // True until every started revocation of `keys` is complete.
@@ -39,6 +43,7 @@ class LeaseGrantor {
     TimePoint expiry_time;
     absl::flat_hash_set<LeaseKey> keys;
     uint64_t revocation_count = 0;
+    uint64_t return_count = 0;
     std::deque<LeaseKey> undelivered_keys;  // The last of the revocations.
     WaitQueue revoked;
   };

@@ -6,6 +6,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kWatchTimeout = 4s;
+constexpr size_t kMaxReturnedKeyCount = 64 * 1024;
 
 thread_local uint64_t last_stamp = 0;
 
@@ -16,7 +17,8 @@ LeaseHolder::LeaseHolder(Sender sender, RevocationHandler on_revocation)
 
 std::optional<LeaseTicket> LeaseHolder::Accept(const std::optional<LeaseGrant>& grant) {
   if (!grant) return std::nullopt;
-  if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_) return LeaseTicket{};
+  if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_ || PrecedesReturn(*grant))
+    return LeaseTicket{};
   const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp).first->second : 0; };
   return LeaseTicket{grant->keys, get_stamp(grant->keys.subject), get_stamp(grant->keys.entry)};
 }
@@ -30,9 +32,40 @@ bool LeaseHolder::Holds(const LeaseTicket& ticket) const {
          (!ticket.keys.entry || has_stamp(ticket.keys.entry, ticket.entry_stamp));
 }
 
+bool LeaseHolder::PrecedesReturn(const LeaseGrant& grant) const {
+  const auto precedes_return_of = [&](LeaseKey key) {
+    const auto found = returns_.numbers.find(key);
+    return found != returns_.numbers.end() && grant.return_count < found->second;
+  };
+  return grant.return_count < returns_.min_number || precedes_return_of(grant.keys.subject) ||
+         precedes_return_of(grant.keys.entry);
+}
+
+void LeaseHolder::Drop(LeaseKey key) {
+  if (!id_ || !key || returns_.numbers.size() >= kMaxReturnedKeyCount) return;
+  stamps_.erase(key);
+  const uint64_t number = returns_.count + 1;
+  if (std::exchange(returns_.numbers[key], number) != number) returns_.unsent_keys.push_back(key);
+}
+
+LeaseReturn LeaseHolder::TakeReturn() {
+  if (returns_.unsent_keys.empty()) return {id_};
+  return {id_, ++returns_.count, std::exchange(returns_.unsent_keys, {})};
+}
+
+// Counting a newer return as lost would be safe too, but a renewal could then overtake it.
+uint64_t LeaseHolder::ExpireReturns() {
+  const uint64_t expired_count = returns_.min_number = returns_.count_at_last_renewal;
+  if (returns_.count < expired_count) TakeReturn();
+  absl::erase_if(returns_.numbers, [&](const auto& entry) { return entry.second <= expired_count; });
+  returns_.count_at_last_renewal = returns_.count + !returns_.unsent_keys.empty();
+  return expired_count;
+}
+
 Task<Status> LeaseHolder::Renew() {
-  ROWAN_CO_ASSIGN_OR_RETURN(const LeaseUpdate update,
-                            co_await sender_({LeaseSyncKind::kRenew, id_, received_count_}, kLeaseTerm));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const LeaseUpdate update,
+      co_await sender_({LeaseSyncKind::kRenew, id_, received_count_, ExpireReturns()}, kLeaseTerm));
   if (update.holder != id_) Reset(update.holder);
   ApplyUpdate(update);
   if (watch_.size() == 0) watch_.Spawn(Watch());
@@ -51,6 +84,7 @@ void LeaseHolder::Reset(LeaseHolderId id) {
   stamps_.clear();
   id_ = id;
   received_count_ = 0;
+  returns_ = {};
   // The old grantor gets no acknowledgement, and waits out its terms.
   if (on_revocation_) acknowledgements_.Spawn(Acknowledge({}, on_revocation_({kAllLeaseKeys})));
 }

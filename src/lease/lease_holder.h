@@ -36,6 +36,12 @@ class LeaseHolder {
   std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
   // True if no revocation has arrived. Whether a term still lasts is the client's question.
   bool Holds(const LeaseTicket& ticket) const;
+  bool Holds(LeaseKey key) const { return stamps_.contains(key); }
+
+  // Stops using `key`, and refuses its grants until the grantor has received the next return.
+  void Drop(LeaseKey key);
+  // The keys that were dropped since the last call.
+  LeaseReturn TakeReturn();
 
   // One at a time. On success, the holder has every revocation that preceded the new term.
   Task<Status> Renew();
@@ -43,6 +49,18 @@ class LeaseHolder {
   Task<> Close();
 
  private:
+  struct Returns {
+    uint64_t count = 0;
+    std::vector<LeaseKey> unsent_keys;
+    // A grant needs a return_count of at least its keys' numbers, and at least `min_number`.
+    absl::flat_hash_map<LeaseKey, uint64_t> numbers;
+    uint64_t min_number = 0;
+    uint64_t count_at_last_renewal = 0;  // Including the unsent one.
+  };
+
+  bool PrecedesReturn(const LeaseGrant& grant) const;
+  // Gives up on the returns that began before the previous renewal, and returns their count.
+  uint64_t ExpireReturns();
   void ApplyUpdate(const LeaseUpdate& update);
   void Reset(LeaseHolderId id);
   Task<> Watch();
@@ -53,6 +71,7 @@ class LeaseHolder {
   LeaseHolderId id_;
   uint64_t received_count_ = 0;
   absl::flat_hash_map<LeaseKey, uint64_t> stamps_;
+  Returns returns_;
   // An acknowledgement covers all earlier revocations, so they complete in order.
   Semaphore acknowledgement_order_{1};
   TaskGroup acknowledgements_;

@@ -24,6 +24,13 @@ std::optional<LeaseGrant> LeaseRelay::PassOn(LeaseClaim claim, const std::option
   return claim.accepts_grants && holder_.Holds(*ticket) ? grantor_.Grant(claim.holder, ticket->keys) : LeaseGrant{};
 }
 
+void LeaseRelay::HandleReturn(const LeaseReturn& lease_return) {
+  grantor_.HandleReturn(lease_return);
+  for (const LeaseKey key : lease_return.keys) {
+    if (!grantor_.IsInUse(key)) holder_.Drop(key);
+  }
+}
+
 Task<Result<LeaseUpdate>> LeaseRelay::HandleSync(LeaseSync sync) {
   if (sync.kind == LeaseSyncKind::kRenew) ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
   co_return co_await grantor_.HandleSync(sync);

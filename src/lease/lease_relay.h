@@ -22,6 +22,11 @@ class LeaseRelay {
   // Grants the client what the relay still holds, and otherwise makes an offer.
   std::optional<LeaseGrant> PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket);
 
+  // Also drops the relay's own leases on those keys, unless another client uses them.
+  void HandleReturn(const LeaseReturn& lease_return);
+  // For the next commit.
+  LeaseReturn TakeReturn() { return holder_.TakeReturn(); }
+
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
 
  private:

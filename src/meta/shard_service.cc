@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "meta/lease_keys.h"
+#include "lease/lease_keys.h"
 
 namespace rowan {
 namespace {
@@ -20,6 +20,41 @@ bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) 
     const Result<VolumeSummary> summary = state.GetVolumeSummary(mutation.volume);
     return summary.ok() && summary->hold.has_value();
   });
+}
+
+std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {
+  const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
+    const Result<Answer> child = state.AnswerQuery({.view = {volume}, .query = lookup}).answer;
+    return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
+  };
+  std::vector<LeaseKey> keys;
+  for (const Mutation& mutation : mutations) AppendChangedKeys(mutation, find_child, keys);
+  return keys;
+}
+
+// Fills MutationResult::leased_answers, right after `request` has applied.
+void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder, const CommitRequest& request,
+                      CommitResponse& response) {
+  std::vector<std::pair<MutationResult*, LeasedAnswer>> candidates;
+  std::vector<LeaseKeys> keys;
+  for (size_t index = 0; index < request.mutations.size(); ++index) {
+    const Mutation& mutation = request.mutations[index];
+    Result<MutationResult>& result = response.mutation_results[index];
+    if (!mutation.requests_leases || !result.ok()) continue;
+    for (Query& follow_up : ListFollowUpQueries(mutation.operation, *result)) {
+      ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
+      VersionedAnswer answer = shard.state().AnswerQuery(query);
+      keys.push_back(GetAnswerKeys(query, answer.answer));
+      candidates.emplace_back(&*result, LeasedAnswer{std::move(query.query), std::move(answer)});
+    }
+  }
+  if (keys.empty() || !shard.CheckStorage().ok()) return;
+  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantToWriter(holder, keys);
+  for (size_t index = 0; index < grants.size(); ++index) {
+    auto& [result, leased] = candidates[index];
+    leased.response.lease = grants[index];
+    if (grants[index]) result->leased_answers.push_back(std::move(leased));
+  }
 }
 
 bool NeedsSpace(const Mutation& mutation) {
@@ -166,6 +201,8 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const GroupId group = request.group;
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(group));
   Shard& shard = hosted->shard;
+  const LeaseReturn lease_return = std::exchange(request.lease_return, {});
+  hosted->leadership->leases->HandleReturn(lease_return);
   const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
   while (IsAnyVolumeHeld(shard.state(), request.mutations) &&
          co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
@@ -175,6 +212,8 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
   const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
+  if (FindLedShard(group).ok())
+    AddLeasedAnswers(shard, *hosted->leadership->leases, lease_return.holder, request, response);
   response.commit_point = shard.GetCommitPoint();
   response.batch_interval = batch_interval;
   co_return response;
@@ -190,8 +229,6 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
     response.answers.reserve(request.queries.size());
     for (const ViewQuery& query : request.queries) {
       VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
-      // The kernel looks a name up before it unlinks it, so in `rm -r` each unlink would have to revoke a new lease.
-      if (const LeaseKey key = GetRemovalKey(query, answer.answer); key && !leases.IsQuiet(key)) continue;
       answer.lease = leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
     }
     return response;

@@ -93,6 +93,7 @@ Task<Result<std::vector<Result<MutationResult>>>> Attachment::SendMutations(std:
   // A commit has one generation. Items of another, which only a fence brings together, stay kUnavailable.
   const Generation generation = items.front().generation;
   CommitRequest request{.generation = generation};
+  if (take_lease_return_) request.lease_return = take_lease_return_();
   request.mutations.reserve(items.size());
   for (StampedMutation& item : items) {
     if (item.generation == generation) request.mutations.push_back(std::move(item.mutation));

@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <memory>
 
 #include "cluster/cluster_view.h"
@@ -35,6 +36,8 @@ class Attachment {
   // kUnavailable while detached.
   Result<ObjectReservation> ReserveObject(VolumeId volume, const ObjectPlacement& placement);
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
+  // Each batch of mutations then carries what `source` returns when the batch is sent.
+  void SetLeaseReturnSource(std::function<LeaseReturn()> source) { take_lease_return_ = std::move(source); }
   Task<Status> Relocate(Relocation relocation);
   Task<Result<Version>> RenewSession(SessionReport report);
   // For a write that found the stores full: has the shard free space. kNoSpace if it has none to free.
@@ -67,6 +70,7 @@ class Attachment {
   Generation generation_;
   std::shared_ptr<OpenObjects> open_objects_;
   uint64_t committed_watermark_ = 0;
+  std::function<LeaseReturn()> take_lease_return_;
   // One attach at a time, since each fences the one before.
   Batcher<Empty, Result<Generation>> attaches_;
   Batcher<StampedMutation, Result<MutationResult>> current_commits_;

@@ -142,7 +142,7 @@ Result<Answer> MapReader::AnswerTyped(const ReadDirectoryQuery& query) {
   if (directory->entry_count > 0 && query.after_cookie < kEndCookie) {
     next_key = {RecordKind::kEntry, query.directory, query.after_cookie + 1};
   }
-  DirectoryPage page{.parent = directory->parent};
+  DirectoryPage page{.parent = directory->parent, .content_version = directory->attributes.content_version};
   while (next_key && page.entries.size() < max_count) {
     const RecordPage records = map_.history().List(*next_key, end, snapshot_, max_count);
     next_key = records.next_key;

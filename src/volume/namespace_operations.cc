@@ -13,7 +13,8 @@ struct Link {
   std::string_view name;
   Cached<Inode>* directory = nullptr;
   Cached<Entry>* entry = nullptr;
-  Cached<Inode>* target = nullptr;  // Null if the name is absent.
+  Cached<Inode>* target = nullptr;                                          // Null if the name is absent.
+  Version directory_version = directory->value.attributes.content_version;  // Before the operation.
 
   bool IsDirectory() const { return target != nullptr && target->value.IsDirectory(); }
 };
@@ -30,6 +31,10 @@ Result<Link> ResolveLink(LiveVolume& volume, InodeId directory_id, std::string_v
   Cached<Inode>& target = volume.map.Load<Inode>(entry->inode);
   if (!target.exists()) return ReportMissingRecord(volume.store(), "inode", entry->inode.value());
   return Link{name, directory, &entry, &target};
+}
+
+MutationResult MakeLinkResult(const Cached<Inode>& inode, const Link& link) {
+  return {.attributes = inode->attributes, .previous_directory_version = link.directory_version};
 }
 
 Status CheckExists(const Link& link) {
@@ -189,7 +194,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateInod
   }
   if (operation.is_open_for_writing && S_ISREG(attributes.mode)) MarkUnfinished(context, inode.value);
   SetLinkTarget(context, link, &inode);
-  return MakeResult(inode);
+  return MakeLinkResult(inode, link);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CreateLink& operation) {
@@ -202,7 +207,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateLink
   ROWAN_RETURN_IF_ERROR(CheckLinkCapacity(inode.value));
   ++inode->attributes.link_count;
   SetLinkTarget(context, link, &inode);
-  return MakeResult(inode);
+  return MakeLinkResult(inode, link);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const RemoveEntry& operation) {
@@ -211,7 +216,7 @@ OperationResult ApplyOperation(const OperationContext& context, const RemoveEntr
   ROWAN_RETURN_IF_ERROR(CheckRemovable(link, operation.is_directory));
   SetLinkTarget(context, link, nullptr);
   DropLink(context, *link.target);
-  return MakeResult(*link.target);
+  return MakeLinkResult(*link.target, link);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const RenameEntry& operation) {
@@ -224,7 +229,9 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);
-  return MakeResult(*source.target);
+  MutationResult result = MakeLinkResult(*source.target, source);
+  result.previous_target_directory_version = target.directory_version;
+  return result;
 }
 
 }  // namespace rowan::volume

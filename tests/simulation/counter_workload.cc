@@ -31,6 +31,7 @@ struct Counter {
   // Of kEntry: the values whose names were acknowledged as created and not touched since, and as removed.
   std::set<uint32_t> present_values;
   std::set<uint32_t> removed_values;
+  Version known_version;  // Of kEntry: the highest content_version of the directory that was acknowledged or read.
 };
 
 class CounterWorkload final : public Workload {
@@ -65,7 +66,11 @@ class CounterWorkload final : public Workload {
       std::ignore =
           co_await RunWithTimeout(client.runtime(), random_.DrawDuration(50us, 1s), Increment(client, counter));
     }
-    context_.CheckStatus(client, "increment of " + counter.name, co_await Increment(client, counter));
+    // In a burst, each change returns the leases that the previous one brought, and reads in between use them.
+    do {
+      context_.CheckStatus(client, "increment of " + counter.name, co_await Increment(client, counter));
+      if (random_.DrawBoolean()) co_await CheckCounter(client, counter);
+    } while (counter.kind == CounterKind::kEntry && !context_.is_stopping && random_.DrawBoolean(0.6));
   }
 
   Task<> RunRead(SimulatedClient& client) override {
@@ -81,7 +86,8 @@ class CounterWorkload final : public Workload {
  private:
   Task<Status> Increment(SimulatedClient& client, Counter& counter) {
     const uint32_t value = ++counter.last_started_value;
-    const Status status = (co_await WriteValue(client, counter, value)).status();
+    const Result<MutationResult> result = co_await WriteValue(client, counter, value);
+    const Status status = result.status();
     if (GetCallOutcome(status) == CallOutcome::kFailed) {
       counter.failed_values.insert(value);
       if (counter.known_value == value) {
@@ -95,6 +101,7 @@ class CounterWorkload final : public Workload {
     if (counter.kind != CounterKind::kEntry) co_return {};
 
     counter.present_values.insert(value);
+    counter.known_version = std::max(counter.known_version, result->version);
     if (counter.present_values.size() < 3) co_return {};
     const uint32_t oldest = counter.present_values.extract(counter.present_values.begin()).value();
     ROWAN_CO_RETURN_IF_ERROR(co_await client.volume().Mutate(RemoveEntry{counter.inode, std::to_string(oldest)}));
@@ -143,7 +150,10 @@ class CounterWorkload final : public Workload {
   }
 
   Task<> CheckCounter(SimulatedClient& client, Counter& counter) {
-    if (counter.kind == CounterKind::kEntry) co_await CheckEntry(client, counter);
+    if (counter.kind == CounterKind::kEntry) {
+      co_await CheckDirectoryVersion(client, counter);
+      co_await CheckEntry(client, counter);
+    }
     const uint32_t min_value = counter.known_value;
     const Result<uint64_t> value = co_await ReadValue(client.reader(), counter);
     if (!context_.CheckStatus(client, "read of " + counter.name, value.status())) co_return;
@@ -152,6 +162,18 @@ class CounterWorkload final : public Workload {
                                                    counter.name, *value, min_value, counter.last_started_value));
     }
     counter.known_value = std::max<uint32_t>(counter.known_value, *value);
+  }
+
+  // A path walk asks for these attributes first, and their lease also keeps the directory's listing fresh.
+  Task<> CheckDirectoryVersion(SimulatedClient& client, Counter& counter) {
+    const Version min_version = counter.known_version;
+    const Result<Attributes> directory = co_await client.reader().Ask(GetAttributesQuery{counter.inode});
+    if (!context_.CheckStatus(client, "getattr of " + counter.name, directory.status())) co_return;
+    if (directory->content_version < min_version) {
+      context_.ReportViolation(client, fmt::format("{} has content_version {}; expected at least {}", counter.name,
+                                                   directory->content_version, min_version));
+    }
+    counter.known_version = std::max(counter.known_version, directory->content_version);
   }
 
   // Also looks up the next name, so that its absence is cached when it is created.

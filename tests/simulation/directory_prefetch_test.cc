@@ -73,5 +73,54 @@ TEST_F(DirectoryPrefetchTest, PrefetchedAttributesAreRevoked) {
   EXPECT_THAT(Run(reader_->reader().Ask(xattr_query)), IsOkAndHolds("red"));
 }
 
+TEST_F(DirectoryPrefetchTest, OwnChangesKeepTheListingFresh) {
+  // Revokes the other host's writer lease.
+  ASSERT_THAT(Run(reader_->CreateFile("first")), IsOk());
+  cluster_->simulator().RunFor(3s);
+  CountMisses(".absent", ErrorCode::kNotFound);
+  const auto expect_local_absence = [&](const std::string& name) {
+    const TimePoint start_time = reader_->runtime().Now();
+    EXPECT_EQ(LookUp(name).code(), ErrorCode::kNotFound);
+    EXPECT_EQ(reader_->runtime().Now(), start_time) << name;
+  };
+  ASSERT_THAT(Run(reader_->CreateFile("own")), IsOk());
+  expect_local_absence("renamed");
+  EXPECT_THAT(LookUp("own"), IsOk());
+  ASSERT_THAT(Run(reader_->volume().Mutate(RenameEntry{kRootInode, "own", kRootInode, "renamed"})), IsOk());
+  expect_local_absence("own");
+  EXPECT_THAT(LookUp("renamed"), IsOk());
+  ASSERT_THAT(Run(reader_->volume().Mutate(RemoveEntry{kRootInode, "renamed"})), IsOk());
+  expect_local_absence("renamed");
+
+  ASSERT_THAT(Run(writer_->CreateFile("foreign")), IsOk());
+  cluster_->simulator().RunFor(3s);
+  ASSERT_THAT(Run(reader_->CreateFile("own")), IsOk());
+  EXPECT_THAT(LookUp("foreign"), IsOk());
+}
+
+TEST_F(DirectoryPrefetchTest, SmallFilesArePrefetchedAndRevoked) {
+  constexpr size_t kReadCount = 100;
+  constexpr ByteRange kFileRange{0, 5000};
+  for (size_t index = 0; index < kReadCount; ++index) {
+    ASSERT_THAT(Run(writer_->WritePattern(LookUp(GetName(index))->inode, kFileRange, 1)), IsOk());
+  }
+  cluster_->simulator().RunFor(3s);
+  const auto read_file = [&](size_t index) {
+    return Run(ReadWriteId(reader_->reader(), LookUp(GetName(index))->inode, kFileRange));
+  };
+  ASSERT_THAT(LookUp("."), IsOk());
+  ASSERT_THAT(Run(reader_->reader().Ask(ReadDirectoryQuery{kRootInode, 0, kFileCount})), IsOk());
+  size_t miss_count = 0;
+  for (size_t index = 0; index < kReadCount - 1; ++index) {
+    const TimePoint start_time = reader_->runtime().Now();
+    EXPECT_THAT(read_file(index), IsOkAndHolds(1));
+    miss_count += reader_->runtime().Now() != start_time;
+    cluster_->simulator().RunFor(10ms);
+  }
+  EXPECT_LT(miss_count, kReadCount / 4);
+  ASSERT_THAT(Run(writer_->WritePattern(LookUp(GetName(kReadCount - 1))->inode, kFileRange, 2)), IsOk());
+  EXPECT_THAT(read_file(kReadCount - 1), IsOkAndHolds(2));
+}
+
 }  // namespace
 }  // namespace rowan

@@ -26,6 +26,7 @@ Task<Status> SimulatedClient::OpenVolume(std::string volume_name) {
                                                                  .state_path = "session",
                                                                  .renewal_interval = options_.renewal_interval}));
   volume_->SetHeldInodeLister([this] { return std::vector(held_inodes.begin(), held_inodes.end()); });
+  volume_->reader().EnableWriterLeases();
   co_return {};
 }
 

@@ -75,6 +75,8 @@ struct MutateRequest {
   Generation generation;
   Mutation mutation;
   BufferList data;  // Of WriteData: from 1 to kMaxIoBytes bytes.
+  LeaseClaim claim;
+  LeaseReturn lease_return;
 };
 
 // Returns the gateway to which the session should move, if any. An active session asks about once per second.

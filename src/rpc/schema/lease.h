@@ -37,6 +37,16 @@ struct LeaseGrant {
   // How many revocations the holder had been sent. It accepts the grant only if it has received exactly as many.
   uint64_t revocation_count = 0;
   LeaseKeys keys;
+  // The number of the holder's last LeaseReturn. It refuses a grant that precedes a return of the same key.
+  uint64_t return_count = 0;
+};
+
+// Keys that a holder has given up, sent with the mutation that would otherwise have to revoke them. It takes effect
+// whatever becomes of that mutation. A return that is lost or overtaken only leaves its keys to be revoked.
+struct LeaseReturn {
+  LeaseHolderId holder;
+  uint64_t number = 0;  // From 1. The grantor ignores a return unless its number is the highest so far.
+  std::vector<LeaseKey> keys;
 };
 
 // Sent with a client's read.
@@ -58,6 +68,7 @@ struct LeaseSync {
   LeaseSyncKind kind = LeaseSyncKind::kRenew;
   LeaseHolderId holder;
   uint64_t received_count = 0;
+  uint64_t lost_return_count = 0;  // Of kRenew: the returns up to this number that have not arrived are lost.
 };
 
 struct LeaseUpdate {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "rpc/schema/file_types.h"
+#include "rpc/schema/query.h"
 #include "rpc/schema/root_squash.h"
 
 namespace rowan {
@@ -172,9 +172,15 @@ struct Mutation {
   // Abandoned sequences that were to create an open file. If one has applied, nobody will close that file.
   std::vector<uint64_t> abandoned_creations;
   Privilege privilege = Privilege::kUnrestricted;  // The gateway lowers it to what the host's grant allows.
+  bool requests_leases = false;                    // See MutationResult::leased_answers.
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;
+
+struct LeasedAnswer {
+  Query query;
+  VersionedAnswer response;
+};
 
 struct MutationResult {
   Version version;
@@ -185,6 +191,13 @@ struct MutationResult {
   SessionId session;  // Of OpenSession.
   // Of SetLock: the highest type among the session's locks on the inode.
   LockType held_lock_type = LockType::kUnlocked;
+  // The content_version that a directory had before its entries changed: the operation's directory, or the source and
+  // the target of a rename. It is `version` afterwards. Version() if no entry has changed.
+  Version previous_directory_version;
+  Version previous_target_directory_version;
+  // What the host will ask next about the changed directories and the created inode. The leader adds it after the
+  // commit, so it is no part of the replicated state.
+  std::vector<LeasedAnswer> leased_answers;
 };
 
 // True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other

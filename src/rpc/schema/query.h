@@ -38,6 +38,7 @@ struct DirectoryPage {
   std::vector<DirectoryEntry> entries;  // Without "." and "..".
   bool is_last = false;
   InodeId parent;
+  Version content_version;  // Of the directory.
 };
 
 struct ReadDirectoryQuery {
@@ -130,6 +131,11 @@ using Query =
                  GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery>;
 using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
                             FileLock, VolumeUsage, std::vector<SnapshotInfo>>;
+
+// Null for an error or another type of answer.
+inline const Attributes* GetAttributes(const Result<Answer>& answer) {
+  return answer.ok() ? std::get_if<Attributes>(&*answer) : nullptr;
+}
 
 struct ViewQuery {
   View view;

@@ -53,6 +53,7 @@ struct CommitRequest {
   uint64_t object_watermark = 0;
   std::vector<Mutation> mutations;
   std::vector<Relocation> relocations;
+  LeaseReturn lease_return;  // The leader takes it out before it appends the entry.
 };
 
 struct ValidateResponse {

@@ -38,6 +38,26 @@ class LeaseTest : public testing::Test {
     return client_.Accept(relay_.PassOn({client_.id(), true, true}, relay_ticket)).value_or(LeaseTicket{});
   }
 
+  // The grant that follows a change, as it leaves the relay.
+  std::optional<LeaseGrant> GrantToWriter(LeaseKey key) {
+    const auto grant = authority_->GrantToWriter(relay_.id(), std::vector<LeaseKeys>{{key}}).front();
+    return relay_.PassOn({client_.id(), true, true}, relay_.Accept(grant));
+  }
+
+  bool Accepts(const std::optional<LeaseGrant>& grant) {
+    return client_.Holds(client_.Accept(grant).value_or(LeaseTicket{}));
+  }
+
+  LeaseReturn DropKey(LeaseKey key) {
+    client_.Drop(key);
+    return client_.TakeReturn();
+  }
+
+  void DeliverReturn(const LeaseReturn& lease_return) {
+    relay_.HandleReturn(lease_return);
+    authority_->HandleReturn(relay_.TakeReturn());
+  }
+
   Task<Status> ChangeKey(LeaseKey key, Duration apply_time = {}, Status result = {}) {
     return authority_->RunChange([key] { return std::vector{key}; }, Apply(apply_time, std::move(result)));
   }
@@ -143,6 +163,65 @@ TEST_F(LeaseTest, GrantThatARevocationOvertookIsRefused) {
   const std::optional<LeaseGrant> grant = authority_->Grant(relay_.id(), {kKey});
   MeasureChangeDelay(kKey);
   EXPECT_FALSE(relay_.Holds(relay_.Accept(grant)));
+}
+
+TEST_F(LeaseTest, WriterKeepsItsLeaseWithoutRevocations) {
+  const LeaseTicket first_ticket = AcquireLease(kKey);
+  for (int index = 0; index < 3; ++index) {
+    DeliverReturn(DropKey(kKey));
+    EXPECT_EQ(MeasureChangeDelay(kKey), 0ms);
+    EXPECT_TRUE(Accepts(GrantToWriter(kKey)));
+  }
+  EXPECT_FALSE(client_.Holds(first_ticket));
+  EXPECT_GT(MeasureChangeDelay(kKey), 0ms);
+  EXPECT_FALSE(client_.Holds(kKey));
+}
+
+TEST_F(LeaseTest, WriterGetsNoLeaseOnARevokedKeyOrAnUnappliedOne) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  MeasureChangeDelay(kKey);
+  EXPECT_FALSE(Accepts(GrantToWriter(kKey)));
+  std::optional<Status> result;
+  TaskGroup change;
+  change.Spawn(internal::StoreResult(ChangeKey(kOtherKey, 1h), result));
+  simulator_.RunFor(kQuietPeriod);
+  EXPECT_TRUE(Accepts(GrantToWriter(kKey)));
+  EXPECT_FALSE(Accepts(GrantToWriter(kOtherKey)));
+}
+
+TEST_F(LeaseTest, GrantThatCrossesAReturnIsRefused) {
+  const std::optional<LeaseGrant> grant = GrantToWriter(kKey);
+  const std::optional<LeaseGrant> other_grant = GrantToWriter(kOtherKey);
+  DeliverReturn(DropKey(kKey));
+  EXPECT_FALSE(Accepts(grant));
+  EXPECT_TRUE(Accepts(other_grant));
+  for (int index = 0; index < 3; ++index) Renew();
+  EXPECT_FALSE(Accepts(grant));
+}
+
+TEST_F(LeaseTest, RepeatedReturnDoesNotEndALaterLease) {
+  const LeaseReturn lease_return = DropKey(kKey);
+  DeliverReturn(lease_return);
+  ASSERT_TRUE(Accepts(GrantToWriter(kKey)));
+  DeliverReturn(lease_return);
+  MeasureChangeDelay(kKey);
+  EXPECT_FALSE(client_.Holds(kKey));
+}
+
+TEST_F(LeaseTest, RenewalsRepairALostReturn) {
+  DropKey(kKey);
+  EXPECT_FALSE(client_.Holds(AcquireLease(kKey)));
+  Renew();
+  Renew();
+  EXPECT_TRUE(client_.Holds(AcquireLease(kKey)));
+}
+
+TEST_F(LeaseTest, RelayKeepsAKeyThatAnotherClientHolds) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  relay_.HandleReturn({.keys = {kKey}});
+  authority_->HandleReturn(relay_.TakeReturn());
+  MeasureChangeDelay(kKey);
+  EXPECT_FALSE(client_.Holds(kKey));
 }
 
 TEST_F(LeaseTest, NewLeaderWaitsOutEarlierLeasesAndEndsThem) {

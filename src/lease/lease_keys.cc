@@ -1,4 +1,4 @@
-#include "meta/lease_keys.h"
+#include "lease/lease_keys.h"
 
 #include <sys/stat.h>
 
@@ -11,7 +11,6 @@ namespace {
 // No directory entry has these names.
 constexpr std::string_view kContent = "/content";
 constexpr std::string_view kPermissions = "/permissions";
-constexpr std::string_view kRemoval = "/removal";
 
 LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
   return LeaseKey(ComputeChecksum(name, volume.value() + inode.value() * 0x9e3779b97f4a7c15) | 1);
@@ -26,10 +25,10 @@ LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is
 
 class ChangedKeyList {
  public:
-  explicit ChangedKeyList(ShardState& state) : state_(state) {}
+  ChangedKeyList(VolumeId volume, ChildFinder find_child, std::vector<LeaseKey>& keys)
+      : volume_(volume), find_child_(find_child), keys_(keys) {}
 
-  void Add(const Mutation& mutation) {
-    volume_ = mutation.volume;
+  void Add(const Operation& operation) {
     // Every operation is listed, so that a new one does not compile until its keys are.
     std::visit(Overloaded{
                    [&](const CreateInode& create) { AddEntry(create.directory, create.name); },
@@ -37,10 +36,7 @@ class ChangedKeyList {
                      AddEntry(link.directory, link.name);
                      AddContent(link.inode);
                    },
-                   [&](const RemoveEntry& remove) {
-                     AddEntry(remove.directory, remove.name);
-                     keys_.push_back(MakeKey(volume_, remove.directory, kRemoval));
-                   },
+                   [&](const RemoveEntry& remove) { AddEntry(remove.directory, remove.name); },
                    [&](const RenameEntry& rename) {
                      AddEntry(rename.source_directory, rename.source_name);
                      AddEntry(rename.target_directory, rename.target_name);
@@ -58,10 +54,8 @@ class ChangedKeyList {
                    [](const DeletePin&) {},
                    [](const MarkImport&) {},
                },
-               mutation.operation);
+               operation);
   }
-
-  std::vector<LeaseKey> TakeKeys() { return std::move(keys_); }
 
  private:
   void AddContent(InodeId inode) {
@@ -77,16 +71,17 @@ class ChangedKeyList {
   void AddEntry(InodeId directory, const std::string& name) {
     AddContent(directory);
     keys_.push_back(MakeKey(volume_, directory, name));
-    const Result<Answer> child = state_.AnswerQuery({.view = {volume_}, .query = LookupQuery{directory, name}}).answer;
-    if (child.ok()) AddInode(std::get<Attributes>(*child).inode);
+    if (const InodeId child = find_child_(volume_, {directory, name})) AddInode(child);
   }
 
-  ShardState& state_;
   VolumeId volume_;
-  std::vector<LeaseKey> keys_;
+  ChildFinder find_child_;
+  std::vector<LeaseKey>& keys_;
 };
 
 }  // namespace
+
+LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
 
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
   const VolumeId volume = query.view.volume;
@@ -117,16 +112,31 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
       query.query);
 }
 
-LeaseKey GetRemovalKey(const ViewQuery& query, const Result<Answer>& answer) {
-  const auto* lookup = std::get_if<LookupQuery>(&query.query);
-  if (lookup == nullptr || !answer.ok() || S_ISDIR(std::get<Attributes>(*answer).mode)) return {};
-  return MakeKey(query.view.volume, lookup->directory, kRemoval);
+void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys) {
+  ChangedKeyList(mutation.volume, find_child, keys).Add(mutation.operation);
 }
 
-std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {
-  ChangedKeyList list(state);
-  for (const Mutation& mutation : mutations) list.Add(mutation);
-  return list.TakeKeys();
+std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result) {
+  std::vector<Query> queries;
+  const auto add_inode = [&](InodeId inode) { queries.emplace_back(GetAttributesQuery{inode}); };
+  std::visit(Overloaded{
+                 [&](const CreateInode& create) {
+                   add_inode(create.directory);
+                   if (result.attributes && (create.is_open_for_writing || S_ISDIR(create.mode)))
+                     add_inode(result.attributes->inode);
+                   if (S_ISDIR(create.mode))
+                     queries.emplace_back(LookupQuery{create.directory, create.name, /*is_for_traversal=*/true});
+                 },
+                 [&](const CreateLink& link) { add_inode(link.directory); },
+                 [&](const RemoveEntry& remove) { add_inode(remove.directory); },
+                 [&](const RenameEntry& rename) {
+                   add_inode(rename.source_directory);
+                   if (rename.target_directory != rename.source_directory) add_inode(rename.target_directory);
+                 },
+                 [](const auto&) {},
+             },
+             operation);
+  return queries;
 }
 
 }  // namespace rowan

@@ -1,0 +1,25 @@
+// Which leases an answer depends on, and which a mutation ends. An inode has two keys: one for everything about it, and
+// one for its existence and permissions alone, so that path walks through a busy directory stay leased. Each directory
+// entry has its own key, and a directory's absent names share its first.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "rpc/schema/mutation.h"
+
+namespace rowan {
+
+// The inode behind a name, or InodeId().
+using ChildFinder = absl::FunctionRef<InodeId(VolumeId, const LookupQuery&)>;
+
+LeaseKey GetContentKey(VolumeId volume, InodeId inode);
+// LeaseKeys::subject is LeaseKey() if the answer cannot be leased.
+LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer);
+// Relocations end no lease: a reader whose objects are gone validates again.
+void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys);
+// The queries that the kernel's permission checks send right after `operation`, or before the next one like it.
+std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result);
+
+}  // namespace rowan
