@@ -102,7 +102,8 @@ TEST_F(DirectoryPrefetchTest, SmallFilesArePrefetchedAndRevoked) {
   constexpr size_t kReadCount = 100;
   constexpr ByteRange kFileRange{0, 5000};
   for (size_t index = 0; index < kReadCount; ++index) {
-    ASSERT_THAT(Run(writer_->WritePattern(LookUp(GetName(index))->inode, kFileRange, 1)), IsOk());
+    ASSERT_THAT(Run(writer_->WritePattern(Run(writer_->reader().ResolvePath(GetName(index)))->inode, kFileRange, 1)),
+                IsOk());
   }
   cluster_->simulator().RunFor(3s);
   const auto read_file = [&](size_t index) {
