@@ -113,6 +113,7 @@ Task<> ViewReader::PrefetchFile(InodeId inode) {
 }
 
 void ViewReader::PrepareMutation(MutateRequest& request) {
+  if (!leased_) return;
   request.claim = leased_->leases.BeginRead();
   if (!request.claim.accepts_grants || !pool_.options().uses_leases) return;
   Mutation& mutation = request.mutation;
@@ -136,6 +137,7 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
 }
 
 void ViewReader::RecordMutation(const Operation& operation, const MutationResult& result) {
+  if (!leased_) return;
   for (const auto& [query, response] : result.leased_answers) leased_->CacheAnswer(view_.volume, query, response);
   if (requests_writer_leases_) leased_->directories.RecordMutation(operation, result);
 }
