@@ -52,6 +52,10 @@ class SessionVolumeClient final : public VolumeClient {
     return Apply(write, std::move(data));
   }
 
+  Task<> WaitForNextMutation(Duration timeout) override {
+    co_await WaitUntil(pool_.runtime(), mutation_started_, pool_.runtime().Now() + timeout);
+  }
+
   void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) override {
     list_held_inodes_ = std::move(lister);
   }
@@ -82,6 +86,7 @@ class SessionVolumeClient final : public VolumeClient {
                             "the locks on inode {} were lost when the session expired; unlock or close that file",
                             *inodes_with_lost_locks_.begin());
       }
+      mutation_started_.NotifyAll();
       const std::shared_ptr<Session> session = session_;
       Result<MutationResult> result = co_await session->Mutate(operation, data, privilege);
       if (const auto* set = std::get_if<SetLock>(&operation); set && result.ok()) {
@@ -175,6 +180,7 @@ class SessionVolumeClient final : public VolumeClient {
   // Null for a snapshot, and after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;
   Semaphore session_mutex_{1};
+  WaitQueue mutation_started_;
   std::set<InodeId> locked_inodes_;
   std::set<InodeId> inodes_with_lost_locks_;
   std::function<std::vector<InodeId>()> list_held_inodes_;

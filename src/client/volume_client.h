@@ -44,6 +44,9 @@ class VolumeClient {
   // From 1 to kMaxIoBytes bytes, as one commit. `write.payload` is ignored.
   virtual Task<Result<MutationResult>> Write(WriteData write, BufferList data) = 0;
 
+  // Completes when another mutation starts, so that the caller's can share its commit, or after `timeout`.
+  virtual Task<> WaitForNextMutation(Duration timeout) = 0;
+
   // `lister` returns the inodes that must outlive an unlink: those that are open, or that were looked up so recently
   // that an open may follow (I14). It is called for each renewal.
   virtual void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) = 0;

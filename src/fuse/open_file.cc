@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinLockPollInterval = 1ms;
 constexpr Duration kMaxLockPollInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
+// No caller waits for a CloseFile, but a commit of its own would delay the caller's next one.
+constexpr Duration kMaxFinishDelay = 5ms;
 // The other host may be waiting for a lock of this one.
 constexpr Duration kMappingLockTimeout = 30s;
 
@@ -30,6 +32,8 @@ void OpenFile::AddHandle(bool is_writable) {
 Task<> OpenFile::RemoveHandle(uint64_t handle, bool is_writable) {
   while (MaySucceedLater(co_await ReleaseHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
   if (is_writable) --writable_handle_count_;
+  if (is_writable && writable_handle_count_ == 0 && is_unfinished_)
+    co_await client_.WaitForNextMutation(kMaxFinishDelay);
   while (is_writable && writable_handle_count_ == 0 && MaySucceedLater(co_await Finish())) {
     co_await runtime_.Sleep(kRetryInterval);
   }
