@@ -6,10 +6,25 @@ namespace {
 constexpr Duration kRenewalInterval = kLeaseTerm / 4;
 constexpr Duration kIdleTimeout = 60s;
 
+Task<> DoNothing() { co_return; }
+
 }  // namespace
 
 ClientLeases::ClientLeases(ServerPool& pool, VolumeId volume)
-    : pool_(pool), volume_(volume), holder_(std::bind_front(&ClientLeases::Send, this)) {}
+    : pool_(pool),
+      volume_(volume),
+      holder_(std::bind_front(&ClientLeases::Send, this), std::bind_front(&ClientLeases::DropFromExternalCache, this)) {
+}
+
+void ClientLeases::SetExternalCache(ExternalCache* cache) {
+  if (std::exchange(external_cache_, cache) == nullptr) return;
+  renewals_.Cancel();
+  holder_.CancelAcknowledgements();
+}
+
+Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
+  return external_cache_ != nullptr ? external_cache_->Drop(std::move(keys)) : DoNothing();
+}
 
 LeaseClaim ClientLeases::BeginRead() const {
   return {holder_.id(), pool_.runtime().Now() < term_end_time_, pool_.options().cache_bytes > 0};
@@ -32,7 +47,9 @@ bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
 LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
   // The gateway may hold them all the same, from grants that it could only offer to this client.
   if (!holder_.id()) return {.keys = {keys.begin(), keys.end()}};
-  for (const LeaseKey key : keys) holder_.Drop(key);
+  for (const LeaseKey key : keys) {
+    if (external_cache_ == nullptr || external_cache_->TryDrop(key)) holder_.Drop(key);
+  }
   return holder_.TakeReturn();
 }
 
@@ -57,6 +74,7 @@ Task<> ClientLeases::RunRenewals() {
     if ((co_await holder_.Renew()).ok()) term_end_time_ = send_time + kUsableLeaseTerm;
     // The previous server's leases have been dropped. Its revocations would otherwise wait for the end of their term.
     if (previous_id && holder_.id() != previous_id && grantor_address_ != previous_address) {
+      co_await DropFromExternalCache({kAllLeaseKeys});
       pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
     }
     co_await runtime.Sleep(std::max(send_time + kRenewalInterval - runtime.Now(), Duration::zero()));

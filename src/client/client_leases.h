@@ -8,10 +8,24 @@
 
 namespace rowan {
 
+// A cache outside this process, which cannot check a ticket at each use.
+class ExternalCache {
+ public:
+  virtual ~ExternalCache() = default;
+  // True if nothing under `key` is cached any more.
+  virtual bool TryDrop(LeaseKey key) = 0;
+  // Completes when that holds for all `keys`, which may include kAllLeaseKeys.
+  virtual Task<> Drop(std::vector<LeaseKey> keys) = 0;
+};
+
 class ClientLeases {
  public:
   // `volume` is VolumeId() for the leases of a site.
   ClientLeases(ServerPool& pool, VolumeId volume);
+
+  // Replacing `cache` cancels its tasks, and their revocations then last until the term ends.
+  void SetExternalCache(ExternalCache* cache);
+  TimePoint term_end_time() const { return term_end_time_; }
 
   // Call it when a read begins, before any cache is consulted.
   LeaseClaim BeginRead() const;
@@ -29,6 +43,7 @@ class ClientLeases {
  private:
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
   Task<> RunRenewals();
+  Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
 
   ServerPool& pool_;
   VolumeId volume_;
@@ -36,6 +51,7 @@ class ClientLeases {
   Address grantor_address_;
   TimePoint term_end_time_ = TimePoint::min();
   bool was_used_ = false;
+  ExternalCache* external_cache_ = nullptr;
   LeaseHolder holder_;
   TaskGroup renewals_;
 };

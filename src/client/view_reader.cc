@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
-#include "client/client_leases.h"
 #include "client/directory_prefetcher.h"
 #include "client/read_cache.h"
 #include "lease/answer_cache.h"
@@ -102,6 +101,15 @@ Status ViewReader::AcceptVersion(Version version, Version request_floor) {
   RaiseFloor(version);
   return {};
 }
+
+std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& query) {
+  const AnswerCache::Entry* entry = leased_->FindAnswer(leased_->leases.BeginRead(), view_.volume, query);
+  const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;
+  if (attributes == nullptr) return std::nullopt;
+  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.term_end_time()};
+}
+
+void ViewReader::SetExternalCache(ExternalCache* cache) { leased_->leases.SetExternalCache(cache); }
 
 Task<> ViewReader::Prefetch(Query query) { std::ignore = co_await AskUntyped(std::move(query), /*is_prefetch=*/true); }
 

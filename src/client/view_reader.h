@@ -4,10 +4,15 @@
 
 #include <memory>
 
-#include "client/server_pool.h"
-#include "lease/lease_holder.h"
+#include "client/client_leases.h"
 
 namespace rowan {
+
+struct LeasedAttributes {
+  Attributes attributes;
+  LeaseKeys keys;
+  TimePoint term_end_time;
+};
 
 class ViewReader {
  public:
@@ -22,6 +27,11 @@ class ViewReader {
     if (typed_answer == nullptr) co_return MakeError(ErrorCode::kCorrupt, "answer has type index {}", answer.index());
     co_return std::move(*typed_answer);
   }
+
+  // The answer to a lookup or GetAttributesQuery of a live volume, if it is cached and fresh.
+  std::optional<LeasedAttributes> FindLeasedAttributes(const Query& query);
+  // For a cache of those answers.
+  void SetExternalCache(ExternalCache* cache);
 
   // Caches the answer, if it can be leased.
   Task<> Prefetch(Query query);

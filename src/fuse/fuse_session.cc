@@ -160,11 +160,13 @@ Status FuseSession::Mount() {
   if (fuse_session_custom_io(session, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
     return MakeSystemError(errno, "cannot configure /dev/fuse");
   }
+  is_mounted_ = true;
   return {};
 }
 
 void FuseSession::Unmount() {
   handlers_.Cancel();
+  is_mounted_ = false;
   if (session_) fuse_session_unmount(session_.get());
 }
 
@@ -196,13 +198,29 @@ void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, con
   }
 }
 
+void FuseSession::ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry) {
+  patch_next_reply_ = [this, deadline](const iovec& payload) {
+    reply_deadline_.Arm(static_cast<fuse_entry_out*>(payload.iov_base)->entry_valid_nsec, deadline);
+  };
+  fuse_reply_entry(request, &entry);
+}
+
+void FuseSession::ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, const struct stat& attributes,
+                                        Duration timeout) {
+  patch_next_reply_ = [this, deadline](const iovec& payload) {
+    reply_deadline_.Arm(static_cast<fuse_attr_out*>(payload.iov_base)->attr_valid_nsec, deadline);
+  };
+  fuse_reply_attr(request, &attributes, ConvertToSeconds(timeout));
+}
+
 ssize_t FuseSession::WriteReply(int descriptor, iovec* parts, int part_count, void* session) {
-  // A notification has no request id. It comes from a worker thread, which must not touch the session.
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0) {
-    const auto patch = std::exchange(static_cast<FuseSession*>(session)->patch_next_reply_, nullptr);
-    if (patch) patch(parts[part_count - 1]);
-  }
-  return writev(descriptor, parts, part_count);
+  // A notification has no request id. It may come from a worker thread, which must not touch the session.
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) return writev(descriptor, parts, part_count);
+  FuseSession& self = *static_cast<FuseSession*>(session);
+  if (const auto patch = std::exchange(self.patch_next_reply_, nullptr)) patch(parts[part_count - 1]);
+  const ssize_t size = writev(descriptor, parts, part_count);
+  self.reply_deadline_.Disarm();
+  return size;
 }
 
 Task<Result<FuseSession::EndCause>> FuseSession::ReceiveRequests(std::function<void()> on_ready) {
@@ -269,6 +287,10 @@ Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte
     fuse_lowlevel_notify_store(session, node, offset, &data, {});
     fuse_lowlevel_notify_inval_inode(session, node, offset, 1);
   });
+}
+
+void FuseSession::InvalidateAttributes(fuse_ino_t node) {
+  if (is_mounted_) fuse_lowlevel_notify_inval_inode(session_.get(), node, /*off=*/-1, 0);
 }
 
 Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "fuse/interrupt_policy.h"
+#include "fuse/reply_deadline.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
@@ -47,6 +48,12 @@ class FuseSession {
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
   void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, const fuse_entry_param* entry = nullptr);
 
+  // These drop their timeout, which is below a second, if the reply is not written before `deadline`.
+  void ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry);
+  void ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, const struct stat& attributes, Duration timeout);
+
+  // Also drops the ACLs. It waits for no request.
+  void InvalidateAttributes(fuse_ino_t node);
   // These wait for kernel locks that a request may hold, so they run on a worker thread.
   Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
   Task<> InvalidateContent(fuse_ino_t node);
@@ -73,8 +80,10 @@ class FuseSession {
   FileSystem* file_system_ = nullptr;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
+  bool is_mounted_ = false;
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
+  ReplyDeadline reply_deadline_;
   TaskGroup handlers_;
 };
 

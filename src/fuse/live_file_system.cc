@@ -18,8 +18,12 @@ constexpr auto kMutation = RequestKind::kMutation;
 
 }  // namespace
 
-LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, bool uses_write_back)
-    : FileSystem(session), client_(client), uses_write_back_(uses_write_back), write_back_memory_(kMaxWriteBackBytes) {
+LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options)
+    : FileSystem(session),
+      client_(client),
+      uses_write_back_(options.uses_write_back),
+      write_back_memory_(kMaxWriteBackBytes),
+      kernel_cache_(session, client.reader(), !options.bypasses_kernel_cache) {
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.reader().EnableWriterLeases();
 }
@@ -93,6 +97,8 @@ Task<Status> LiveFileSystem::CheckNobodyAccess(fuse_ino_t node, uint32_t bits) {
 }
 
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
+  kernel_cache_.RecordRequest(request);
+  rename_races_.RecordMutation(fuse_req_ctx(request)->pid);
   return IsSquashedRoot(request) ? client_.MutateAsNobody(std::move(operation)) : client_.Mutate(std::move(operation));
 }
 
@@ -113,13 +119,21 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 
-// The reply has a zero timeout, so the kernel asks again before it shows a directory's times.
+// The attributes have a zero timeout, so the kernel asks again before it shows a directory's times.
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  kernel_cache_.RecordRequest(request);
   if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
   if (IsSquashedRoot(request)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(directory, S_IXOTH));
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      Attributes attributes,
-      co_await client_.reader().Ask(LookupQuery{InodeId(directory), std::move(name), /*is_for_traversal=*/true}));
+  const LookupQuery lookup{InodeId(directory), std::move(name), /*is_for_traversal=*/true};
+  Result<Attributes> found = co_await client_.reader().Ask(lookup);
+  if (rename_races_.RecordLookup(fuse_req_ctx(request)->pid, lookup, found)) {
+    kernel_cache_.Bypass(lookup.directory);
+    co_return MakeError(ErrorCode::kStale);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
+  // With a cached name, a squashed root would pass the directory unchecked.
+  if (S_ISDIR(attributes.mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup))
+    co_return Status{};
   // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
   if (uses_write_back_ && FindOpenFile(attributes.inode.value())) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await AskAboutInode(attributes.inode.value(), GetAttributesQuery{}));
@@ -128,7 +142,10 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
 }
 
 Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info) {
+  kernel_cache_.RecordRequest(request);
+  rename_races_.RecordGetAttributes(fuse_req_ctx(request)->pid);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
+  if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 

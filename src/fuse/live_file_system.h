@@ -1,12 +1,14 @@
-// A live volume. A FUSE node id is the inode id. Neither the kernel nor this class caches names, attributes or data, so
-// every answer is a fresh read (I5); only mmap and splice go through the page cache, which each open and each lock
-// operation empties.
+// A live volume. A FUSE node id is the inode id. Every answer is a fresh read (I5), and the kernel caches only what
+// KernelCache allows. Only mmap and splice go through the page cache, which each open and each lock operation empties.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/file_system.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/live_mount.h"
 #include "fuse/open_file.h"
+#include "fuse/rename_race_detector.h"
 
 namespace rowan {
 
@@ -15,7 +17,7 @@ class LiveFileSystem final : public FileSystem {
   static constexpr unsigned kCapabilities = FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
                                             FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
 
-  LiveFileSystem(FuseSession& session, VolumeClient& client, bool uses_write_back);
+  LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options);
   ~LiveFileSystem() override;
 
   fuse_lowlevel_ops GetOperations() const override;
@@ -78,6 +80,8 @@ class LiveFileSystem final : public FileSystem {
   VolumeClient& client_;
   bool uses_write_back_;
   Semaphore write_back_memory_;
+  KernelCache kernel_cache_;
+  RenameRaceDetector rename_races_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   uint64_t last_handle_ = 0;
   TaskGroup handle_removals_;

@@ -47,6 +47,8 @@ class LeaseHolder {
   Task<Status> Renew();
   // Gives every lease back, so that no writer has to wait for this holder's term.
   Task<> Close();
+  // Destroys the tasks of the RevocationHandler.
+  void CancelAcknowledgements() { acknowledgements_.Cancel(); }
 
  private:
   struct Returns {

@@ -1,0 +1,147 @@
+"""The kernel caches a live mount's busy directories. No change on another host may be missed because of that."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import random
+import signal
+import stat
+import threading
+import time
+
+import pytest
+
+from mount_support import acquire_leases, requires_root, run_as_user, run_concurrently
+
+# Above the number of lookups after which the kernel caches a name.
+WALK_COUNT = 200
+
+
+def walk_repeatedly(path):
+    for _ in range(WALK_COUNT):
+        os.stat(path)
+
+
+def make_cached(path):
+    acquire_leases(lambda: walk_repeatedly(path))
+    walk_repeatedly(path)
+
+
+@contextlib.contextmanager
+def keep_walking(paths):
+    """Keeps the kernel's timeouts running while the test changes the directories."""
+    stop_event = threading.Event()
+
+    def walk_until_stopped():
+        for path in itertools.cycle(paths):
+            if stop_event.is_set():
+                return
+            os.path.exists(path)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(walk_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+
+
+def count_reads(client):
+    with open(f"/proc/{client.get_pid()}/io") as file:
+        return int(dict(line.split(": ") for line in file)["syscr"])
+
+
+@pytest.mark.parametrize("options, is_cached", [([], True), (["--no-kernel-cache"], False)])
+def test_walk_sends_no_request_per_component(shots_cluster, options, is_cached):
+    client = shots_cluster.mount("shots", *options)
+    depth = 16
+    path = client.path.joinpath(*["level"] * depth)
+    path.mkdir(parents=True)
+    make_cached(path)
+    read_counts = []
+    for _ in range(WALK_COUNT):
+        start_count = count_reads(client)
+        os.stat(path)
+        read_counts.append(count_reads(client) - start_count)
+    assert (min(read_counts) < depth) == is_cached
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+def test_changes_of_cached_directories_are_seen_at_once(mounts, writer_index):
+    writer, reader = mounts[writer_index], mounts[1]
+    names = [f"directory-{index}" for index in range(12)]
+    for name in names:
+        (writer / name).mkdir()
+        (writer / name / "file").write_text("old")
+    acquire_leases(lambda: [walk_repeatedly(reader / name / "file") for name in names])
+    for index, name in enumerate(names):
+        walk_repeatedly(reader / name / "file")
+        with keep_walking([reader / name / "file"]):
+            if index % 3 == 0:
+                (writer / name).chmod(0o711)
+                assert stat.S_IMODE((reader / name).stat().st_mode) == 0o711
+            elif index % 3 == 1:
+                (writer / name / "child").mkdir()
+                assert (reader / name).stat().st_nlink == 3
+            else:
+                (writer / name).rename(writer / f"{name}.old")
+                assert not (reader / name / "file").exists()
+                assert (reader / f"{name}.old/file").read_text() == "old"
+
+
+@requires_root
+def test_cached_directory_loses_its_permissions_at_once(mounts):
+    first, second = mounts
+    (first / "directory").mkdir(0o755)
+    (first / "directory/file").touch()
+    make_cached(second / "directory/file")
+    with keep_walking([second / "directory/file"]):
+        assert run_as_user("cat directory/file", second)
+        (first / "directory").chmod(0o700)
+        assert not run_as_user("cat directory/file", second)
+
+
+def test_paused_mount_does_not_answer_from_the_kernel(shots_cluster):
+    writer, reader = (shots_cluster.mount("shots", "--gateway", f"gateway-{index}") for index in range(2))
+    for index in range(3):
+        name = f"directory-{index}"
+        (writer.path / name).mkdir()
+        make_cached(reader.path / name)
+        with keep_walking([reader.path / name]), concurrent.futures.ThreadPoolExecutor(1) as executor:
+            os.kill(reader.get_pid(), signal.SIGSTOP)
+            try:
+                (writer.path / name).rename(writer.path / f"{name}.old")
+                exists = executor.submit(os.path.exists, reader.path / name)
+                concurrent.futures.wait([exists], timeout=0.2)
+            finally:
+                os.kill(reader.get_pid(), signal.SIGCONT)
+            assert not exists.result()
+            assert not (reader.path / name).exists()
+
+
+@pytest.mark.parametrize("create_function", [os.mkdir, os.mknod])
+def test_only_one_host_renames_a_name_to_the_same_target(mounts, create_function):
+    def try_rename(mount):
+        time.sleep(random.uniform(0, 0.003))
+        try:
+            os.rename(mount / "job", mount / "job.taken")
+        except FileNotFoundError:
+            return False
+        return True
+
+    for index in range(150):
+        create_function(mounts[0] / "job")
+        assert sum(run_concurrently(lambda: try_rename(mounts[0]), lambda: try_rename(mounts[1]))) == 1
+        # The other host's kernel keeps its entry for the old target.
+        os.rename(mounts[index % 2] / "job.taken", mounts[index % 2] / f"done-{index}")
+
+
+def test_thread_follows_a_file_that_another_host_has_renamed(mounts):
+    first, second = mounts
+    names = ["a", "b", "a", "b", "c"]
+    (first / names[0]).write_text("content")
+    for old_name, new_name in zip(names, names[1:]):
+        assert (second / old_name).read_text() == "content"
+        (first / old_name).rename(first / new_name)
+        assert (second / new_name).read_text() == "content"
