@@ -29,13 +29,13 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
 
   // A retry can choose another placement group. None starts late, so that the caller is answered in time (I8).
   const TimePoint last_start_time = runtime_.Now() + timeout / 4;
-  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data);
+  const bool should_cache = pieces.front().size() <= max_cached_write_bytes_;
+  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data, should_cache);
   for (size_t attempt = 1; !reservation.ok() && attempt < kMaxPutAttempts && runtime_.Now() < last_start_time;
        ++attempt) {
-    reservation = co_await PutUnderFreshId(data);
+    reservation = co_await PutUnderFreshId(data, should_cache);
   }
   ROWAN_CO_RETURN_IF_ERROR(reservation);
-  if (pieces.front().size() <= max_cached_write_bytes_) payload_client_.CacheObject(**reservation, data);
 
   std::vector<Result<PackedData>> results;
   results.reserve(pieces.size());
@@ -49,11 +49,22 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
   co_return results;
 }
 
-Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data) {
+Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data, bool should_cache) {
   ROWAN_CO_ASSIGN_OR_RETURN(const ObjectPlacement placement, payload_client_.ChoosePlacement(data.size()));
   ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, placement));
+  TaskGroup caching;
+  if (should_cache) caching.Spawn(CacheWhileStoresWrite(*reservation, data));
   ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data)));
+  co_await caching.Join();
   co_return reservation;
+}
+
+// The copy into fresh memory takes over 1 ms per MiB. If the put fails, no commit names the cached object.
+Task<> ObjectPacker::CacheWhileStoresWrite(ObjectId object, BufferList data) {
+  // The puts are sent in the next turn of the loop.
+  co_await runtime_.Yield();
+  co_await runtime_.Yield();
+  payload_client_.CacheObject(object, data);
 }
 
 }  // namespace rowan

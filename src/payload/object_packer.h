@@ -33,7 +33,8 @@ class ObjectPacker {
 
  private:
   Task<Result<std::vector<Result<PackedData>>>> StoreObject(std::vector<BufferList> pieces, Duration timeout);
-  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data);
+  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache);
+  Task<> CacheWhileStoresWrite(ObjectId object, BufferList data);
 
   Runtime& runtime_;
   PayloadClient& payload_client_;

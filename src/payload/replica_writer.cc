@@ -121,6 +121,8 @@ Task<Status> ReplicaWriter::PutInEpoch(PutObjectRequest request, StoreList store
   const auto attempt = std::make_shared<Attempt>();
   attempt->request = std::move(request);
   attempt->deadline = deadline;
+  // The other stores bypass the page cache and are faster, so they are sent their copies first.
+  if (!stores.empty()) std::swap(stores[GetPreferredStoreIndex(attempt->request.object, stores.size())], stores.back());
   // A store that is far behind gets its copy only if the others fail; otherwise anti-entropy brings it.
   StoreList standby_stores;
   for (const NodeId store : stores) {

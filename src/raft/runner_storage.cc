@@ -100,6 +100,9 @@ Task<> GroupRunner::WriteLog() {
       co_await write_needed_.Wait();
       continue;
     }
+    // Submitting a write takes as long as sending to the followers, who are further from their own.
+    if (core_->is_leader()) co_await host_.runtime.Yield();
+    if (!is_running()) break;
     LogBatch batch = core_->BeginWrite();
     Status status = co_await log_->Write(batch);
     // The member keeps its role on a full disk, so that reads continue.
