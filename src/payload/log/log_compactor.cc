@@ -16,6 +16,13 @@ constexpr uint64_t kMinAllowedGarbage = 512 * kKiB;
 // Copying a segment must gain this fraction of it, and more than the padding of the copy.
 constexpr double kMinGainFraction = 0.02;
 constexpr uint64_t kMinGainBytes = 8 * kKiB;
+// A busy log copies a segment with less live data than this at once, because overwriting is faster than growing.
+constexpr double kNearlyEmptyFraction = 0.02;
+constexpr size_t kMaxVictimCount = 64;
+constexpr uint64_t kMaxRunGapBytes = 64 * kKiB;
+constexpr size_t kMaxConcurrentReadCount = 32;
+
+uint64_t GetEndOffset(const LogRecord& record) { return record.location.offset + record.location.GetRecordBytes(); }
 
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 uint64_t ScaleBytes(uint64_t bytes, double factor) {
@@ -83,6 +90,18 @@ std::optional<SegmentNumber> LogCompactor::ChooseVictim(bool skips_active_segmen
   return victim;
 }
 
+std::vector<SegmentNumber> LogCompactor::ListNearlyEmptySegments() const {
+  std::vector<SegmentNumber> numbers;
+  // A failure of one would fail them all again.
+  if (failed_victim_ != 0) return numbers;
+  for (const auto& [number, segment] : segments_.segments()) {
+    const uint64_t live_bytes = index_.GetLiveBytes(number);
+    if (live_bytes == 0 || live_bytes > ScaleBytes(segment.size, kNearlyEmptyFraction)) continue;
+    if (!writer_.IsWritable(number) && numbers.size() < kMaxVictimCount) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   const bool is_busy = recent_put_bytes_ >= GetSegmentBytes();
   const bool keeps_spares = is_busy && !is_urgent && HasRoom(2 * kMinSpareSegmentLimit * GetSegmentBytes());
@@ -93,15 +112,13 @@ Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   for (const SegmentNumber spare : segments_.spares()) {
     garbage = SubtractSaturating(garbage, segments_.segments().at(spare).size);
   }
-  if (!is_urgent && garbage <= GetAllowedGarbage()) co_return false;
-  const std::optional<SegmentNumber> victim = ChooseVictim(/*skips_active_segment=*/is_busy && !is_urgent);
-  failed_victim_ = victim.value_or(0);
-  if (!victim) co_return false;
-  const Status compacted = co_await CompactSegment(*victim);
-  ROWAN_CO_RETURN_IF_ERROR(co_await WaitForRelocations());
-  ROWAN_CO_RETURN_IF_ERROR(compacted);
+  std::vector<SegmentNumber> victims = keeps_spares ? ListNearlyEmptySegments() : std::vector<SegmentNumber>();
+  if (victims.empty() && (is_urgent || garbage > GetAllowedGarbage())) {
+    if (const auto victim = ChooseVictim(/*skips_active_segment=*/is_busy && !is_urgent)) victims.push_back(*victim);
+  }
   failed_victim_ = 0;
-  ++runtime_.metrics().GetValue("object_log_compacted_segments_total");
+  if (victims.empty()) co_return false;
+  ROWAN_CO_RETURN_IF_ERROR(co_await CompactSegments(std::move(victims)));
   ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseEmptySegments(keeps_spares));
   co_return true;
 }
@@ -119,8 +136,8 @@ Task<Result<bool>> LogCompactor::ReleaseEmptySegments(bool keeps_spares) {
   // the price is a rebuild of the index after a crash.
   const Status saved = index_.is_dirty() ? co_await index_.Checkpoint() : index_.status();
   if (!saved.ok() && saved.code != ErrorCode::kNoSpace) co_return saved;
-  // Collection frees about a second of puts at a time.
-  const size_t spare_limit = std::max<size_t>(kMinSpareSegmentLimit, recent_put_bytes_ / 3 / GetSegmentBytes());
+  // Collection frees several seconds of puts at a time.
+  const size_t spare_limit = std::max<size_t>(kMinSpareSegmentLimit, 2 * recent_put_bytes_ / GetSegmentBytes());
   for (const SegmentNumber number : empty_segments) {
     const uint64_t size = segments_.segments().at(number).size;
     const bool has_usual_size = size >= GetSegmentBytes() / 2 && size <= GetSegmentBytes() + 2 * kMaxObjectBytes;
@@ -134,56 +151,88 @@ Task<Result<bool>> LogCompactor::ReleaseEmptySegments(bool keeps_spares) {
   co_return true;
 }
 
-Task<Status> LogCompactor::CompactSegment(SegmentNumber number) {
-  if (writer_.IsWritable(number)) std::ignore = co_await writer_.Suspend();
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await segments_.Open(number));
-  SegmentScanner scanner(file, number, segments_.segments().at(number).salt, 0);
-  while (index_.GetLiveBytes(number) > 0) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, co_await scanner.FindNextRecord());
-    if (!record) break;
-    if (index_.Find(record->object) == record->location) ROWAN_CO_RETURN_IF_ERROR(co_await Relocate(scanner, *record));
+Task<Status> LogCompactor::CompactSegments(std::vector<SegmentNumber> victims) {
+  runs_.clear();
+  run_bytes_ = 0;
+  failed_victim_ = victims.front();
+  for (const SegmentNumber number : victims) ROWAN_CO_RETURN_IF_ERROR(co_await RelocateLiveRecords(number));
+  ROWAN_CO_RETURN_IF_ERROR(co_await RelocateRuns());
+  for (const SegmentNumber number : victims) {
+    if (index_.GetLiveBytes(number) > 0) index_.MarkCorrupt(fmt::format("it omits records of segment {}", number));
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await WaitForRelocations());
-  if (index_.GetLiveBytes(number) == 0) co_return Status();
-
-  // What is left has a damaged header.
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<LogRecord> records, co_await FindRecordsInIndex(number));
-  for (const LogRecord& record : records) ROWAN_CO_RETURN_IF_ERROR(co_await Relocate(scanner, record));
+  ROWAN_CO_RETURN_IF_ERROR(index_.status());
+  failed_victim_ = 0;
+  runtime_.metrics().GetValue("object_log_compacted_segments_total") += victims.size();
   co_return Status();
 }
 
-Task<Result<std::vector<LogRecord>>> LogCompactor::FindRecordsInIndex(SegmentNumber number) {
-  std::vector<LogRecord> records;
-  for (std::optional<ObjectId> next = ObjectId(); next;) {
-    size_t visited_count = 0;
-    index_.ScanObjects(*std::exchange(next, std::nullopt), [&](const LogRecord& record) {
-      if (++visited_count > kMaxStoreListSize) next = record.object;
-      if (!next && record.location.segment == number) records.push_back(record);
-      return !next;
-    });
-    ROWAN_CO_RETURN_IF_ERROR(index_.status());
-    co_await runtime_.Yield();
+// The index lists the records, so that dead ones are not read, and a damaged header loses nothing.
+Task<Status> LogCompactor::RelocateLiveRecords(SegmentNumber number) {
+  if (writer_.IsWritable(number)) std::ignore = co_await writer_.Suspend();
+  for (uint64_t offset = 0; index_.GetLiveBytes(number) > 0; co_await runtime_.Yield()) {
+    const std::vector<LogRecord> records = index_.ListSegmentRecords(number, offset);
+    if (records.empty()) break;
+    offset = uint64_t{records.back().location.offset} + 1;
+    for (const LogRecord& record : records) {
+      if (index_.Find(record.object) == record.location) ROWAN_CO_RETURN_IF_ERROR(co_await QueueRelocation(record));
+    }
   }
-  co_return records;
+  co_return index_.status();
 }
 
-// Damaged blocks are copied as they are: their checksums keep them detectable, and the intact ones stay readable.
-Task<Status> LogCompactor::Relocate(SegmentScanner& scanner, LogRecord record) {
-  ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanner.ReadBlocks(record.location));
-  relocations_.push_back(writer_.Append(record.object, std::move(blocks), record.location));
-  relocation_bytes_ += record.location.GetRecordBytes();
+Task<Status> LogCompactor::QueueRelocation(LogRecord record) {
+  const LogRecord* previous = runs_.empty() ? nullptr : &runs_.back().back();
+  if (previous != nullptr && previous->location.segment == record.location.segment &&
+      record.location.offset - GetEndOffset(*previous) <= kMaxRunGapBytes) {
+    run_bytes_ += GetEndOffset(record) - GetEndOffset(*previous);
+    runs_.back().push_back(record);
+  } else {
+    run_bytes_ += record.location.GetRecordBytes();
+    runs_.push_back({record});
+  }
   // Short batches keep the delay of the puts that share them short.
-  if (relocation_bytes_ < options_.max_batch_bytes / 8) co_return Status();
-  co_return co_await WaitForRelocations();
+  if (run_bytes_ < options_.max_batch_bytes / 8 && runs_.size() < kMaxConcurrentReadCount) co_return Status();
+  co_return co_await RelocateRuns();
 }
 
-Task<Status> LogCompactor::WaitForRelocations() {
+Task<Status> LogCompactor::RelocateRuns() {
+  std::vector<Task<Result<std::vector<Buffer>>>> reads;
+  const std::vector<Run> runs = std::exchange(runs_, {});
+  run_bytes_ = 0;
+  reads.reserve(runs.size());
+  for (const Run& run : runs) reads.push_back(ReadRun(run));
+  const std::vector<Result<std::vector<Buffer>>> blocks = co_await RunAll(std::move(reads));
   Status result;
-  for (const Future<Status>& relocation : std::exchange(relocations_, {})) {
+  std::vector<Future<Status>> relocations;
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    if (!blocks[run_index].ok()) {
+      result = blocks[run_index].status();
+      failed_victim_ = runs[run_index].front().location.segment;
+      continue;
+    }
+    for (auto next_blocks = blocks[run_index]->begin(); const LogRecord& record : runs[run_index]) {
+      relocations.push_back(writer_.Append(record.object, *next_blocks++, record.location));
+      relocation_bytes_ += record.location.GetRecordBytes();
+    }
+  }
+  for (const Future<Status>& relocation : relocations) {
     if (Status status = co_await relocation.Take(); !status.ok()) result = std::move(status);
   }
   runtime_.metrics().GetValue("object_log_relocated_bytes_total") += std::exchange(relocation_bytes_, 0);
   co_return result;
+}
+
+// Damaged blocks are copied as they are: their checksums keep them detectable, and the intact ones stay readable.
+Task<Result<std::vector<Buffer>>> LogCompactor::ReadRun(const Run& run) {
+  const ObjectLocation first = run.front().location;
+  ROWAN_CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await segments_.Open(first.segment));
+  SegmentScanner scanner(std::move(file), first.segment, segments_.segments().at(first.segment).salt, first.offset,
+                         GetEndOffset(run.back()) - first.GetBlocksOffset());
+  std::vector<Buffer> blocks;
+  for (const LogRecord& record : run) {
+    ROWAN_CO_ASSIGN_OR_RETURN(blocks.emplace_back(), co_await scanner.ReadBlocks(record.location));
+  }
+  co_return blocks;
 }
 
 }  // namespace rowan

@@ -21,21 +21,26 @@ class LogCompactor {
   bool HasRoom(uint64_t size) const;
   void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
 
-  // Frees the empty segments, or else compacts one. Returns false if there was nothing to do. With `is_urgent`, all
+  // Frees the empty segments, or else compacts some. Returns false if there was nothing to do. With `is_urgent`, all
   // garbage that is worth the copying is too much. It must not overlap with another use of ObjectIndex::Checkpoint.
   Task<Result<bool>> RunStep(bool is_urgent);
 
  private:
+  // Live records that are close enough in one segment to share a read.
+  using Run = std::vector<LogRecord>;
+
   uint64_t GetWritableBytes() const;
   uint64_t GetSegmentBytes() const;
   uint64_t GetAllowedGarbage() const;
   std::optional<SegmentNumber> ChooseVictim(bool skips_active_segment) const;
+  std::vector<SegmentNumber> ListNearlyEmptySegments() const;
   Task<Result<bool>> ReleaseEmptySegments(bool keeps_spares);
-  Task<Status> CompactSegment(SegmentNumber number);
-  Task<Result<std::vector<LogRecord>>> FindRecordsInIndex(SegmentNumber number);
-  // Queues the copy, and waits for all queued ones when they fill a batch.
-  Task<Status> Relocate(SegmentScanner& scanner, LogRecord record);
-  Task<Status> WaitForRelocations();
+  Task<Status> CompactSegments(std::vector<SegmentNumber> victims);
+  Task<Status> RelocateLiveRecords(SegmentNumber number);
+  // Adds the record to `runs_`, and relocates those when they fill a batch.
+  Task<Status> QueueRelocation(LogRecord record);
+  Task<Status> RelocateRuns();
+  Task<Result<std::vector<Buffer>>> ReadRun(const Run& run);
 
   Runtime& runtime_;
   const ObjectLogOptions& options_;
@@ -46,7 +51,9 @@ class LogCompactor {
   uint64_t capacity_bytes_ = 0;
   uint64_t recent_put_bytes_ = 0;
   TimePoint last_refresh_time_;
-  std::vector<Future<Status>> relocations_;
+  std::vector<Run> runs_;
+  uint64_t run_bytes_ = 0;  // With the gaps.
+  // Of the records that are in the writer's queue.
   uint64_t relocation_bytes_ = 0;
   // Its compaction failed, so the next choice passes over it.
   SegmentNumber failed_victim_ = 0;

@@ -9,7 +9,6 @@ namespace rowan {
 namespace {
 
 constexpr std::array<char, 4> kRecordMagic = {'R', 'O', 'B', 'J'};
-constexpr size_t kScanWindowBytes = 512 * kKiB;
 
 struct RecordHeader {
   std::array<char, 4> magic = kRecordMagic;
@@ -33,7 +32,7 @@ void EncodeRecordHeader(const LogRecord& record, uint64_t salt, std::span<char> 
 
 Task<Result<Buffer>> SegmentScanner::ReadAtLeast(uint64_t offset, size_t length) {
   if (offset < window_offset_ || offset + length > window_offset_ + window_.size()) {
-    ROWAN_CO_ASSIGN_OR_RETURN(window_, co_await file_->Read(offset, std::max(length, kScanWindowBytes)));
+    ROWAN_CO_ASSIGN_OR_RETURN(window_, co_await file_->Read(offset, std::max(length, window_bytes_)));
     window_offset_ = offset;
   }
   co_return window_.Slice(offset - window_offset_, window_.size() - (offset - window_offset_));

@@ -29,11 +29,12 @@ struct LogRecord {
 // Requires destination.size() >= kRecordHeaderBytes.
 void EncodeRecordHeader(const LogRecord& record, uint64_t salt, std::span<char> destination);
 
-// Reads a segment in large pieces.
+// Reads a segment in pieces of at least `window_bytes`.
 class SegmentScanner {
  public:
-  SegmentScanner(std::shared_ptr<File> file, SegmentNumber number, uint64_t salt, uint64_t offset)
-      : file_(std::move(file)), number_(number), salt_(salt), offset_(offset) {}
+  SegmentScanner(std::shared_ptr<File> file, SegmentNumber number, uint64_t salt, uint64_t offset,
+                 size_t window_bytes = 512 * kKiB)
+      : file_(std::move(file)), number_(number), salt_(salt), offset_(offset), window_bytes_(window_bytes) {}
 
   // The next record with an intact header; nullopt at the end of the file.
   Task<Result<std::optional<LogRecord>>> FindNextRecord();
@@ -48,6 +49,7 @@ class SegmentScanner {
   SegmentNumber number_;
   uint64_t salt_;
   uint64_t offset_;
+  size_t window_bytes_;
   Buffer window_;
   uint64_t window_offset_ = 0;
 };

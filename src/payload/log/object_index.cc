@@ -10,7 +10,10 @@ constexpr char kBucketTable = 'b';   // group, generation, quotient -> ObjectDig
 constexpr char kGroupTable = 'g';    // group -> ObjectDigest
 constexpr char kSummaryTable = 'm';  // -> Summary
 constexpr char kObjectTable = 'o';   // group, generation, sequence, volume -> ObjectLocation
+constexpr char kRecordTable = 'r';   // segment, first offset -> LogRecords
 constexpr char kSegmentTable = 's';  // segment -> live bytes
+
+constexpr size_t kMaxRecordListSize = 512;
 
 std::string MakeKey(char table, std::initializer_list<uint64_t> fields = {}) {
   std::string key(1 + fields.size() * sizeof(uint64_t), table);
@@ -65,6 +68,7 @@ Task<Status> ObjectIndex::Open() {
 void ObjectIndex::LoadTotals() {
   live_bytes_by_segment_.clear();
   group_digests_.clear();
+  unsaved_records_.clear();
   dirty_segments_.clear();
   dirty_groups_.clear();
   store_->Scan(MakeKey(kSegmentTable), MakeKey(kSegmentTable + 1), [&](std::string_view key, std::string_view value) {
@@ -85,15 +89,18 @@ Task<Status> ObjectIndex::Destroy() {
 
 Task<Status> ObjectIndex::Checkpoint() {
   ROWAN_CO_RETURN_IF_ERROR(status());
+  while (!unsaved_records_.empty()) SaveRecordList(unsaved_records_.begin()->first);
   for (const SegmentNumber segment : std::exchange(dirty_segments_, {})) {
     const std::string key = MakeKey(kSegmentTable, {segment});
     const uint64_t live_bytes = GetLiveBytes(segment);
     live_bytes == 0 ? store_->Delete(key) : store_->Put(key, EncodeToString(live_bytes));
+    if (live_bytes == 0) DeleteRecordLists(segment);
   }
   for (const PlacementGroupId group : std::exchange(dirty_groups_, {})) {
     store_->Put(MakeKey(kGroupTable, {group.value()}), EncodeToString(GetGroupDigest(group)));
   }
   store_->Put(MakeKey(kSummaryTable), EncodeToString(summary_));
+  ROWAN_CO_RETURN_IF_ERROR(status());
   is_dirty_ = false;
   Status result = co_await store_->Checkpoint();
   if (result.ok()) result = co_await backing_store_->Sync();
@@ -126,6 +133,42 @@ void ObjectIndex::Insert(const LogRecord& record) {
   AddLiveBytes(record.location, 1);
   store_->Put(MakeObjectKey(record.object), EncodeToString(record.location));
   location_cache_.Insert(record.object, record.location);
+  std::vector<LogRecord>& records = unsaved_records_[record.location.segment];
+  records.push_back(record);
+  if (records.size() == kMaxRecordListSize) SaveRecordList(record.location.segment);
+}
+
+void ObjectIndex::SaveRecordList(SegmentNumber segment) {
+  if (const auto unsaved = unsaved_records_.extract(segment)) {
+    const std::vector<LogRecord>& records = unsaved.mapped();
+    store_->Put(MakeKey(kRecordTable, {segment, records.front().location.offset}), EncodeToString(records));
+  }
+}
+
+void ObjectIndex::DeleteRecordLists(SegmentNumber segment) {
+  std::vector<std::string> keys;
+  store_->Scan(MakeKey(kRecordTable, {segment}), MakeKey(kRecordTable, {segment + 1}),
+               [&](std::string_view key, std::string_view) {
+                 keys.emplace_back(key);
+                 return true;
+               });
+  for (const std::string& key : keys) store_->Delete(key);
+}
+
+std::vector<LogRecord> ObjectIndex::ListSegmentRecords(SegmentNumber segment, uint64_t min_offset) {
+  std::vector<LogRecord> records;
+  if (!store_) return records;
+  SaveRecordList(segment);
+  store_->Scan(MakeKey(kRecordTable, {segment, min_offset}), MakeKey(kRecordTable, {segment + 1}),
+               [&](std::string_view, std::string_view value) {
+                 records = DecodeEntry<std::vector<LogRecord>>(value);
+                 return false;
+               });
+  return records;
+}
+
+void ObjectIndex::MarkCorrupt(std::string_view reason) {
+  if (store_) store_->SetError(MakeError(ErrorCode::kCorrupt, "object index {:?} is corrupt: {}", path_, reason));
 }
 
 void ObjectIndex::Erase(const ObjectId& object) {

@@ -46,10 +46,16 @@ class ObjectIndex {
 
   // In key order, starting at `first`, until `visitor` returns false.
   void ScanObjects(const ObjectId& first, const std::function<bool(const LogRecord&)>& visitor);
+  // The next records from `min_offset` on that were inserted into `segment`, dead ones too, in the order of their
+  // offsets. Empty after the last. `min_offset` is 0, or just above the last offset of the previous result.
+  std::vector<LogRecord> ListSegmentRecords(SegmentNumber segment, uint64_t min_offset);
   std::vector<BucketDigest> ListBuckets(const BucketId& first, size_t limit);
   ObjectDigest GetBucketDigest(const BucketId& bucket);
   ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
   uint64_t GetLiveBytes(SegmentNumber segment) const;
+
+  // Has the index rebuilt.
+  void MarkCorrupt(std::string_view reason);
 
   Status status() const;
   bool is_dirty() const { return is_dirty_; }
@@ -74,6 +80,8 @@ class ObjectIndex {
   template <typename T>
   T DecodeEntry(std::string_view value);
   void LoadTotals();
+  void SaveRecordList(SegmentNumber segment);
+  void DeleteRecordLists(SegmentNumber segment);
   // `sign` is 1 or -1.
   void AddLiveBytes(const ObjectLocation& location, int sign);
   void AddToDigests(const ObjectId& object, int sign);
@@ -87,6 +95,8 @@ class ObjectIndex {
   Summary summary_;
   absl::btree_map<SegmentNumber, uint64_t> live_bytes_by_segment_;
   absl::flat_hash_map<PlacementGroupId, ObjectDigest> group_digests_;
+  // Saved many to a key, so that they cost a put almost nothing.
+  absl::btree_map<SegmentNumber, std::vector<LogRecord>> unsaved_records_;
   absl::btree_set<SegmentNumber> dirty_segments_;
   absl::btree_set<PlacementGroupId> dirty_groups_;
   bool is_dirty_ = false;
