@@ -69,8 +69,8 @@ struct ClusterView::State {
 
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
   RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
-  RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval,
-                            [this] { return EncodeToString(witness_record); }};
+  RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval, [this] { return EncodeToString(witness_record); },
+                            RecordSaver::Method::kAlternate};
   TaskGroup tasks;
 };
 

@@ -3,8 +3,10 @@
 namespace rowan {
 
 RecordSaver::RecordSaver(Runtime& runtime, std::string path, Duration min_interval,
-                         std::function<std::string()> encode_value)
-    : runtime_(runtime), path_(std::move(path)), min_interval_(min_interval), encode_value_(std::move(encode_value)) {}
+                         std::function<std::string()> encode_value, Method method)
+    : runtime_(runtime), path_(std::move(path)), min_interval_(min_interval), encode_value_(std::move(encode_value)) {
+  if (method == Method::kAlternate) alternating_record_.emplace(runtime_.disk(), path_);
+}
 
 void RecordSaver::ScheduleSave() {
   is_dirty_ = true;
@@ -14,7 +16,8 @@ void RecordSaver::ScheduleSave() {
 Task<> RecordSaver::SaveWhileDirty() {
   while (std::exchange(is_dirty_, false)) {
     const TimePoint start_time = runtime_.Now();
-    const Status status = co_await SaveRecordBytes(runtime_.disk(), path_, encode_value_());
+    const Status status = co_await (alternating_record_ ? alternating_record_->Save(encode_value_())
+                                                        : SaveRecordBytes(runtime_.disk(), path_, encode_value_()));
     if (!status.ok()) {
       if (status_.ok()) LogWarning("cannot save {:?}: {}", path_, status);
       is_dirty_ = true;

@@ -19,12 +19,17 @@ std::string EncodeHeader(std::string_view body) {
 
 }  // namespace
 
-Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes) {
+Task<Status> OverwriteRecordBytes(File& file, std::string bytes) {
   bytes.insert(bytes.begin(), static_cast<char>(kFormatVersion));
+  const Buffer record = Buffer::Copy(EncodeHeader(bytes) + bytes);
+  if (file.GetSize() > record.size()) ROWAN_CO_RETURN_IF_ERROR(co_await file.Truncate(record.size()));
+  co_return co_await file.Write(0, record, Durability::kSynced);
+}
+
+Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes) {
   const std::string temporary_path = path + ".tmp";
   ROWAN_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.OpenFile(temporary_path, Disk::OpenMode::kCreateIfMissing));
-  if (file->GetSize() > 0) ROWAN_CO_RETURN_IF_ERROR(co_await file->Truncate(0));
-  ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(0, Buffer::Copy(EncodeHeader(bytes) + bytes), Durability::kSynced));
+  ROWAN_CO_RETURN_IF_ERROR(co_await OverwriteRecordBytes(*file, std::move(bytes)));
   co_return co_await disk.Rename(temporary_path, path);
 }
 

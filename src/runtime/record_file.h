@@ -11,6 +11,8 @@ namespace rowan {
 
 // Durable on success. Calls for one path must not overlap.
 Task<Status> SaveRecordBytes(Disk& disk, std::string path, std::string bytes);
+// One write and one flush, but not atomic: after a crash or a failure the file may be corrupt.
+Task<Status> OverwriteRecordBytes(File& file, std::string bytes);
 // Returns kNotFound if the file is missing, kCorrupt if it is damaged, and kNotSupported for an unknown format version.
 Task<Result<std::string>> LoadRecordBytes(Disk& disk, std::string path);
 
