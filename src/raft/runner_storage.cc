@@ -11,7 +11,7 @@ constexpr Duration kMinReopenDelay = 100ms;
 constexpr Duration kMaxReopenDelay = 5s;
 constexpr Duration kFullDiskRetryDelay = 100ms;
 // Ends the flushing in advance of a checkpoint if new entries make records dirty as fast.
-constexpr size_t kMaxPartialFlushCount = 512;
+constexpr size_t kMaxPartialFlushCount = 2048;
 
 }  // namespace
 

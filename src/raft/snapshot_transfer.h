@@ -28,6 +28,7 @@ class ObservedStore final : public KeyValueStore {
   }
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
   Task<Status> Sync() override { return store_.Sync(); }
+  Task<Status> RunWithWrites(std::function<Status()> work) override { return store_.RunWithWrites(std::move(work)); }
 
  private:
   friend class SnapshotSender;

@@ -1,6 +1,7 @@
 // An ordered map on disk (RocksDB). Reads are synchronous; writes run off the event loop.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -47,6 +48,9 @@ class KeyValueStore {
   // every batch that completed before the last successful Sync began.
   virtual Task<Status> Write(std::vector<KeyValueUpdate> updates) = 0;
   virtual Task<Status> Sync() = 0;
+  // Runs and destroys `work` where writes run, so that preparing one does not block the loop either. It continues if
+  // the task is cancelled, so it must own what it uses.
+  virtual Task<Status> RunWithWrites(std::function<Status()> work) { co_return work(); }
 };
 
 }  // namespace rowan

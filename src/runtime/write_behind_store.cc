@@ -1,9 +1,9 @@
-// The overlay holds every update that is not known to be in the backing store, tagged with the generation in which it
-// was made. Checkpoint freezes the current generation by copying it out, and drops it after the write.
+// The overlay holds every update that is not known to be in the backing store, in two layers. Checkpoint freezes the
+// active one, and another thread copies and later frees it: on the loop, that took 4 ms per MiB (journal/read-path.md).
 #include "runtime/write_behind_store.h"
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <iterator>
@@ -20,15 +20,41 @@ absl::string_view ConvertToHashKey(std::string_view key) { return {key.data(), k
 
 bool IsBeforeEnd(std::string_view key, std::string_view end) { return end.empty() || key < end; }
 
-struct Overlay {
-  struct Entry {
-    std::string value;
-    uint64_t generation = 0;
-  };
+struct Layer {
+  bool HasTombstone(std::string_view key) const { return tombstones.contains(ConvertToHashKey(key)); }
+  bool Contains(std::string_view key) const { return HasTombstone(key) || entries.contains(key); }
 
-  bool Contains(std::string_view key) const {
-    return tombstones.contains(ConvertToHashKey(key)) || entries.contains(key);
+  std::vector<KeyValueUpdate> ListUpdates() const {
+    std::vector<KeyValueUpdate> updates;
+    updates.reserve(entries.size() + tombstones.size());
+    for (const auto& [key, value] : entries) updates.push_back({key, value});
+    for (const std::string& key : tombstones) updates.push_back({key, std::nullopt});
+    return updates;
   }
+
+  // `value` is absent for a deletion.
+  void Update(std::string_view key, std::optional<std::string> value) {
+    const auto entry = entries.lower_bound(key);
+    const bool has_entry = entry != entries.end() && entry->first == key;
+    const bool is_new = !has_entry && tombstones.erase(ConvertToHashKey(key)) == 0;
+    size_bytes += (is_new ? key.size() + kEntryOverheadBytes : 0) + (value ? value->size() : 0);
+    if (has_entry) size_bytes -= entry->second.size();
+    if (value) {
+      entries.insert_or_assign(entry, std::string(key), *std::move(value));
+    } else {
+      if (has_entry) entries.erase(entry);
+      tombstones.emplace(key);
+    }
+  }
+
+  // A key is in at most one of these two. Tombstones are separate so that a scan never iterates over them.
+  absl::btree_map<std::string, std::string, std::less<>> entries;
+  absl::flat_hash_set<std::string> tombstones;
+  size_t size_bytes = 0;
+};
+
+struct Overlay {
+  bool Contains(std::string_view key) const { return active.Contains(key) || frozen->Contains(key); }
 
   // The end of the shadowed range that contains `key`, or null.
   const std::string* FindShadowedRangeEnd(std::string_view key) const {
@@ -38,12 +64,40 @@ struct Overlay {
     return IsBeforeEnd(key, end) ? &end : nullptr;
   }
 
-  // A key is in at most one of these two. Tombstones are separate so that a scan never iterates over them.
-  absl::btree_map<std::string, Entry, std::less<>> entries;
-  absl::flat_hash_map<std::string, uint64_t> tombstones;  // To the generation.
+  Layer active;
+  // Older than `active`. It is empty unless a checkpoint is in progress, or the last one did not succeed.
+  std::shared_ptr<const Layer> frozen = std::make_shared<Layer>();
   // Ranges, begin to end, in which the overlay shadows every key of the backing store. Without them, consuming a
   // stored queue from its front would take quadratic time. Valid until updates leave the overlay.
   absl::btree_map<std::string, std::string, std::less<>> shadowed_ranges;
+};
+
+// Iterates over the entries of both layers that are current.
+class OverlayCursor {
+ public:
+  OverlayCursor(const Overlay& overlay, std::string_view begin)
+      : overlay_(overlay),
+        active_(overlay.active.entries.lower_bound(begin)),
+        frozen_(overlay.frozen->entries.lower_bound(begin)) {}
+
+  // Visits the entries before `limit`, or all if it is empty. Returns false if the visitor has.
+  bool VisitUntil(std::string_view limit, const WriteBehindStore::Visitor& visitor) {
+    while (true) {
+      const bool has_active = active_ != overlay_.active.entries.end() && IsBeforeEnd(active_->first, limit);
+      const bool has_frozen = frozen_ != overlay_.frozen->entries.end() && IsBeforeEnd(frozen_->first, limit);
+      if (!has_active && !has_frozen) return true;
+      const bool is_active = has_active && (!has_frozen || active_->first <= frozen_->first);
+      const auto& [key, value] = *(is_active ? active_++ : frozen_++);
+      if ((is_active || !overlay_.active.Contains(key)) && !visitor(key, value)) return false;
+    }
+  }
+
+ private:
+  using Position = decltype(Layer::entries)::const_iterator;
+
+  const Overlay& overlay_;
+  Position active_;
+  Position frozen_;
 };
 
 // Iterates over the keys of the backing store that the overlay does not shadow.
@@ -102,48 +156,35 @@ class BackingCursor {
 }  // namespace
 
 struct WriteBehindStore::State {
-  void SubtractBytes(uint64_t entry_generation, size_t size) {
-    (entry_generation == generation ? dirty_bytes : frozen_bytes) -= size + kEntryOverheadBytes;
-  }
-
-  std::vector<KeyValueUpdate> FreezeGeneration() {
-    ++generation;
-    frozen_bytes += std::exchange(dirty_bytes, 0);
+  void FreezeActiveLayer() {
+    for (auto& [key, value] : overlay.frozen->ListUpdates()) {
+      if (!overlay.active.Contains(key)) overlay.active.Update(key, std::move(value));
+    }
+    overlay.frozen = std::make_shared<Layer>(std::exchange(overlay.active, {}));
     has_write_failed = false;
-    std::vector<KeyValueUpdate> updates;
-    updates.reserve(overlay.entries.size() + overlay.tombstones.size());
-    for (const auto& [key, entry] : overlay.entries) updates.push_back({key, entry.value});
-    for (const auto& [key, tombstone_generation] : overlay.tombstones) updates.push_back({key, std::nullopt});
-    return updates;
   }
 
-  Task<Status> WriteFrozenUpdates(std::vector<KeyValueUpdate> updates) {
+  Task<Status> WriteFrozenLayer() {
     ROWAN_CO_RETURN_IF_ERROR(status);
-    if (updates.empty()) co_return {};
-    const Status written = co_await backing_store.Write(std::move(updates));
+    if (overlay.frozen->size_bytes == 0) co_return {};
+    const auto updates = std::make_shared<std::vector<KeyValueUpdate>>();
+    Status written = co_await backing_store.RunWithWrites([updates, layer = overlay.frozen] {
+      *updates = layer->ListUpdates();
+      return Status();
+    });
+    if (written.ok()) written = co_await backing_store.Write(std::move(*updates));
     has_write_failed = !written.ok();
-    if (written.ok()) DropFrozenUpdates();
-    co_return written;
-  }
-
-  // Rebuilding is linear, whereas erasing most of a B-tree rebalances it at every step.
-  void DropFrozenUpdates() {
-    Overlay remaining;
-    for (auto& [key, entry] : overlay.entries) {
-      if (entry.generation == generation) remaining.entries.try_emplace(remaining.entries.end(), key, std::move(entry));
-    }
-    for (const auto& tombstone : overlay.tombstones) {
-      if (tombstone.second == generation) remaining.tombstones.insert(tombstone);
-    }
-    overlay = std::move(remaining);
-    frozen_bytes = 0;
+    if (has_write_failed) co_return written;
+    overlay.shadowed_ranges.clear();
+    co_return co_await backing_store.RunWithWrites(
+        [layer = std::exchange(overlay.frozen, std::make_shared<Layer>())]() mutable {
+          layer.reset();
+          return Status();
+        });
   }
 
   KeyValueStore& backing_store;
   Overlay overlay = {};
-  uint64_t generation = 0;
-  size_t dirty_bytes = 0;   // Of the current generation.
-  size_t frozen_bytes = 0;  // Of earlier generations.
   bool has_write_failed = false;
   Status status = {};
 };
@@ -153,9 +194,10 @@ WriteBehindStore::WriteBehindStore(KeyValueStore& backing_store) : state_(std::m
 WriteBehindStore::~WriteBehindStore() = default;
 
 std::optional<std::string> WriteBehindStore::Get(std::string_view key) {
-  const Overlay& overlay = state_->overlay;
-  if (const auto found = overlay.entries.find(key); found != overlay.entries.end()) return found->second.value;
-  if (overlay.tombstones.contains(ConvertToHashKey(key))) return std::nullopt;
+  for (const Layer* layer : {&std::as_const(state_->overlay.active), state_->overlay.frozen.get()}) {
+    if (const auto found = layer->entries.find(key); found != layer->entries.end()) return found->second;
+    if (layer->HasTombstone(key)) return std::nullopt;
+  }
   Result<std::optional<std::string>> stored = state_->backing_store.Get(key);
   if (stored.ok()) return *std::move(stored);
   SetError(stored.status());
@@ -164,19 +206,15 @@ std::optional<std::string> WriteBehindStore::Get(std::string_view key) {
 
 void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const Visitor& visitor) {
   if (!IsBeforeEnd(begin, end)) return;
-  const auto& entries = state_->overlay.entries;
-  auto entry = entries.lower_bound(begin);
+  OverlayCursor updated(state_->overlay, begin);
   BackingCursor stored(state_->backing_store, state_->overlay, begin, end);
   for (; stored.is_valid(); stored.Next()) {
-    for (; entry != entries.end() && entry->first < stored.key(); ++entry) {
-      if (!visitor(entry->first, entry->second.value)) return;
-    }
+    // No key is before the empty one, which as a limit would mean none.
+    if (!stored.key().empty() && !updated.VisitUntil(stored.key(), visitor)) return;
     if (!visitor(stored.key(), stored.value())) return;
   }
   if (Status error = stored.status(); !error.ok()) return SetError(std::move(error));
-  for (; entry != entries.end() && IsBeforeEnd(entry->first, end); ++entry) {
-    if (!visitor(entry->first, entry->second.value)) return;
-  }
+  updated.VisitUntil(end, visitor);
 }
 
 void WriteBehindStore::SetUpdateObserver(std::function<void(std::string_view key)> observer) {
@@ -185,32 +223,12 @@ void WriteBehindStore::SetUpdateObserver(std::function<void(std::string_view key
 
 void WriteBehindStore::Put(std::string_view key, std::string value) {
   if (update_observer_) update_observer_(key);
-  Overlay& overlay = state_->overlay;
-  auto entry = overlay.entries.lower_bound(key);
-  if (entry != overlay.entries.end() && entry->first == key) {
-    state_->SubtractBytes(entry->second.generation, key.size() + entry->second.value.size());
-  } else {
-    entry = overlay.entries.try_emplace(entry, std::string(key));
-    if (const auto tombstone = overlay.tombstones.find(ConvertToHashKey(key)); tombstone != overlay.tombstones.end()) {
-      state_->SubtractBytes(tombstone->second, key.size());
-      overlay.tombstones.erase(tombstone);
-    }
-  }
-  state_->dirty_bytes += key.size() + value.size() + kEntryOverheadBytes;
-  entry->second = {std::move(value), state_->generation};
+  state_->overlay.active.Update(key, std::move(value));
 }
 
 void WriteBehindStore::Delete(std::string_view key) {
   if (update_observer_) update_observer_(key);
-  Overlay& overlay = state_->overlay;
-  const auto [tombstone, is_new] = overlay.tombstones.try_emplace(ConvertToHashKey(key));
-  if (!is_new) state_->SubtractBytes(tombstone->second, key.size());
-  tombstone->second = state_->generation;
-  state_->dirty_bytes += key.size() + kEntryOverheadBytes;
-  if (const auto entry = overlay.entries.find(key); entry != overlay.entries.end()) {
-    state_->SubtractBytes(entry->second.generation, key.size() + entry->second.value.size());
-    overlay.entries.erase(entry);
-  }
+  state_->overlay.active.Update(key, std::nullopt);
 }
 
 const Status& WriteBehindStore::status() const { return state_->status; }
@@ -220,10 +238,13 @@ void WriteBehindStore::SetError(Status error) {
 }
 
 size_t WriteBehindStore::GetDirtyBytes() const {
-  return state_->dirty_bytes + (state_->has_write_failed ? state_->frozen_bytes : 0);
+  return state_->overlay.active.size_bytes + (state_->has_write_failed ? state_->overlay.frozen->size_bytes : 0);
 }
 
 // Not a coroutine, so that the batch is cut at the call and not when the task starts.
-Task<Status> WriteBehindStore::Checkpoint() { return state_->WriteFrozenUpdates(state_->FreezeGeneration()); }
+Task<Status> WriteBehindStore::Checkpoint() {
+  state_->FreezeActiveLayer();
+  return state_->WriteFrozenLayer();
+}
 
 }  // namespace rowan

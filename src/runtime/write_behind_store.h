@@ -39,7 +39,6 @@ class WriteBehindStore {
   size_t GetDirtyBytes() const;
   // Writes the updates made before this call as one batch; later updates may continue meanwhile. It does not sync the
   // backing store. One Checkpoint runs at a time. After a failed write, the next Checkpoint includes its updates.
-  // The call copies the updates, which blocks the loop for about 4 ms per MiB of small ones.
   Task<Status> Checkpoint();
 
  private:

@@ -121,6 +121,8 @@ class RocksDbStore final : public KeyValueStore {
     return writer_.Run([this, updates = std::move(updates)] { return WriteUpdates(updates); });
   }
 
+  Task<Status> RunWithWrites(std::function<Status()> work) override { return writer_.Run(std::move(work)); }
+
   Task<Status> Sync() override {
     return writer_.Run([this] { return FlushMemtables(); });
   }
