@@ -227,6 +227,7 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
     LeaseAuthority& leases = *hosted->leadership->leases;
     response.batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
     response.answers.reserve(request.queries.size());
+    state.PrefetchAnswers(request.queries);
     for (const ViewQuery& query : request.queries) {
       VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
       answer.lease = leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));

@@ -8,6 +8,8 @@ namespace rowan {
 namespace volume {
 namespace {
 
+constexpr size_t kMaxSearchSteps = 8;
+
 static_assert(sizeof(ChunkExtent) == 32 && std::endian::native == std::endian::little);
 
 bool AreContiguous(const ChunkExtent& left, const ChunkExtent& right) {
@@ -38,10 +40,15 @@ ChunkExtent ChunkExtent::Clip(uint32_t begin, uint32_t end) const {
 
 std::span<const ChunkExtent> Chunk::FindExtents(uint32_t begin, uint32_t end) const {
   if (extents.empty()) return {};
-  // Equal-sized extents make this estimate exact, which saves the cache misses of a binary search.
-  auto first = extents.begin() + uint64_t{begin} * extents.size() / kChunkBytes;
-  if (begin < first->offset || begin >= first->GetEndOffset()) {
-    first = std::ranges::upper_bound(extents, begin, {}, &ChunkExtent::GetEndOffset);
+  // Stepping from the estimate takes fewer cache misses than a binary search, unless the estimate is far off.
+  auto first = extents.begin() + EstimateExtentIndex(begin);
+  for (size_t step_count = 0; begin < first->offset || begin >= first->GetEndOffset(); ++step_count) {
+    const bool is_before = begin < first->offset;
+    if (step_count == kMaxSearchSteps || first == (is_before ? extents.begin() : extents.end() - 1)) {
+      first = std::ranges::upper_bound(extents, begin, {}, &ChunkExtent::GetEndOffset);
+      break;
+    }
+    first += is_before ? -1 : 1;
   }
   return {first, std::find_if(first, extents.end(), [&](const ChunkExtent& extent) { return extent.offset >= end; })};
 }

@@ -39,6 +39,8 @@ struct Chunk {
 
   // The extents that overlap [begin, end), a range within the chunk that is not empty.
   std::span<const ChunkExtent> FindExtents(uint32_t begin, uint32_t end) const;
+  // Exact if the chunk is full of equal-sized extents. Requires that it has extents.
+  size_t EstimateExtentIndex(uint32_t offset) const { return uint64_t{offset} * extents.size() / kChunkBytes; }
   // Unmaps [begin, end), passing each part that was mapped to `on_removed`.
   void RemoveRange(uint32_t begin, uint32_t end, absl::FunctionRef<void(const ChunkExtent&)> on_removed);
   // The extent's range must be unmapped.

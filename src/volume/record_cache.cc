@@ -15,6 +15,20 @@ std::string CacheEntry::EncodeStamped() const {
   return encoder.TakeString();
 }
 
+std::vector<const CacheEntry*> RecordCache::Prefetch(std::span<const Key> keys) const {
+  for (const Key& key : keys) index_.prefetch(key.view());
+  std::vector<const CacheEntry*> entries;
+  entries.reserve(keys.size());
+  for (const Key& key : keys) {
+    const auto found = index_.find(KeyProbe{key.view()});
+    const CacheEntry* entry = entries.emplace_back(found != index_.end() ? *found : nullptr);
+    if (entry == nullptr) continue;
+    __builtin_prefetch(entry);
+    __builtin_prefetch(entry + 1);  // The value.
+  }
+  return entries;
+}
+
 void RecordCache::MarkDirty(CacheEntry& entry) {
   UpdateCharge(entry);
   if (entry.dirty_index_ != CacheEntry::kClean) return;

@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "volume/stored_value.h"
@@ -78,6 +79,9 @@ class RecordCache {
     return Load<T>(key, [&] { return store_.Get(key); });
   }
 
+  // Starts to move the entries of `keys` into the CPU's cache. Returns for each null or an entry that probably has it.
+  std::vector<const CacheEntry*> Prefetch(std::span<const Key> keys) const;
+
   // Call one of these after changing an entry. Write updates the store at once, and deletes an absent record.
   void MarkDirty(CacheEntry& entry);
   void Write(CacheEntry& entry);
@@ -99,6 +103,12 @@ class RecordCache {
   }
 
  private:
+  // Equals every entry that the index compares it with, so that a lookup does not read the entry.
+  struct KeyProbe {
+    std::string_view key;
+  };
+
+  static std::string_view GetKey(KeyProbe probe) { return probe.key; }
   static std::string_view GetKey(std::string_view key) { return key; }
   static std::string_view GetKey(const CacheEntry* entry) { return entry->key.view(); }
   struct KeyHash {
@@ -107,6 +117,7 @@ class RecordCache {
   };
   struct KeyEqual {
     using is_transparent = void;
+    bool operator()(CacheEntry* /*entry*/, KeyProbe /*probe*/) const { return true; }
     bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
   };
 

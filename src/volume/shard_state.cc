@@ -1,5 +1,6 @@
 #include "volume/shard_state.h"
 
+#include "volume/chunk_prefetcher.h"
 #include "volume/compaction_scanner.h"
 #include "volume/difference.h"
 #include "volume/object_lifecycle.h"
@@ -12,7 +13,7 @@ namespace rowan {
 namespace volume {
 namespace {
 
-constexpr size_t kRecordsPerPartialFlush = 512;
+constexpr size_t kRecordsPerPartialFlush = 128;
 
 constexpr size_t kMaxListedObjects = 4096;
 constexpr size_t kMaxRequestOutcomes = 1024;
@@ -83,6 +84,14 @@ class StoredShardState final : public ShardState {
   }
 
   bool FlushCachesPartly() override { return cache_.Flush(kRecordsPerPartialFlush); }
+
+  void PrefetchAnswers(std::span<const ViewQuery> queries) override {
+    for (const ViewQuery& query : queries) {
+      const auto* extents = std::get_if<GetExtentsQuery>(&query.query);
+      if (extents != nullptr) prefetcher_.Add(query.view.volume, extents->inode, extents->range.offset);
+    }
+    prefetcher_.Prefetch(/*includes_objects=*/false);
+  }
 
   VersionedAnswer AnswerQuery(const ViewQuery& query) override {
     cache_.Trim();
@@ -255,6 +264,11 @@ class StoredShardState final : public ShardState {
     const Status attachment_status = lifecycle_.CheckGeneration(request.node, request.generation);
     CommitResponse response;
     response.mutation_results.reserve(request.mutations.size());
+    for (const Mutation& mutation : request.mutations) {
+      const auto* write = std::get_if<WriteData>(&mutation.operation);
+      if (write != nullptr) prefetcher_.Add(mutation.volume, write->inode, write->offset);
+    }
+    prefetcher_.Prefetch(/*includes_objects=*/true);
     for (const Mutation& mutation : request.mutations) {
       response.mutation_results.push_back(ExecuteMutation(mutation, request.generation, attachment_status));
       cache_.Trim();
@@ -483,6 +497,7 @@ class StoredShardState final : public ShardState {
   WriteBehindStore& store_;
   ShardStateOptions options_;
   RecordCache cache_;
+  ChunkPrefetcher prefetcher_{cache_};
   ShardHeader header_;
   bool is_header_dirty_ = false;
   ObjectLifecycle lifecycle_;

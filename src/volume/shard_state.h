@@ -66,6 +66,8 @@ class ShardState {
   // As StateMachine::FlushCachesPartly.
   virtual bool FlushCachesPartly() = 0;
 
+  // Optional: makes the AnswerQuery calls that follow faster.
+  virtual void PrefetchAnswers(std::span<const ViewQuery> queries) = 0;
   virtual VersionedAnswer AnswerQuery(const ViewQuery& query) = 0;
   virtual Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request) = 0;
 
