@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kHandOverTimeout = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
 constexpr size_t kReservedGatewayRequestCount = 16;
+constexpr size_t kMaxGatewayRequestsPerTurn = 32;
 
 ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
   ClusterViewOptions options = config.cluster_view;
@@ -23,6 +24,7 @@ ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
 RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
   RpcServerOptions options = config.rpc_server;
   if (config.self.kind != NodeKind::kGateway) return options;
+  options.max_requests_per_turn = kMaxGatewayRequestsPerTurn;
   options.request_overhead_bytes = options.request_budget_bytes / config.gateway.max_request_count;
   options.reserved_bytes_per_connection = kReservedGatewayRequestCount * options.request_overhead_bytes;
   return options;

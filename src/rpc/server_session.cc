@@ -50,7 +50,9 @@ Task<Status> ServerSession::ReadFrames() {
   while (true) {
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Receive());
     silence_ = {};
-    while (std::optional<Frame> frame = stream_->ParseFrame()) {
+    for (size_t frame_count = 0; std::optional<Frame> frame = stream_->ParseFrame(); ++frame_count) {
+      if (frame_count > 0 && frame_count % context_.options.max_requests_per_turn == 0)
+        co_await context_.runtime.Yield();
       while (HasResponseBacklog()) co_await backlog_taken_.Wait();
       const FrameType type = frame->header.type;
       if (type == FrameType::kPing) {
