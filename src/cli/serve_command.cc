@@ -46,6 +46,7 @@ Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& argument
   ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
   const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
+  if (config.is_polling_enabled) runtime->EnablePolling();
   return runtime->Run(ServeNode(*runtime, config));
 }
 

@@ -33,8 +33,6 @@ constexpr size_t kReadAheadBytes = kMiB;
 // The event loop gets a turn after this much input, so that replies are not starved.
 constexpr size_t kMaxBatchBytes = 4 * kMiB;
 constexpr size_t kMinRequestCostBytes = 16 * kKiB;
-// One path walk is a chain of requests, each sent as soon as its caller has woken up.
-constexpr Duration kPollDuration = std::chrono::microseconds(60);
 constexpr Duration kSignalPollInterval = 100ms;
 constexpr Duration kShutdownTimeout = 3s;
 
@@ -127,7 +125,7 @@ Task<Result<FuseSession::EndCause>> FuseSession::Serve(FileSystem& file_system, 
   tasks.Spawn(WaitForTermination(runtime_, ended));
   co_await runtime_.Yield();  // From here on, a signal cannot leave a dead mount behind.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
-  runtime_.SetPollDuration(kPollDuration);
+  runtime_.EnablePolling();
   tasks.Spawn(SetFuture(ReceiveRequests(std::move(on_ready)), ended));
   Result<EndCause> cause = co_await ended.Take();
   co_await runtime_.Yield();  // Receives the RELEASE of a file that was closed just before the signal.

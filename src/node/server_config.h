@@ -17,6 +17,7 @@ struct ServerConfig {
   std::string pid_file;  // May be empty.
   LogLevel log_level = LogLevel::kInfo;
   bool has_json_logs = false;
+  bool is_polling_enabled = true;
   Address http_address;  // If empty, the node serves no HTTP.
 };
 

@@ -67,6 +67,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
     if (config.has_json_logs || name == "text") return Status();
     return MakeError(ErrorCode::kInvalidArgument, "unknown format {:?}: expected text or json", name);
   });
+  table.Read("polling", config.is_polling_enabled);
   table.Read("http_address", config.http_address);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
   table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);

@@ -62,7 +62,7 @@ class LinuxRuntime final : public PosixRuntime {
   Task<> Yield() override { return loop_->Yield(); }
 
   void Run(Task<> task) override { loop_->Run(std::move(task)); }
-  void SetPollDuration(Duration duration) override { loop_->SetPollDuration(duration); }
+  void EnablePolling() override { loop_->EnablePolling(); }
   std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override { return loop_->Watch(descriptor); }
   Task<int> WaitForTerminationSignal() override { return loop_->WaitForTerminationSignal(); }
 

@@ -49,10 +49,9 @@ class PosixRuntime : public Runtime {
     return *std::move(result);
   }
 
-  // Lets the idle loop poll for up to `duration` before it sleeps, for as long as that usually finds an event. It
-  // spends CPU time to spare its peers a wake-up, which pays where requests follow each other closely
-  // (journal/render-wave.md).
-  virtual void SetPollDuration(Duration duration) = 0;
+  // Lets the loop poll before it sleeps, while its events follow each other closely and its core is otherwise free. It
+  // spends CPU time to spare its peers a wake-up (journal/polling.md).
+  virtual void EnablePolling() = 0;
 
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   // Runs `function` on a worker thread. It continues if the task is cancelled, so it must own what it uses.

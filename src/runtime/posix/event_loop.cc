@@ -67,7 +67,7 @@ class EpollEventLoop final : public EventLoop {
     while (!is_complete) RunTurn();
   }
 
-  void SetPollDuration(Duration duration) override { poll_policy_.SetMaxDuration(duration); }
+  void EnablePolling() override { poll_policy_.Enable(); }
 
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));

@@ -18,7 +18,7 @@ class EventLoop {
   virtual ~EventLoop() = default;
 
   virtual void Run(Task<> task) = 0;
-  virtual void SetPollDuration(Duration duration) = 0;
+  virtual void EnablePolling() = 0;
   virtual Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
   virtual void CancelTimer(Runtime::TimerId id) = 0;
   virtual Task<> Yield() = 0;

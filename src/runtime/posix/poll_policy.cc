@@ -9,9 +9,15 @@
 namespace rowan {
 namespace {
 
+// Longer than a chain of requests through all roles takes while they sleep, or it would never start to poll.
+constexpr Duration kMaxPollDuration = 400us;
+constexpr int kMinCoreCount = 8;
 constexpr int kMaxCredit = 16;
 constexpr int kMinCreditToPoll = 8;
-constexpr int kLongWaitPenalty = 2;
+constexpr int kLongWaitPenalty = 4;
+// A loop that works longer than this between two waits already shares each wake-up among several requests.
+constexpr Duration kMaxTypicalWork = 60us;
+constexpr int kWorkAveragingCount = 16;
 // A loop that loses its core for this long competes with other work. It would have preempted that work if it had slept.
 constexpr Duration kMaxPreemption = 500us;
 constexpr Duration kMinSuspension = 10ms;
@@ -19,8 +25,17 @@ constexpr Duration kMaxSuspension = 1s;
 
 }  // namespace
 
+void PollPolicy::Enable() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) >= kMinCoreCount) {
+    max_duration_ = kMaxPollDuration;
+  }
+}
+
 bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event) {
-  if (credit_ < kMinCreditToPoll || start_time < resume_time_) return false;
+  // The bound lets the average recover soon after one long piece of work.
+  typical_work_ += (std::min(start_time - wait_end_time_, 8 * kMaxTypicalWork) - typical_work_) / kWorkAveragingCount;
+  if (credit_ < kMinCreditToPoll || typical_work_ > kMaxTypicalWork || start_time < resume_time_) return false;
   for (TimePoint now = start_time; now < start_time + max_duration_;) {
     if (has_event(now)) return true;
     // The kernel often wakes a peer or a disk worker on the core of its waker.
@@ -36,7 +51,8 @@ bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> h
 
 void PollPolicy::RecordWait(TimePoint start_time) {
   if (max_duration_ == Duration::zero()) return;
-  const bool is_short = EventLoop::Now() - start_time < max_duration_;
+  wait_end_time_ = EventLoop::Now();
+  const bool is_short = wait_end_time_ - start_time < max_duration_;
   credit_ = std::clamp(credit_ + (is_short ? 1 : -kLongWaitPenalty), 0, kMaxCredit);
 }
 

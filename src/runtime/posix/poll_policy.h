@@ -1,7 +1,8 @@
 // Decides how long an idle event loop polls before it sleeps (journal/polling.md).
 //
-// Waking a sleeping virtual CPU costs more than a small request does. So a loop polls while its waits are short, and
-// only on a core that nothing else wants. A loop whose events are far apart never polls.
+// Waking a sleeping virtual CPU costs more than a small request does. So a loop polls while both its waits and its work
+// between them are short, as in a chain of single requests, and only on a core that nothing else wants. A loop that is
+// idle, or that works on batches, never polls.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -12,8 +13,8 @@ namespace rowan {
 
 class PollPolicy {
  public:
-  // Zero turns polling off.
-  void SetMaxDuration(Duration duration) { max_duration_ = duration; }
+  // Has no effect in a process that may use only a few cores.
+  void Enable();
 
   // Calls `has_event` with the current time until it returns true. Returns false if the loop should sleep instead.
   bool Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event);
@@ -26,6 +27,9 @@ class PollPolicy {
   Duration max_duration_{};
   // A short wait adds one, and a long one takes more.
   int credit_ = 0;
+  TimePoint wait_end_time_;
+  // A moving average of the time between two waits.
+  Duration typical_work_{};
   TimePoint resume_time_;
   Duration suspension_{};
 };
