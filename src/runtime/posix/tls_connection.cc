@@ -13,15 +13,16 @@
 namespace rowan {
 namespace {
 
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bytes per system call: enough to amortize it, and few enough to stay in the CPU's cache.
 constexpr size_t kTransferSize = 256 * kKiB;
-// Far below the limit of about 360 GiB per AES-GCM key (RFC 8446, 5.5).
+// Far below the limit of about 360 GiB per AES-GCM key (RFC 8446, 5.5), which OpenSSL 3.0 does not enforce.
 constexpr uint64_t kMaxBytesPerKey = kGiB;
 // A TLS 1.3 client finishes its handshake before the server has verified it. The server therefore sends this byte, so
 // that a refused certificate fails Connect, and not a request whose outcome would then be unknown.
 constexpr char kAcceptanceByte = 1;
 
-// The memory that OpenSSL reads the handshake from and writes it to. It reads no further than its last record.
+// The memory that OpenSSL reads records from and writes records to.
 struct Ciphertext {
   std::string_view input;
   std::string output;
@@ -56,6 +57,37 @@ BIO* CreateBio(Ciphertext& ciphertext) {
   return bio;
 }
 
+// Cuts a BufferList into full records.
+class RecordSplitter {
+ public:
+  explicit RecordSplitter(const BufferList& data) : buffers_(data.buffers()) {}
+
+  bool is_finished() const { return buffers_.empty(); }
+
+  // The result points into `scratch` if the record spans several buffers.
+  std::string_view TakeRecord(std::string& scratch) {
+    const std::string_view first_part = TakeBytes(kRecordSize);
+    if (first_part.size() == kRecordSize || is_finished()) return first_part;
+    scratch = first_part;
+    while (scratch.size() < kRecordSize && !is_finished()) scratch += TakeBytes(kRecordSize - scratch.size());
+    return scratch;
+  }
+
+ private:
+  std::string_view TakeBytes(size_t max_size) {
+    const std::string_view bytes = buffers_.front().view().substr(offset_, max_size);
+    offset_ += bytes.size();
+    if (offset_ == buffers_.front().size()) {
+      buffers_ = buffers_.subspan(1);
+      offset_ = 0;
+    }
+    return bytes;
+  }
+
+  std::span<const Buffer> buffers_;
+  size_t offset_ = 0;
+};
+
 class TlsConnection final : public Connection {
  public:
   TlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side, Address peer_address)
@@ -63,10 +95,19 @@ class TlsConnection final : public Connection {
         socket_(std::move(socket)),
         watcher_(environment.loop.Watch(socket_.get())),
         side_(side),
-        peer_address_(std::move(peer_address)) {}
+        peer_address_(std::move(peer_address)),
+        session_(SSL_new(&environment.context.GetCurrent())) {
+    ROWAN_CHECK(session_ != nullptr);
+    BIO* bio = CreateBio(ciphertext_);
+    SSL_set_bio(session_.get(), bio, bio);
+    side == TlsSide::kAccepting ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
+  }
 
   Task<Status> CompleteHandshake() override {
-    ROWAN_CO_RETURN_IF_ERROR(co_await EstablishSession());
+    ROWAN_CO_RETURN_IF_ERROR(co_await ExchangeHandshakeMessages());
+    Result<PeerIdentity> identity = GetCertificateIdentity(*SSL_get0_peer_certificate(session_.get()));
+    if (!identity.ok()) co_return Fail(identity.status().message);
+    peer_ = *std::move(identity);
     if (side_ == TlsSide::kAccepting) co_return co_await Write(Buffer::Copy({&kAcceptanceByte, 1}));
     if (peer_.role != Role::kServer) {
       co_return Fail(fmt::format("certificate {:?} has role {}, not server", peer_.name, GetRoleName(peer_.role)));
@@ -79,7 +120,7 @@ class TlsConnection final : public Connection {
   const PeerIdentity& peer() const override { return peer_; }
 
   Task<> WaitForInput() override {
-    if (!status_.ok() || records_->CanDecrypt(input_)) co_return;
+    if (!status_.ok() || !ciphertext_.input.empty() || SSL_pending(session_.get()) > 0) co_return;
     co_await watcher_->WaitUntilReadable();
     is_readable_ = true;
   }
@@ -100,12 +141,9 @@ class TlsConnection final : public Connection {
 
   Task<Status> Write(BufferList data) override {
     if (std::exchange(is_writing_, true)) co_return Fail("an earlier write was cancelled");
-    for (BufferCursor plaintext(data); plaintext.remaining_size() > 0 && status_.ok();) {
-      Buffer& shared = environment_.sent_ciphertext;
-      if (shared.empty() || shared.IsShared()) shared = Buffer::Allocate(kTransferSize + 2 * kMaxRecordBytes);
-      const size_t size = records_->Encrypt(plaintext, shared.mutable_span());
-      Buffer output = shared.Slice(0, size);
-      while (!TrySend(output)) co_await watcher_->WaitUntilWritable();
+    for (RecordSplitter records(data); !records.is_finished() && status_.ok();) {
+      const size_t size = Encrypt(records);
+      while (!TrySendOutput()) co_await watcher_->WaitUntilWritable();
       if (environment_.loop.ChargeInlineIo(size)) co_await environment_.loop.Yield();
     }
     is_writing_ = false;
@@ -113,90 +151,95 @@ class TlsConnection final : public Connection {
   }
 
  private:
-  // Sets `peer_` and `records_`.
-  Task<Status> EstablishSession() {
-    Ciphertext ciphertext;
-    SessionSecrets secrets;
-    const OpenSslPointer<SSL, SSL_free> session(SSL_new(&environment_.context.GetCurrent()));
-    ROWAN_CHECK(session != nullptr);
-    BIO* bio = CreateBio(ciphertext);
-    SSL_set_bio(session.get(), bio, bio);
-    SSL_set_app_data(session.get(), &secrets);
-    const bool is_server = side_ == TlsSide::kAccepting;
-    is_server ? SSL_set_accept_state(session.get()) : SSL_set_connect_state(session.get());
-    ROWAN_CO_RETURN_IF_ERROR(co_await ExchangeHandshakeMessages(*session, ciphertext));
-
-    Result<PeerIdentity> identity = GetCertificateIdentity(*SSL_get0_peer_certificate(session.get()));
-    if (!identity.ok()) co_return Fail(identity.status().message);
-    peer_ = *std::move(identity);
-    ROWAN_CHECK(secrets.client && secrets.server);
-    records_ = std::make_unique<TlsRecords>(is_server ? *secrets.server : *secrets.client,
-                                            is_server ? *secrets.client : *secrets.server, kMaxBytesPerKey);
-    co_return Status();
-  }
-
-  Task<Status> ExchangeHandshakeMessages(SSL& session, Ciphertext& ciphertext) {
+  Task<Status> ExchangeHandshakeMessages() {
     while (status_.ok()) {
       ERR_clear_error();
-      ciphertext.input = input_;
-      const int result = SSL_do_handshake(&session);
-      if (result != 1 && SSL_get_error(&session, result) != SSL_ERROR_WANT_READ) RecordHandshakeError(session);
-      input_ = ciphertext.input;
+      const bool is_finished = CheckResult(SSL_do_handshake(session_.get()));
       RetainInput();
-      // After an error, it is the alert that tells the peer the cause.
-      Buffer output = Buffer::Copy(std::exchange(ciphertext.output, {}));
-      while (!TrySend(output)) co_await watcher_->WaitUntilWritable();
-      if (result == 1 || !status_.ok()) break;
+      while (!TrySendOutput()) co_await watcher_->WaitUntilWritable();
+      if (is_finished || !status_.ok()) break;
       co_await watcher_->WaitUntilReadable();
-      Receive(kMaxRecordBytes);
+      Receive(kRecordSize);
     }
     co_return status_;
   }
 
-  // Requires that the input is less than a record. Moves it to the shared buffer and appends to it, so RetainInput must
-  // follow before any suspension.
+  // Requires empty input. Receives into the shared buffer, so RetainInput must follow before any suspension.
   void Receive(size_t expected_size) {
     Buffer& shared = environment_.received_ciphertext;
-    if (shared.empty()) shared = Buffer::Allocate(kTransferSize + kMaxRecordBytes);
-    char* const first_byte = shared.mutable_span().data();
-    const size_t kept_size = input_.copy(first_byte, kMaxRecordBytes);
-    const size_t capacity = std::clamp(expected_size, 2 * kMaxRecordBytes, kTransferSize);
-    const ssize_t count = recv(socket_.get(), first_byte + kept_size, capacity, 0);
+    if (shared.empty()) shared = Buffer::Allocate(kTransferSize);
+    const size_t capacity = std::clamp(expected_size, 2 * kRecordSize, kTransferSize);
+    const ssize_t count = recv(socket_.get(), shared.mutable_span().data(), capacity, 0);
+    if (count > 0) ciphertext_.input = shared.view().substr(0, count);
     if (count == 0) RecordError("closed by the peer");
     if (count < 0 && errno != EAGAIN) RecordError(std::generic_category().message(errno));
-    input_ = {first_byte, kept_size + std::max<ssize_t>(count, 0)};
   }
 
   void RetainInput() {
-    retained_input_ = Buffer::Copy(input_);
-    input_ = retained_input_.view();
+    retained_input_ = Buffer::Copy(ciphertext_.input);
+    ciphertext_.input = retained_input_.view();
   }
 
-  // Returns 0 after an error, or if the input has no more complete records.
+  // Returns 0 after an error, or once all input has been consumed.
   size_t Decrypt(std::span<char> destination) {
-    if (!status_.ok() || !records_->CanDecrypt(input_)) return 0;
-    const Result<size_t> size = records_->Decrypt(input_, destination);
-    if (!size.ok()) RecordError(size.status().message);
-    if (input_.empty()) retained_input_ = {};
-    return size.ok() ? *size : 0;
+    size_t size = 0;
+    while (status_.ok() && size < destination.size() &&
+           (!ciphertext_.input.empty() || SSL_pending(session_.get()) > 0)) {
+      size_t count = 0;
+      if (size == 0) ERR_clear_error();
+      if (CheckResult(SSL_read_ex(session_.get(), destination.data() + size, destination.size() - size, &count))) {
+        size += count;
+      }
+    }
+    if (ciphertext_.input.empty()) retained_input_ = {};
+    return size;
   }
 
-  // Leaves the unsent bytes in `output`. Returns false if the socket is full.
-  bool TrySend(Buffer& output) {
-    if (output.empty()) return true;
-    const ssize_t count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN) RecordError(std::generic_category().message(errno));
-    const size_t sent_size = std::max<ssize_t>(count, 0);
-    output = status_.ok() && sent_size < output.size() ? output.Slice(sent_size, output.size() - sent_size) : Buffer();
-    return output.empty();
+  // Returns the number of bytes that it added to the output.
+  size_t Encrypt(RecordSplitter& records) {
+    std::string& output = ciphertext_.output;
+    if (output.empty()) output.swap(environment_.spare_output);
+    if (bytes_under_key_ >= kMaxBytesPerKey && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      bytes_under_key_ = 0;
+    }
+    while (status_.ok() && !records.is_finished() && output.size() < kTransferSize) {
+      const std::string_view record = records.TakeRecord(environment_.coalesced_plaintext);
+      if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) RecordTlsError();
+    }
+    bytes_under_key_ += output.size();
+    return output.size();
   }
 
-  void RecordHandshakeError(const SSL& session) {
+  // Returns false if the socket is full.
+  bool TrySendOutput() {
+    std::string& output = ciphertext_.output;
+    if (sent_size_ < output.size()) {
+      const ssize_t count = send(socket_.get(), output.data() + sent_size_, output.size() - sent_size_, MSG_NOSIGNAL);
+      if (count < 0 && errno != EAGAIN) RecordError(std::generic_category().message(errno));
+      if (count > 0) sent_size_ += count;
+      if (status_.ok() && sent_size_ < output.size()) return false;
+    }
+    sent_size_ = 0;
+    output.clear();
+    if (output.capacity() > environment_.spare_output.capacity()) output.swap(environment_.spare_output);
+    output.shrink_to_fit();
+    return true;
+  }
+
+  // Returns whether an OpenSSL call succeeded, and records any failure but a lack of input. The thread's error queue
+  // must have been empty before the call.
+  bool CheckResult(int result) {
+    if (result != 1 && SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) RecordTlsError();
+    return result == 1;
+  }
+
+  void RecordTlsError() {
     if (ERR_peek_error() == 0) return RecordError("closed by the peer");
-    const auto verification = SSL_get_verify_result(&session);
+    const auto verification = SSL_get_verify_result(session_.get());
     std::string reason = TakeOpenSslError(ErrorCode::kUnavailable, "TLS error").message;
     if (verification != X509_V_OK) reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
     RecordError(reason);
+    TrySendOutput();  // The alert tells the peer the cause.
   }
 
   void RecordError(std::string_view reason) {
@@ -213,12 +256,14 @@ class TlsConnection final : public Connection {
   const std::unique_ptr<DescriptorWatcher> watcher_;
   const TlsSide side_;
   const Address peer_address_;
+  Ciphertext ciphertext_;
+  const OpenSslPointer<SSL, SSL_free> session_;
 
   PeerIdentity peer_;
   Status status_;
-  std::unique_ptr<TlsRecords> records_;  // Null until the handshake has succeeded.
-  std::string_view input_;               // Received ciphertext.
-  Buffer retained_input_;                // Owns `input_` across suspensions.
+  Buffer retained_input_;  // Owns ciphertext_.input across suspensions.
+  size_t sent_size_ = 0;   // Of ciphertext_.output.
+  uint64_t bytes_under_key_ = 0;
   bool is_writing_ = false;
   bool is_readable_ = false;
 };

@@ -1,6 +1,5 @@
-// A Connection over a TCP socket. OpenSSL does the handshake, and TlsRecords the rest. One system call moves many
-// records, and the large buffers belong to the loop: an idle connection holds none. Every failure is kUnavailable, and
-// is permanent.
+// A Connection over a TCP socket. OpenSSL works on memory, so one system call moves many records, and the large
+// buffers belong to the loop: an idle connection holds none. Every failure is kUnavailable, and is permanent.
 #pragma once
 
 #include <memory>
@@ -17,10 +16,11 @@ namespace rowan {
 struct TlsEnvironment {
   EventLoop& loop;
   TlsContext context;
-  // Never held across a suspension.
+  // These two are never held across a suspension.
   Buffer received_ciphertext;
-  // A connection whose socket is full keeps this allocation, and the next one replaces it.
-  Buffer sent_ciphertext;
+  std::string coalesced_plaintext;
+  // A connection takes this allocation until its output has been sent.
+  std::string spare_output;
 };
 
 enum class TlsSide : uint8_t { kConnecting, kAccepting };

@@ -30,18 +30,6 @@ Status DescribeLoadError(std::string_view description, const std::string& path) 
   return TakeOpenSslError(ErrorCode::kInvalidArgument, fmt::format("cannot load {} {:?}", description, path));
 }
 
-// OpenSSL reveals the secrets only as lines of "LABEL CLIENT_RANDOM SECRET", in hexadecimal.
-void StoreSecret(const SSL* session, const char* line) {
-  auto* secrets = static_cast<SessionSecrets*>(SSL_get_app_data(session));
-  const std::string_view text = line;
-  const bool is_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (secrets == nullptr || (!is_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
-  TrafficSecret& secret = (is_client ? secrets->client : secrets->server).emplace();
-  size_t size = 0;
-  ROWAN_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, '\0') == 1 &&
-              size == secret.size());
-}
-
 Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, LoadAesGcmProvider(), TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
@@ -52,9 +40,8 @@ Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_keylog_callback(context, StoreSecret);
-  // The peer does not parse a CA certificate that it already has.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  // An idle connection holds no record buffers, and the peer does not parse a CA certificate that it already has.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate.c_str()) != 1) {
     return DescribeLoadError("CA certificate", files.ca_certificate);
   }
@@ -69,11 +56,6 @@ Result<std::shared_ptr<SSL_CTX>> CreateContext(const TlsFiles& files) {
 }
 
 }  // namespace
-
-SessionSecrets::~SessionSecrets() {
-  if (client) OPENSSL_cleanse(client->data(), client->size());
-  if (server) OPENSSL_cleanse(server->data(), server->size());
-}
 
 Result<TlsContext> TlsContext::Load(TlsFiles files) {
   TlsContext loaded;

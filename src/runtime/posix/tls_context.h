@@ -4,20 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "runtime/posix/tls_records.h"
 #include "runtime/posix_runtime.h"
 
 struct ssl_ctx_st;
 
 namespace rowan {
-
-// A handshake stores its secrets in the SessionSecrets that is its session's application data.
-struct SessionSecrets {
-  ~SessionSecrets();
-
-  std::optional<TrafficSecret> client;
-  std::optional<TrafficSecret> server;
-};
 
 class TlsContext {
  public:
