@@ -70,6 +70,13 @@ depth 1 went from 114 to 129/s, and the median of 4 KiB from 2.70 to 2.57 ms.
 **The witness record** was replaced 20 times a second on each busy gateway: five flushes and a discard each, which the
 trace showed in the middle of commits. It is now overwritten in place, in two files. Its gain was not measured by itself.
 
+## One shard
+
+75k commits/s was the disk's limit, not the shard's: each 4 KiB write is 12.2 KiB on the one disk, which was 85% busy at
+909 MiB/s. 150k/s would need 1.8 GB/s. With the data on tmpfs, six gateways reached 115k/s, limited by the stores' fresh
+memory, and each meta server's loop was about 37% busy. That is 3.2 µs per commit, a quarter of it in cache misses on the
+record cache's index and on a chunk's extents, so a shard should reach about 300k/s (extrapolated).
+
 ## Tried without gain
 
 | Experiment | Result |

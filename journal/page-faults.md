@@ -27,7 +27,8 @@ For 4 KiB and `fdatasync`, direct I/O gains little (7,131/s against 6,348/s), so
 | **Direct I/O for the two copies that readers do not prefer** | Chosen |
 | Overlapping the direct and the buffered part of a batch | Reasoned: both can touch one large folio, and a failed invalidation is an I/O error |
 
-A batch with at least 128 KiB of standby copies writes them as whole pages, then the rest through the page cache, and
+`direct-writes.md` has since given standby copies their own segments. At first,
+a batch with at least 128 KiB of standby copies writes them as whole pages, then the rest through the page cache, and
 flushes once. The gaps cost at most 8 KiB. The log also keeps as many spare segments as about two seconds of puts fill,
 because collection frees segments in bursts; that was not measured by itself.
 

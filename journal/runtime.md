@@ -48,6 +48,7 @@ and used 0.16 ms of CPU in 2 s (one run).
 - The first version used only worker threads, on the guess that io_uring would use kernel threads anyway. That is true
   of writes and syncs, and false of buffered reads. The bold io_uring rows were measured after that change, in later
   runs; a bare io_uring loop cost 12 to 14 µs at depth 64 in the earlier runs and 11 to 15 µs in the later ones.
+- Synced direct writes have since moved to io_uring too (`direct-writes.md`).
 - The worker path remains for large reads, short reads, errors and hosts without io_uring.
 - A buffered write on the loop is 20 times cheaper, but ext4 refuses `RWF_NOWAIT` for it (`EOPNOTSUPP`), and a plain
   `pwrite` can wait for writeback. A slow disk would then stop heartbeats. Callers batch instead.
