@@ -15,7 +15,7 @@ NBD_REQUEST_MAGIC = 0x25609513
 NBD_SIMPLE_REPLY_MAGIC = 0x67446698
 NBD_CMD_READ, NBD_CMD_WRITE, NBD_CMD_TRIM, NBD_CMD_WRITE_ZEROES = 0, 1, 4, 6
 
-_LIBC = ctypes.CDLL(None, use_errno=True)
+LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 class FileDevice:
@@ -31,8 +31,8 @@ class FileDevice:
             raise OSError(errno.EMSGSIZE, f"wrote {written_count} of {len(data)} bytes")
 
     def write_zeros(self, offset: int, length: int) -> None:
-        if _LIBC.fallocate(self.descriptor, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, ctypes.c_int64(offset),
-                           ctypes.c_int64(length)):
+        if LIBC.fallocate(self.descriptor, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, ctypes.c_int64(offset),
+                          ctypes.c_int64(length)):
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
     def get_size(self) -> int:

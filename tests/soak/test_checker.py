@@ -58,6 +58,11 @@ def create_histories():
             "remote read again": create_call("read", 2, 2, machine=1),
             "final": create_final_call("read", 2),
         },
+        "directories": {
+            "write": create_call("write", 0, 1),
+            "read": create_call("read", 2, 1),
+            "final": create_final_call("read", 1),
+        },
         "appends": {
             "write 1": create_call("write", 0, 1),
             "fenced write": create_call("write", 0, 9, client=NO_FAILOVER_MOUNT, error="EIO"),
@@ -135,6 +140,8 @@ def test_correct_history_is_accepted(workload):
     ("counters", "open file", {"arguments": 2}, "open files"),
     ("counters", "remote read again", {"value": 1}, "monotonicity"),
     ("counters", "final", {"value": 1}, "durability"),
+    ("directories", "read", {"value": 0}, "freshness"),
+    ("directories", "read", {"value": 2}, "atomicity"),
     ("appends", "read", {"value": [1]}, "freshness"),
     ("appends", "read", {"value": [1, 8]}, "durability"),
     ("appends", "write 1", {"value": 7}, "durability"),

@@ -57,6 +57,9 @@ class Worker:
         self._last_value += 1
         return self._last_value
 
+    def append_call(self, call: Call) -> None:
+        self._history.append(call)
+
     @contextlib.contextmanager
     def record(self, client: str, key: str, action: str, value: Any = None, arguments: Any = None) -> Iterator[Call]:
         """Records the block as one call. An I/O or command error ends the block, and is stored in the call."""

@@ -3,6 +3,7 @@
 from soak.workloads.appends import AppendWorkload
 from soak.workloads.base import Workload
 from soak.workloads.counters import CounterWorkload
+from soak.workloads.directories import DirectoryWorkload
 from soak.workloads.locks import LockWorkload
 from soak.workloads.names import NameWorkload
 from soak.workloads.ranges import RangeWorkload
@@ -13,6 +14,7 @@ from soak.workloads.takeovers import TakeoverWorkload
 WORKLOADS: dict[str, Workload] = {
     "appends": AppendWorkload(),
     "counters": CounterWorkload(),
+    "directories": DirectoryWorkload(),
     "locks": LockWorkload(),
     "names": NameWorkload(),
     "ranges": RangeWorkload(),

@@ -1,4 +1,4 @@
-"""Every mount of every machine appends unique records to one file, whose final content orders all of them."""
+"""Every mount of every machine appends unique records to the same files, whose final content orders all of them."""
 
 import os
 from collections import Counter
@@ -12,6 +12,8 @@ from soak.worker import Task, Worker
 from soak.workloads.base import Workload, split_calls
 
 KEY = "appends"
+# Its writers never rest, so that a fault finds their writes in flight.
+BUSY_KEY = "busy-appends"
 RECORD_SIZE = 100
 MAX_READ_RECORD_COUNT = 16
 # A call that fails sooner than this has reached neither --io-timeout nor the session timeout, which are 60 s.
@@ -23,11 +25,11 @@ def decode_records(data: bytes) -> list[int]:
             for offset in range(0, len(data), RECORD_SIZE)]
 
 
-def run_writer(client: str, worker: Worker) -> None:
-    while worker.pace_writes(0.03):
-        with worker.record(client, KEY, "write", worker.create_unique_value()) as call:
+def run_writer(key: str, client: str, worker: Worker) -> None:
+    while worker.sleep(0.01) if key == BUSY_KEY else worker.pace_writes(0.03):
+        with worker.record(client, key, "write", worker.create_unique_value()) as call:
             # With O_APPEND, Linux ignores the offset of pwrite.
-            worker.get_device(call, KEY, os.O_WRONLY | os.O_APPEND).write(0, encode_content(call.value, RECORD_SIZE))
+            worker.get_device(call, key, os.O_WRONLY | os.O_APPEND).write(0, encode_content(call.value, RECORD_SIZE))
 
 
 def run_reader(client: str, worker: Worker) -> None:
@@ -68,14 +70,17 @@ def check_writes(writes: list[Call], log: list[int]) -> list[Violation]:
 
 class AppendWorkload(Workload):
     def prepare(self, machine: Machine, machine_count: int) -> None:
-        (machine.get_path(MOUNTS[0]) / KEY).touch()
+        for key in (KEY, BUSY_KEY):
+            (machine.get_path(MOUNTS[0]) / key).touch()
 
     def list_tasks(self, machine: Machine) -> list[Task]:
-        return [partial(run, client) for client in FILE_MOUNTS for run in (run_reader, run_writer)]
+        return [*(partial(run_reader, client) for client in FILE_MOUNTS),
+                *(partial(run_writer, key, client) for key in (KEY, BUSY_KEY) for client in FILE_MOUNTS)]
 
     def read_final_state(self, worker: Worker, machine_count: int) -> None:
-        with worker.record(MOUNTS[0], KEY, "read-all") as call:
-            call.value = decode_records((worker.machine.get_path(MOUNTS[0]) / KEY).read_bytes())
+        for key in (KEY, BUSY_KEY):
+            with worker.record(MOUNTS[0], key, "read-all") as call:
+                call.value = decode_records((worker.machine.get_path(MOUNTS[0]) / key).read_bytes())
 
     def check(self, calls: list[Call]) -> list[Violation]:
         """A version is a number of records."""

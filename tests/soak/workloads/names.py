@@ -14,7 +14,7 @@ from soak.order import Observation, check_version_order
 from soak.worker import Task, Worker
 from soak.workloads.base import Workload
 
-# In CREATIONS, name N is created by an exclusive call. In RENAMES, the only file is renamed to "N.WINNER".
+# In CREATIONS, name N is created by an exclusive call. In RENAMES, the only file is renamed to "N.SUFFIX".
 CREATIONS = "creations"
 RENAMES = "renames"
 NO_LIMIT = 1 << 62
@@ -71,11 +71,12 @@ def run_renamer(client: str, worker: Worker) -> None:
         if not names:
             continue
         number = get_rename_count(names[-1]) + 1
+        # Competitors choose the same target for every other number.
+        target = f"{number}.{worker.create_unique_value() if number % 2 else 0}"
         worker.sleep(0.1)
         with worker.record(client, RENAMES, "claim", False, number) as call, open_directory(worker, call) as directory:
             with contextlib.suppress(FileNotFoundError):
-                os.rename(names[-1], f"{number}.{worker.create_unique_value()}", src_dir_fd=directory,
-                          dst_dir_fd=directory)
+                os.rename(names[-1], target, src_dir_fd=directory, dst_dir_fd=directory)
                 call.value = True
 
 
