@@ -32,7 +32,9 @@ Measured with both builds side by side on a heavily loaded machine, 8 pauses eac
 before, and 0.86-0.92 s after. Reads were unchanged. The time is counted in Raft ticks, less one, so a voter that was
 paused or restarted reports too little, which is safe. A planned transfer of leadership gains nothing, since its voters
 have just heard the leader: a meta server that takes its shards back 5 s after its return still delays writes by 0.8 s.
-`specs/read_leases.pml` models the full wait only; a unit test and the simulation cover the shorter one.
+`specs/read_leases.pml` models the shorter wait, and fails if it counts only the candidate's silence. A review also went
+through what the model omits, and found no fault: restarted and paused voters undercount, a deposed leader that votes
+counts from its resignation, and after membership changes some voter has heard a later leader.
 
 ## Overwriting a nearly full cluster
 
@@ -63,8 +65,8 @@ and a small cluster fills faster than that.
 A store that was restarted with 0 bytes free exited, because RocksDB writes a manifest when it opens. With three such
 stores, data was unreadable. Stores now keep 512 KiB in a reserve file, as meta servers already did with 16 MiB.
 
-A meta server creates its reserve 2 s after it starts. If the disk fills before that, its log cannot grow, and writes
-wait instead of failing with ENOSPC. This is left as it is.
+A meta server at first created its reserve 2 s after it started. If the disk filled before that, its log could not grow,
+and writes waited instead of failing with ENOSPC. It now creates the reserve at once.
 
 ## Writing the tests
 

@@ -12,6 +12,8 @@
 byte value;
 bool is_changing;
 byte leader_term = 1, takeover_wait;
+/* For the two voters of the next leader: what remains of a term that began when each last answered the first leader. */
+byte candidate_wait, voter_wait;
 bool leader_granted, leader_revoking;
 byte leader_count, leader_expiry, leader_deadline;
 
@@ -57,14 +59,18 @@ end:
   do
   :: atomic {
        DECREMENT(takeover_wait); DECREMENT(leader_expiry); DECREMENT(leader_deadline);
+       DECREMENT(candidate_wait); DECREMENT(voter_wait);
        DECREMENT(relay_expiry); DECREMENT(relay_deadline); DECREMENT(client_term); DECREMENT(renewal_remaining)
      }
   :: atomic { leader_term == 1 ->
        leader_term = 2; leader_granted = false; leader_revoking = false; leader_count = 0; leader_expiry = 0;
        is_changing = false;
-#ifndef MUTATION_NO_TAKEOVER_WAIT
-       takeover_wait = TERM
+#if defined(MUTATION_ONLY_CANDIDATE_SILENCE)
+       takeover_wait = candidate_wait;
+#elif !defined(MUTATION_NO_TAKEOVER_WAIT)
+       takeover_wait = (candidate_wait > voter_wait -> candidate_wait : voter_wait);
 #endif
+       candidate_wait = 0; voter_wait = 0
      }
 
   /* A write: revoke, wait, commit. */
@@ -122,9 +128,15 @@ end:
        has_client_grant = false; client_grant_count = 0; client_grant_value = 0
      }
 
-  /* One renewal, which passes the current leader after the client has sent it. */
+  /* One renewal, which passes the current leader after the client has sent it. That leader's quorum round reaches at
+   * least one voter of its successor, and the other may be cut off. */
   :: atomic { renewal_stage == 0 -> renewal_stage = 1; renewal_remaining = TERM }
   :: atomic { renewal_stage == 1 ->
+       if
+       :: leader_term == 1 -> candidate_wait = TERM
+       :: leader_term == 1 -> voter_wait = TERM
+       :: else
+       fi;
        renewal_stage = 2; leader_expiry = TERM; renewal_term = leader_term; renewal_count = leader_count
      }
   :: atomic { renewal_stage == 2 ->
