@@ -8,7 +8,7 @@ import socket
 import ssl
 import stat
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -134,6 +134,46 @@ def test_malformed_input_closes_only_its_connection(cluster, uses_tls):
     assert list(map(cluster.get_pid, cluster.list_nodes())) == original_pids
     cluster.run("volume", "create", "shots")
     assert cluster.run_json("volume", "show", "shots")["used_bytes"] == 0
+
+
+def test_add_nodes_for_other_machines(create_cluster):
+    cluster = create_cluster("--sites", 0)
+    with ExitStack() as reservations:
+        def reserve_address(host):
+            reservation = reservations.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((host, 0))
+            return f"{host}:{reservation.getsockname()[1]}"
+
+        address = reserve_address("127.0.0.2")
+        [added] = cluster.run_json("node", "add", "store", "remote", "--address", address, "--set", "store.capacity=1G")
+        assert (added["name"], added["address"]) == ("remote", address)
+        assert cluster.find_pid("remote") is None
+        for arguments, cause in [(["store", "--address", address], "address"),
+                                 (["store", "--address", "no-port"], "no-port"),
+                                 (["store", "a", "b", "--address", "127.0.0.2:1"], "address"),
+                                 (["--topology", cluster.root / "absent.toml"], "absent.toml")]:
+            result = cluster.run("node", "add", *arguments, check=False)
+            assert result.returncode == 1 and cause in result.stderr
+
+        lines = []
+        for index, role in enumerate(["meta"] * 3 + ["gateway"]):
+            lines += ["[[nodes]]", f'name = "second-{index}"', f'role = "{role}"',
+                      f'address = "{reserve_address(f"127.0.0.{3 + index}")}"', "cell = 1" if role == "meta" else ""]
+        topology = cluster.root / "addition.toml"
+        topology.write_text("\n".join(lines))
+        names = [node["name"] for node in cluster.run_json("node", "add", "--topology", topology)]
+        assert names == [f"second-{index}" for index in range(4)]
+        for name in ["remote", *names]:
+            cluster.start_node(name)
+        cluster.wait_until_healthy()
+
+    nodes = {node["name"]: node for node in cluster.run_json("status")["nodes"]}
+    assert nodes["remote"]["failure_domain"] == "127.0.0.2"
+    assert 0 < nodes["remote"]["capacity_bytes"] <= 2**30
+    for index in range(4):
+        cluster.run("volume", "create", f"volume-{index}")
+    assert cluster.get_leader("volume-3") in names
 
 
 def test_init_from_topology_file(create_cluster):
