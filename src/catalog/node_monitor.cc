@@ -29,6 +29,7 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
 
   if (request.report.problems.size() > kMaxProblemsPerNode) request.report.problems.resize(kMaxProblemsPerNode);
   if (!request.report.groups.empty()) group_status_received_.NotifyAll();
+  for (const GroupStatus& status : request.report.groups) RecordCommitPoint(status);
   if (request.report.gateway_load) {
     gateway_loads_[node] = *request.report.gateway_load;
   } else {
@@ -40,8 +41,20 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
   if (nodes.at(node).kind == NodeKind::kGateway) response.gateway_loads = gateway_loads_;
+  if (const NodeKind kind = nodes.at(node).kind; kind == NodeKind::kGateway || kind == NodeKind::kStore) {
+    response.shard_commit_points = shard_commit_points_;
+  }
   replica_.state_machine().FillTopologyUpdate(request.topology_version, response);
   co_return response;
+}
+
+void NodeMonitor::RecordCommitPoint(const GroupStatus& status) {
+  const auto& groups = replica_.state().topology.groups;
+  const auto group = groups.find(status.group);
+  // A shard that has not started may still be formatted again.
+  if (status.group == kCatalogGroup || group == groups.end() || !group->second.has_started) return;
+  CommitPoint& highest = shard_commit_points_[status.group];
+  highest = std::max(highest, status.commit_point);
 }
 
 const NodeHeartbeat* NodeMonitor::FindHeartbeat(NodeId node) const {

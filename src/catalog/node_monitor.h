@@ -41,11 +41,14 @@ class NodeMonitor {
   uint64_t UpdateAvailableBytes();
 
  private:
+  void RecordCommitPoint(const GroupStatus& status);
+
   CatalogReplica& replica_;
   TimePoint start_time_;
   std::map<NodeId, NodeHeartbeat> heartbeats_;
   GatewayLoads gateway_loads_;
   std::optional<uint64_t> available_bytes_;
+  std::map<GroupId, CommitPoint> shard_commit_points_;
   WaitQueue group_status_received_;
 };
 

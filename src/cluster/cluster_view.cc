@@ -173,6 +173,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   available_bytes = response.available_bytes.value_or(available_bytes);
   gateway_loads = response.gateway_loads;
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
+  for (const auto& [group, commit_point] : response.shard_commit_points) ObserveCommitPoint(group, commit_point);
   const Status status = ApplyTopologyUpdate(response);
   if (topology.version != request.topology_version) {
     IndexTopology();

@@ -32,6 +32,9 @@ struct HeartbeatResponse {
   std::optional<uint64_t> available_bytes;  // Unknown to a new leader until the live stores have reported.
   CommitPoint commit_point;                 // Of the catalog.
   GatewayLoads gateway_loads;               // Only for a gateway.
+  // For gateways and stores: the highest that a member of each shard has reported. So every witness has all but the
+  // last second of commits, including those that did not pass through it (I15).
+  std::map<GroupId, CommitPoint> shard_commit_points;
 };
 
 struct HeartbeatRequest {
