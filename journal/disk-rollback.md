@@ -30,9 +30,14 @@ that answered, and never below a commit that a peer or a witness reported. One o
 |---|---|---|
 | 1 | A majority of the voters, not counting the member (2 of 3, 3 of 5), answer and are not recovering themselves | One round trip |
 | 2 | All other voters answer, and the witnesses have been asked, whether or not any answered | At most 300 ms |
-| 3 | As rule 2, but only a majority as in rule 1 | 1 s |
+| 3 | A majority as in rule 1 answers, and so does a majority of the known witnesses | 1 s |
 | 4 | Enough voters for a quorum with the member answer, and so does a majority of the known witnesses | 1 s |
-| 5 | The member and enough voters for a quorum hold only the founding entry (the first start) | One round trip |
+| 5 | The catalog says that the shard has never run, and the member and enough voters for a quorum hold only the founding entry | One round trip |
+
+A member that starts with only the founding entry may be a second copy of the directory from `cluster init`. It uses
+neither rule 3 nor rule 4. If no peer has more either, rule 2 also needs a majority of the witnesses, which the initial
+configuration names. So a new catalog needs all its members, and a lost one is not replaced by an empty one, which would
+tell the stores that all their volumes are gone.
 
 A peer that has found its own log corrupt does not count for rules 1 to 3. Under rule 4, a member that has found its log
 corrupt keeps the former end of that log as a floor. It also skips 1,000 to 2,000 terms, because its forgotten vote may
@@ -53,7 +58,7 @@ costs one round trip. A candidate counts a vote only if its epoch equals that of
   group waits whenever a witness that answers has seen a commit that no member has.
 - **Under rules 3 and 4**, nothing is lost if the disks of the restarted members are in fact intact. Under rule 3 that also holds
   if only one member's disk lost data.
-- **Under rule 4 after a real rollback**, every commit up to the highest record among the witnesses that answered survives.
+- **Under rules 3 and 4 after a real rollback**, every commit up to the highest record among the witnesses that answered survives.
   If no reachable member has that commit, the group has no leader, and `blocked_reason` gives the position that it waits for.
 
 ## What is not guaranteed
@@ -61,8 +66,9 @@ costs one round trip. A candidate counts a vote only if its epoch equals that of
 An acknowledged entry can be lost if *all* of these hold: a disk silently lost the entry, every other member that has it is
 unreachable for more than 1 s, and no witness that answered has a record at or after it. A witness lacks the record if:
 
-- it restarted within the 100 ms before flushing it, or was rolled back too;
-- the only witnesses that saw the commit are among the minority that did not answer;
+- the commit is from the last second in which the catalog had a leader, or later, and its gateway did not answer, or
+  restarted within the 100 ms before flushing it;
+- it was rolled back too;
 - the commit had not happened yet: a paused or isolated leader held the member's acknowledgement from before the rollback,
   and commits with it after the witnesses were asked.
 
@@ -72,8 +78,24 @@ either disables them or lets pending acknowledgements arrive.
 After such a loss, a returning member may hold committed entries that the new leader contradicts. If it notices, which it
 does when the leader's entries overlap those in its log, it keeps its data, stops following, and reports that as its status.
 
-Rule 5 can be fooled by a founding voter that is rolled back to its first start, together with one that never received an entry.
 A group with one voter has no peers, and relies on the witnesses that happen to answer.
+
+## Three holes that a review found
+
+Each has a test in `restart_recovery_test.cc`, `node_test.cc` or `node_failure_test.cc`.
+
+| Hole | Fix |
+|---|---|
+| Stores never heard of a shard's commits, so with the gateways down, a majority of witnesses vouched for a disk of any age. | Heartbeats carry each shard's commit point from its members through the catalog to every witness. |
+| Rule 3 needed no witness to answer, so two rolled-back members of five vouched for each other. | It needs a majority of them. |
+| Rule 5 applied to the catalog, so two restored copies of the initial directory founded an empty cluster beside the real one. | The rules above for the founding entry. |
+
+The window that remains needs two faults in a cell of three, one of them silent. Two ways to close it were reasoned about:
+
+- **Wait for every gateway**, since each commit passes through one. With 120 gateways one is nearly always down, and a
+  machine that holds a meta server and a gateway would keep two good disks from recovering.
+- **Acknowledge only after a majority of the witnesses has the commit point.** That adds a round trip to half of all
+  gateways and stores to every batch, and a flush if power loss is to be covered.
 
 ## Cost
 

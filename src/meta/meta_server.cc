@@ -23,12 +23,14 @@ bool MayBelongToGroup(const ClusterView& cluster, const GroupInfo& group) {
          self->second.cell == group.cell;
 }
 
-std::vector<Address> ListWitnesses(const Topology& topology) {
+std::vector<Address> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes) {
   std::vector<Address> addresses;
-  for (const auto& [id, node] : topology.nodes) {
+  const auto add_witness = [&](const NodeInfo& node) {
     const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
     if (is_witness && node.state != NodeState::kRemoved) addresses.push_back(node.address);
-  }
+  };
+  for (const auto& [id, node] : topology.nodes) add_witness(node);
+  if (topology.nodes.empty()) std::ranges::for_each(initial_nodes, add_witness);
   return addresses;
 }
 
@@ -40,7 +42,7 @@ struct MetaServer::State {
         options(std::move(meta_options)),
         raft_host(context.runtime, context.rpc_client, context.rpc_server,
                   {context.cluster.self().id, context.cluster.self().address}, options.raft,
-                  [&cluster = context.cluster] { return ListWitnesses(cluster.topology()); }),
+                  [this] { return ListWitnesses(context.cluster.topology(), options.catalog.initial_nodes); }),
         shard_service(context, options.shard) {}
 
   Task<Status> OpenGroup(GroupConfig config) {
@@ -67,7 +69,9 @@ struct MetaServer::State {
         if (groups.contains(id) || !MayBelongToGroup(context.cluster, info)) continue;
         // Only the catalog's present word that a shard has never run lets this node format itself as a voter (I15).
         if (!info.has_started && !is_confirmed) continue;
-        const Status status = co_await OpenGroup({id, info.members, !info.has_started && id != kCatalogGroup});
+        const bool is_new = !info.has_started && id != kCatalogGroup;
+        const Status status =
+            co_await OpenGroup({.id = id, .members = info.members, .is_bootstrap = is_new, .is_confirmed_new = is_new});
         if (status.ok()) continue;
         open_errors.push_back(fmt::format("cannot open group {}: {}", id, status));
         LogError("{}", open_errors.back());

@@ -11,7 +11,7 @@
 namespace rowan {
 
 struct MetaOptions {
-  // True only at the first start of a data directory that `cluster init` prepared (I15).
+  // True at the first start of a data directory that `cluster init` prepared, or of a copy of one (I15).
   bool is_bootstrap = false;
   // The catalog's members when the cluster was created.
   std::vector<GroupMember> catalog_members;

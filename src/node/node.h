@@ -29,7 +29,8 @@ struct NodeConfig {
 };
 
 // Lets the meta server that starts next on `disk` format itself as a voter of a new cluster. Its first successful Start
-// removes the marker, so a data directory that is wiped later joins as a learner (I15).
+// removes the marker, so a data directory that is wiped later joins as a learner (I15). If the marker is restored
+// from a copy, the server has no vote until its peers have shown what it lacks.
 Task<Status> MarkForBootstrap(Disk& disk);
 
 class Node {

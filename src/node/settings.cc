@@ -89,6 +89,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
                            kMaxGatewayRequestCount));
   }
   table.ReadSize("store.capacity", node.store.capacity_bytes);
+  table.Read("meta.scrub_interval", node.meta.raft.scrub_interval);
   table.Read("store.scrub_interval", node.store.scrub_interval);
   table.ReadSize("store.scrub_rate", node.store.scrub_bytes_per_second);
   table.ReadSize("site.capacity", node.site.capacity_bytes);

@@ -179,7 +179,8 @@ Task<> GroupRunner::QueryWitnesses() {
   }
   core_->RecordWitnesses(report);
   ScheduleStep();
-  co_await host_.runtime.Sleep(host_.options.witness_timeout);  // Delays the next query.
+  // Delays the next query. The witnesses of a new cluster are starting at the same time.
+  co_await host_.runtime.Sleep(core_->is_founding() ? GetTickInterval(host_.options) : host_.options.witness_timeout);
 }
 
 Status GroupRunner::GetStorageStatus() const {

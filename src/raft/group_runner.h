@@ -1,5 +1,5 @@
 // Connects one RaftCore to the disk, the network and the state machine. group_runner.cc has proposals, reads and the
-// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots.
+// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots, and runner_scrub.cc the scrub.
 //
 // Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
 // Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
@@ -93,6 +93,10 @@ class GroupRunner : public RaftGroup {
   Task<> WaitForSpace();
   Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();
+
+  Task<> RunScrubs();
+  Task<Result<bool>> ScrubStorePart();
+  Task<Status> ScrubLog();
 
   HostContext& host_;
   GroupConfig config_;

@@ -39,7 +39,7 @@ RaftCore::RaftCore(CoreConfig config, LogBatch recovered, Metrics& metrics)
   if (log_.last().term > state_.term) AdoptTerm(log_.last().term);
   if (state_.disk) {
     // A founding voter recovers too, so that formatting a node twice is no worse than a rollback of its disk.
-    recovery_.emplace(config_.options, log_, config_.self.node, state_.lost_position);
+    recovery_.emplace(config_.options, log_, config_.self.node, state_.lost_position, config_.is_confirmed_new);
   } else {
     state_.disk = DiskId(std::max(random_(), kBootstrapDisk.value() + 1));
   }

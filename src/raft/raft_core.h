@@ -30,6 +30,8 @@ struct CoreConfig {
   bool is_bootstrap = false;
   uint64_t random_seed = 0;
   RaftOptions options;
+  // As in GroupConfig.
+  bool is_confirmed_new = false;
 };
 
 struct OutgoingMessage {
@@ -53,6 +55,8 @@ class RaftCore {
   bool NeedsWrite() const;
   LogBatch BeginWrite();
   void CompleteWrite();
+  // Causes a write even if nothing has changed.
+  void RewriteHardState() { written_state_ = {}; }
 
   // The state machine's store is durable up to `checkpoint`, by a local checkpoint or by a snapshot. Requires
   // checkpoint.position.index >= log().base_index().
@@ -61,6 +65,7 @@ class RaftCore {
   void SetNeedsSnapshot(bool needs_snapshot) { needs_snapshot_ = needs_snapshot; }
 
   bool NeedsWitnesses() const { return recovery_ && recovery_->NeedsWitnesses(); }
+  bool is_founding() const { return recovery_ && recovery_->is_founding(); }
   void RecordWitnesses(const WitnessReport& report);
   void SetDesiredMembers(std::vector<GroupMember> members);
   void StepDown();

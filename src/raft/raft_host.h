@@ -21,6 +21,9 @@ struct GroupConfig {
   // node without state joins as a learner (I15).
   bool is_bootstrap = false;
   std::function<std::unique_ptr<StateMachine>(WriteBehindStore&)> create_state_machine;
+  // With `is_bootstrap`: the catalog says that the group holds no data, so a majority of the members may start it.
+  // Otherwise the permission may be a restored copy, and all members and most witnesses must show that it is unused.
+  bool is_confirmed_new = false;
 };
 
 class RaftHost {

@@ -35,6 +35,9 @@ struct RaftOptions {
   uint64_t checkpoint_bytes = 8 * kMiB;
   uint64_t snapshot_chunk_bytes = 1 * kMiB;
   Duration snapshot_chunk_timeout = 10s;
+  // Pause between two verifications of all checksums of the store and the log.
+  Duration scrub_interval = 1h;
+
   // Disk space that one host holds back until its disk is full.
   uint64_t reserve_bytes = 16 * kMiB;
 };

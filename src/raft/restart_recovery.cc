@@ -48,18 +48,24 @@ RestartRecovery::Tally RestartRecovery::CountPeers() const {
 
 bool RestartRecovery::ArePeersSufficient(const Tally& tally) const {
   if (tally.voter_count == 0) return false;
-  const bool is_first_start = std::max({log_.last(), lost_position_, tally.highest}) == kBootstrapPosition;
+  const bool is_first_start =
+      is_confirmed_new_ && std::max({log_.last(), lost_position_, tally.highest}) == kBootstrapPosition;
   if (is_first_start && tally.undamaged_count >= tally.voter_count / 2) return true;
   if (tally.peer_count > 0 && tally.recovered_count >= tally.required_count) return true;
   // Peers that have restarted may be rolled back too, so the witnesses are asked first, and the other peers awaited.
   if (!witnesses_) return false;
-  return tally.undamaged_count >= (HasTimedOut() ? tally.required_count : tally.peer_count);
+  if (tally.undamaged_count == tally.peer_count) {
+    // If no member has more than the founding entry, only the witnesses can tell a new group from a lost one.
+    return !is_founding_ || tally.highest > kBootstrapPosition || HasWitnessMajority();
+  }
+  // The silent peers and those that have restarted may be a quorum, whose last commits only the witnesses know.
+  return !is_founding_ && HasTimedOut() && tally.undamaged_count >= tally.required_count && HasWitnessMajority();
 }
 
 bool RestartRecovery::AreWitnessesSufficient(const Tally& tally) const {
   const bool is_voter = tally.voter_count > tally.peer_count;
-  return is_voter && HasTimedOut() && tally.reachable_count >= tally.voter_count / 2 && witnesses_ &&
-         witnesses_->response_count > witnesses_->witness_count / 2;
+  return is_voter && !is_founding_ && HasTimedOut() && tally.reachable_count >= tally.voter_count / 2 &&
+         HasWitnessMajority();
 }
 
 void RestartRecovery::UpdateFloor() {
@@ -84,10 +90,10 @@ bool RestartRecovery::NeedsWitnesses() const {
 std::string RestartRecovery::DescribeWait() const {
   const Tally tally = CountPeers();
   if (!floor_) {
-    return fmt::format(
-        "restarted and may have lost entries: {} of the {} required peers and {} of {} witnesses have responded",
-        tally.undamaged_count, tally.required_count, witnesses_ ? witnesses_->response_count : 0,
-        witnesses_ ? witnesses_->witness_count : 0);
+    return fmt::format("{}: {} of the {} required peers and {} of {} witnesses have responded",
+                       is_founding_ ? "starts with an empty log" : "restarted and may have lost entries",
+                       tally.undamaged_count, is_founding_ ? tally.peer_count : tally.required_count,
+                       witnesses_ ? witnesses_->response_count : 0, witnesses_ ? witnesses_->witness_count : 0);
   }
   const bool is_reachable = tally.highest_reachable >= *floor_;
   return fmt::format("the log ends at index {} of term {}, but index {} of term {} may be committed; {}",

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "raft/membership.h"
 #include "raft/memory_log.h"
 #include "raft/raft_options.h"
 
@@ -24,8 +25,14 @@ struct WitnessReport {
 
 class RestartRecovery {
  public:
-  RestartRecovery(const RaftOptions& options, const MemoryLog& log, NodeId self, LogPosition lost_position)
-      : options_(options), log_(log), self_(self), lost_position_(lost_position) {}
+  RestartRecovery(const RaftOptions& options, const MemoryLog& log, NodeId self, LogPosition lost_position,
+                  bool is_confirmed_new)
+      : options_(options),
+        log_(log),
+        self_(self),
+        lost_position_(lost_position),
+        is_confirmed_new_(is_confirmed_new),
+        is_founding_(std::max(log.last(), lost_position) == kBootstrapPosition) {}
 
   void Tick(Duration elapsed) { now_ += elapsed; }
   void RecordPeer(NodeId node, DiskId disk, RecoveryResponse response);
@@ -37,6 +44,7 @@ class RestartRecovery {
   // Whether the floor was last set without enough peers, so that a forgotten vote may be unknown to all who responded.
   bool relies_on_witnesses() const { return relies_on_witnesses_; }
   bool NeedsWitnesses() const;
+  bool is_founding() const { return is_founding_; }
   // The membership of the most up-to-date log among this member and its peers.
   const Membership& GetNewestMembership() const;
   std::string DescribeWait() const;
@@ -62,6 +70,7 @@ class RestartRecovery {
 
   Tally CountPeers() const;
   bool HasTimedOut() const { return now_ >= options_.peer_recovery_timeout; }
+  bool HasWitnessMajority() const { return witnesses_ && witnesses_->response_count > witnesses_->witness_count / 2; }
   bool ArePeersSufficient(const Tally& tally) const;
   bool AreWitnessesSufficient(const Tally& tally) const;
 
@@ -69,6 +78,9 @@ class RestartRecovery {
   const MemoryLog& log_;
   const NodeId self_;
   const LogPosition lost_position_;
+  const bool is_confirmed_new_;
+  // The disk held only the founding entry, so it may be an empty one that was formatted a second time.
+  const bool is_founding_;
   Duration now_{};
   std::map<NodeId, PeerReport> peers_;
   std::optional<WitnessReport> witnesses_;

@@ -33,8 +33,8 @@ Task<Status> GroupRunner::OpenStorage() {
     CountEvent("raft_log_corruptions_total");
   }
 
-  CoreConfig core_config{config_.id,           host_.self,          config_.members,
-                         config_.is_bootstrap, runtime.GetRandom(), host_.options};
+  CoreConfig core_config{config_.id,          host_.self,    config_.members,         config_.is_bootstrap,
+                         runtime.GetRandom(), host_.options, config_.is_confirmed_new};
   core_ = std::make_unique<RaftCore>(std::move(core_config), std::move(recovered), runtime.metrics());
   core_->SetDesiredMembers(desired_members_);
   state_ = std::make_unique<AppliedState>(std::move(store), config_);
@@ -51,6 +51,7 @@ Task<Status> GroupRunner::OpenStorage() {
   checkpoint_time_ = runtime.Now();
   disk_tasks_.Spawn(WriteLog());
   disk_tasks_.Spawn(RunCheckpoints());
+  disk_tasks_.Spawn(RunScrubs());
   ScheduleStep();
   co_return Status();
 }

@@ -107,6 +107,7 @@ Task<Status> SegmentedLog::RecoverSegment(uint64_t number, bool is_last, std::ve
                           GetPath(number), header->format_version, offset, kFormatVersion);
     }
     segment.highest_index = std::max(segment.highest_index, batch->GetLastPosition().index);
+    ++segment.intact_record_count;
     batches.push_back(*std::move(batch));
     last_record = contents.Slice(offset, GetRecordBytes(header->payload_bytes));
     end_offset = offset += last_record.size();
@@ -148,7 +149,29 @@ Task<Status> SegmentedLog::Write(const LogBatch& batch) {
   const uint64_t remaining_bytes = segment_bytes_ - std::min(segment_bytes_, appender_->offset() + record.size());
   ROWAN_CO_RETURN_IF_ERROR(co_await appender_->Append(record, std::min(kGrowthBytes, remaining_bytes)));
   segment.highest_index = std::max(segment.highest_index, batch.GetLastPosition().index);
+  ++segment.intact_record_count;
   co_return Status();
+}
+
+Task<Result<uint64_t>> SegmentedLog::FindDamagedRecords() {
+  uint64_t damaged_count = 0;
+  for (const Segment& before : std::deque(segments_)) {
+    const auto file = co_await disk_.OpenFile(GetPath(before.number), Disk::OpenMode::kExisting);
+    if (!file.ok() && file.code() != ErrorCode::kNotFound) co_return file.status();
+    if (!file.ok()) continue;
+    ROWAN_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await (*file)->Read(0, (*file)->GetSize()));
+    const auto segment = std::ranges::find(segments_, before.number, &Segment::number);
+    if (segment == segments_.end()) continue;  // It has been reused meanwhile.
+    uint64_t missing_count = before.intact_record_count;
+    for (uint64_t offset = 0; missing_count > 0 && offset + sizeof(RecordHeader) <= contents.size();) {
+      const std::optional<RecordHeader> header = ParseRecordHeader(contents, before.number, offset);
+      missing_count -= header ? 1 : 0;
+      offset += header ? GetRecordBytes(header->payload_bytes) : kSectorBytes;
+    }
+    segment->intact_record_count -= missing_count;
+    damaged_count += missing_count;
+  }
+  co_return damaged_count;
 }
 
 }  // namespace rowan

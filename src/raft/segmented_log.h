@@ -29,11 +29,14 @@ class SegmentedLog {
   // Durable on success. Segments that hold only entries up to batch.base are reused or removed. Calls must not
   // overlap, and after an error other than kNoSpace the log must be recovered again.
   Task<Status> Write(const LogBatch& batch);
+  // Reads the segments again, and counts the records that were intact at the last call or write. It may overlap Write.
+  Task<Result<uint64_t>> FindDamagedRecords();
 
  private:
   struct Segment {
     uint64_t number = 0;
     LogIndex highest_index;
+    uint64_t intact_record_count = 0;
   };
 
   std::string GetPath(uint64_t segment_number) const;

@@ -51,6 +51,9 @@ class KeyValueStore {
   // Runs and destroys `work` where writes run, so that preparing one does not block the loop either. It continues if
   // the task is cancelled, so it must own what it uses.
   virtual Task<Status> RunWithWrites(std::function<Status()> work) { co_return work(); }
+  // Checks a bounded part of the stored data against its checksums, and returns true if that ends a pass over all of
+  // it. Returns kCorrupt for damage.
+  virtual Task<Result<bool>> VerifyNextPart() { co_return true; }
 };
 
 }  // namespace rowan

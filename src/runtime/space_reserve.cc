@@ -14,9 +14,8 @@ constexpr uint64_t kWriteBytes = 1 * kMiB;
 
 Task<> SpaceReserve::Maintain() {
   while (true) {
-    // Waiting first keeps the allocation out of a cluster's start.
-    co_await runtime_.Sleep(kRefreshInterval);
     if (const Status status = co_await Refresh(); !status.ok()) LogWarning("{}: {}", path_, status);
+    co_await runtime_.Sleep(kRefreshInterval);
   }
 }
 

@@ -154,6 +154,13 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
     co_return Status();
   }
 
+  Task<Result<bool>> VerifyNextPart() override {
+    const std::unique_ptr<KeyValueIterator> iterator = Scan({}, {});
+    while (iterator->is_valid()) iterator->Next();
+    ROWAN_CO_RETURN_IF_ERROR(iterator->status());
+    co_return true;
+  }
+
  private:
   SimulatedDisk& disk_;
   std::shared_ptr<StoreContents> contents_;

@@ -110,6 +110,30 @@ TEST_F(NodeFailureTest, RolledBackMetaServerAndALaggingOneDoNotAnswer) {
   EXPECT_THAT(Read(reader, file), IsOkAndHolds(2));
 }
 
+TEST_F(NodeFailureTest, StoresWitnessTheCommitsOfGatewaysThatAreDown) {
+  StartCluster();
+  SimulatedClient& writer = MountVolume();
+  const InodeId file = CreateWrittenFile(writer, "frame");
+  GetHost("meta-1").Kill();
+  GetHost("meta-1").SaveDiskImage();
+  cluster_->StartNode("meta-1");
+  cluster_->RunFor(2s);
+  GetHost("meta-2").Kill();
+  cluster_->RunFor(2s);
+  ASSERT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
+  cluster_->RunFor(1500ms);
+
+  for (const char* name : {"gateway-0", "gateway-1", "meta-0", "meta-1"}) GetHost(name).Kill();
+  GetHost("meta-1").RestoreDiskImage();
+  cluster_->StartNode("meta-1");
+  cluster_->StartNode("meta-2");
+  const ValidateRequest request{volume_.group, {{.view = {volume_.id}, .query = GetAttributesQuery{file}}}};
+  EXPECT_FALSE(Run(cluster_->CallShard(request)).ok());
+
+  for (const char* name : {"gateway-0", "gateway-1", "meta-0"}) cluster_->StartNode(name);
+  EXPECT_THAT(Read(writer, file), IsOkAndHolds(2));
+}
+
 TEST_F(NodeFailureTest, TwoOfThreeMetaServersWithGoodDisksRecoverUnaided) {
   StartCluster();
   SimulatedClient& client = MountVolume();
@@ -193,6 +217,38 @@ TEST_F(NodeFailureTest, FlippedBitsAreDetectedAndRepairedAndNeverReturned) {
   GetHost("store-2").CutPower();
   GetHost("meta-2").CutPower();
   ExpectFiles(files);
+}
+
+TEST_F(NodeFailureTest, ScrubRepairsAMetaServerThatNobodyReads) {
+  StartCluster({.configure = [](NodeConfig& config) { config.meta.raft.scrub_interval = 20s; }});
+  const std::vector<InodeId> files = CreateFiles(MountVolume(), 20);
+  cluster_->RunFor(15s);
+  const std::string follower = cluster_->FindLeader(volume_.group) == "meta-0" ? "meta-1" : "meta-0";
+  for (const auto& [prefix, metric] :
+       {std::pair{"log", "raft_log_repairs_total"}, {"store", "raft_snapshots_installed_total"}}) {
+    for (int count = 0; count < 200; ++count) {
+      ASSERT_TRUE(GetHost(follower).CorruptDisk(fmt::format("raft/{}/{}", volume_.group, prefix)));
+    }
+    cluster_->RunFor(30s);
+    EXPECT_EQ(cluster_->GetMetric(metric, follower), 1U) << metric;
+    CutPowerAndRestart({follower});
+    ASSERT_THAT(cluster_->WaitUntilHealthy(), IsOk());
+  }
+  EXPECT_EQ(cluster_->GetMetric("raft_log_corruptions_total", follower), 0U);
+  GetHost("meta-2").CutPower();
+  ExpectFiles(files);
+}
+
+TEST_F(NodeFailureTest, MetaDisksThatFillDirectlyAfterTheStartRefuseWrites) {
+  StartCluster({.configure = [](NodeConfig& config) { config.meta.raft.segment_bytes = 4 * kKiB; }});
+  SimulatedClient& client = MountVolume({.io_timeout = 10s});
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
+    const DiskSpace space = *Run(GetHost(name).runtime().disk().GetSpace());
+    GetHost(name).SetDiskCapacity(space.total_bytes - space.available_bytes);
+  }
+  Status status;
+  for (int index = 0; status.ok(); ++index) status = Run(client.CreateFile(std::to_string(index))).status();
+  EXPECT_THAT(status, HasCode(ErrorCode::kNoSpace));
 }
 
 class FullDiskTest : public NodeFailureTest {

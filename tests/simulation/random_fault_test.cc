@@ -42,6 +42,7 @@ constexpr std::array kRareMetrics = {
     "raft_full_disk_errors_total",
     "raft_leadership_transfers_total",
     "raft_log_corruptions_total",
+    "raft_log_repairs_total",
     "raft_membership_changes_total",
     "raft_quorum_losses_total",
     "raft_snapshots_installed_total",

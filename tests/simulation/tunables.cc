@@ -15,6 +15,7 @@ void RandomizeRaft(RaftOptions& raft, RandomSource& random) {
   raft.segment_bytes = random.DrawLogUniform(4 * kKiB, 128 * kKiB);
   raft.checkpoint_interval = random.DrawDuration(100ms, 10s);
   raft.checkpoint_bytes = random.DrawLogUniform(2 * kKiB, raft.max_uncommitted_bytes);
+  raft.scrub_interval = random.DrawDuration(2s, 60s);
   raft.snapshot_chunk_bytes = random.DrawLogUniform(kKiB, 256 * kKiB);
 }
 

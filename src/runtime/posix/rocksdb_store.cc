@@ -1,6 +1,7 @@
 #include "runtime/posix/rocksdb_store.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -127,6 +128,10 @@ class RocksDbStore final : public KeyValueStore {
     return writer_.Run([this] { return FlushMemtables(); });
   }
 
+  Task<Result<bool>> VerifyNextPart() override {
+    return writer_.Run([this] { return VerifyNextTable(); });
+  }
+
  private:
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
     rocksdb::WriteBatch batch;
@@ -150,7 +155,21 @@ class RocksDbStore final : public KeyValueStore {
     }
   }
 
+  // One table at a time, because DB::VerifyChecksum cannot be interrupted and would delay closing the store.
+  Result<bool> VerifyNextTable() {
+    if (unverified_tables_.empty()) database_->GetLiveFilesMetaData(&unverified_tables_);
+    if (unverified_tables_.empty()) return true;
+    const std::string path = unverified_tables_.back().db_path + unverified_tables_.back().name;
+    unverified_tables_.pop_back();
+    // With a cache of its own, so that no cached block hides the file's.
+    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(MakeOptions({.cache_bytes = kMiB}), {}, path);
+    // A compaction may have replaced the table.
+    if (!status.IsPathNotFound()) ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
+    return unverified_tables_.empty();
+  }
+
   const std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
   const rocksdb::ReadOptions read_options_;
   WorkerPool writer_;
 };

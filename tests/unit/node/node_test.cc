@@ -25,8 +25,28 @@ TEST(DirectoryIdentityTest, RefusesAnotherClusterNodeOrFormat) {
   EXPECT_TRUE(claim(1, 2).ok());
 
   ASSERT_TRUE(
-      simulator.Run(SaveRecord(disk, kDirectoryIdentityPath, DirectoryIdentity{99, ClusterId(1), NodeId(2)})).ok());
+      simulator.Run(SaveRecord(disk, kDirectoryIdentityPaths[0], DirectoryIdentity{99, ClusterId(1), NodeId(2)})).ok());
   EXPECT_THAT(claim(1, 2).message, HasSubstr("format version 99"));
+}
+
+TEST(DirectoryIdentityTest, DamagedRecordDoesNotLetAnotherNodeClaimTheDirectory) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.AddHost("host");
+  Disk& disk = host.runtime().disk();
+  const auto claim = [&](uint64_t node) { return simulator.Run(ClaimDataDirectory(disk, ClusterId(1), NodeId(node))); };
+  ASSERT_TRUE(claim(2).ok());
+  ASSERT_TRUE(simulator.Run(SaveRecord(disk, "disk_id", DiskId(5))).ok());
+  const auto damage = [&](const char* path) {
+    const std::unique_ptr<File> file = *simulator.Run(disk.OpenFile(path, Disk::OpenMode::kExisting));
+    ASSERT_TRUE(simulator.Run(file->Write(0, Buffer::Copy("damage"), Durability::kSynced)).ok());
+  };
+  for (const char* path : kDirectoryIdentityPaths) {
+    damage(path);
+    EXPECT_THAT(claim(3).message, HasSubstr("belongs to node id 2"));
+    EXPECT_TRUE(claim(2).ok());
+  }
+  std::ranges::for_each(kDirectoryIdentityPaths, damage);
+  EXPECT_EQ(claim(2).code, ErrorCode::kCorrupt);
 }
 
 Task<> RunNode(Runtime& runtime, NodeConfig config) {
@@ -36,7 +56,7 @@ Task<> RunNode(Runtime& runtime, NodeConfig config) {
   co_await never_notified.Wait();
 }
 
-// Three meta servers of a cluster whose stores never start.
+// Three meta servers, which are the first hosts, and three stores.
 class BootstrapTest : public testing::Test {
  protected:
   BootstrapTest() {
@@ -44,15 +64,22 @@ class BootstrapTest : public testing::Test {
       const std::string name = fmt::format("node-{}", id);
       const NodeInfo node{NodeId(id), name, id <= 3 ? NodeKind::kMeta : NodeKind::kStore, name + ":1", name};
       config_.meta.catalog.initial_nodes.push_back(node);
+      hosts_.push_back(&simulator_.AddHost(name));
       if (node.kind != NodeKind::kMeta) continue;
       config_.catalog_members.push_back({node.id, node.address});
-      hosts_.push_back(&simulator_.AddHost(name));
       EXPECT_TRUE(simulator_.Run(MarkForBootstrap(hosts_.back()->runtime().disk())).ok());
     }
   }
 
-  void StartHosts() {
-    for (size_t index = 0; index < hosts_.size(); ++index) {
+  // As copying the directory that `cluster init` wrote to the machine again.
+  void RestoreInitialDirectory(size_t index) {
+    hosts_[index]->Kill();
+    hosts_[index]->WipeDisk();
+    EXPECT_TRUE(simulator_.Run(MarkForBootstrap(hosts_[index]->runtime().disk())).ok());
+  }
+
+  void StartHosts(const std::vector<size_t>& indexes = {0, 1, 2, 3, 4, 5}) {
+    for (const size_t index : indexes) {
       config_.self = config_.meta.catalog.initial_nodes[index];
       hosts_[index]->Start([config = config_](Runtime& runtime) { return RunNode(runtime, config); });
     }
@@ -80,6 +107,29 @@ TEST_F(BootstrapTest, WipedServersDoNotFormANewCatalog) {
   }
   StartHosts();
   EXPECT_FALSE(IsCatalogAvailable());
+}
+
+TEST_F(BootstrapTest, RestoredMarkersDoNotFormANewCatalog) {
+  StartHosts();
+  ASSERT_TRUE(IsCatalogAvailable());
+  simulator_.RunFor(2s);
+  for (SimulatedHost* host : hosts_) host->Kill();
+  for (const size_t index : {0, 1, 2}) RestoreInitialDirectory(index);
+  StartHosts({0, 1, 2});
+  EXPECT_FALSE(IsCatalogAvailable());
+  StartHosts({3, 4, 5});
+  EXPECT_FALSE(IsCatalogAvailable());
+}
+
+TEST_F(BootstrapTest, TwoRestoredMarkersDoNotOutvoteTheServerWithTheData) {
+  StartHosts();
+  ASSERT_TRUE(IsCatalogAvailable());
+  hosts_[0]->Kill();
+  for (const size_t index : {1, 2}) RestoreInitialDirectory(index);
+  StartHosts({1, 2});
+  EXPECT_FALSE(IsCatalogAvailable());
+  StartHosts({0});
+  EXPECT_TRUE(IsCatalogAvailable());
 }
 
 TEST_F(BootstrapTest, PowerLossDuringTheFirstStartIsRecovered) {

@@ -18,6 +18,7 @@ class CoreCluster {
     std::vector<LogBatch> disk;
     std::optional<LogBatch> pending_write;
     bool is_disk_stalled = false;
+    bool is_new = true;
   };
   using Filter = std::function<bool(const RaftMessage&)>;
 
@@ -40,9 +41,9 @@ class CoreCluster {
   void Restart(size_t number, bool is_bootstrap = false) {
     Node& node = GetNode(number);
     node.pending_write.reset();
-    node.core = std::make_unique<RaftCore>(
-        CoreConfig{GroupId(1), members_[number - 1], members_, is_bootstrap, ++random_seed_, options_},
-        MergeBatches(node.disk, {}), metrics_);
+    node.core = std::make_unique<RaftCore>(CoreConfig{GroupId(1), members_[number - 1], members_, is_bootstrap,
+                                                      ++random_seed_, options_, std::exchange(node.is_new, false)},
+                                           MergeBatches(node.disk, {}), metrics_);
   }
 
   void SetFilter(Filter should_deliver) { should_deliver_ = std::move(should_deliver); }

@@ -163,13 +163,26 @@ TEST(RestartRecoveryTest, EmptyDiskHasNoVoteUntilItHasReplacedItsPredecessor) {
   EXPECT_GT(cluster.GetCore(2).commit_index(), index);
 }
 
-TEST(RestartRecoveryTest, SecondFormattingIsTreatedAsARollback) {
+TEST(RestartRecoveryTest, TwoRolledBackMembersOfFiveDoNotVouchForEachOther) {
+  CoreCluster cluster(5);
+  const size_t batch_count = cluster.GetNode(2).disk.size();
+  cluster.Connect({1, 2, 3});
+  cluster.Propose(1, "acknowledged");
+  cluster.Connect({2, 3, 4, 5});
+  for (const size_t number : {2, 3}) RollBack(cluster, number, batch_count);
+  for (const size_t number : {2, 3}) cluster.GetCore(number).RecordWitnesses({3, 0});
+  cluster.Tick({2, 3, 4, 5}, 5s);
+  EXPECT_FALSE(HasLeader(cluster, {2, 3, 4, 5}));
+}
+
+TEST(RestartRecoveryTest, SecondFormattingGivesNoVoteWhateverTheWitnessesSay) {
   CoreCluster cluster(3);
   cluster.Connect({1, 2});
   cluster.Propose(1, "acknowledged");
   cluster.Connect({2, 3});
   cluster.GetNode(2).disk.clear();
   cluster.Restart(2, /*is_bootstrap=*/true);
+  cluster.GetCore(2).RecordWitnesses({3, 3});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
 }

@@ -108,10 +108,10 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   };
   EXPECT_TRUE(server.Listen(member.identity.address).ok());
   while (member.group == nullptr) {
-    const Result<RaftGroup*> group =
-        co_await host.OpenGroup({kGroup, founders_, member.is_bootstrap, [&](WriteBehindStore& store) {
-                                   return std::make_unique<DigestStateMachine>(store, history_, member.group);
-                                 }});
+    const Result<RaftGroup*> group = co_await host.OpenGroup(
+        {kGroup, founders_, member.is_bootstrap,
+         [&](WriteBehindStore& store) { return std::make_unique<DigestStateMachine>(store, history_, member.group); },
+         member.is_bootstrap});
     if (group.ok()) member.group = *group;
     if (!group.ok()) co_await runtime.Sleep(100ms);
   }

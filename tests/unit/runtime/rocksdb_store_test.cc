@@ -94,6 +94,47 @@ TEST_F(RocksDbStoreTest, ReportsDamagedBlock) {
   EXPECT_EQ(store_->Scan("", "")->status().code, ErrorCode::kCorrupt);
 }
 
+TEST_F(RocksDbStoreTest, VerificationFindsDamageBehindACachedBlock) {
+  const std::string table_path = CreateTable();
+  store_ = *OpenStore();
+  ASSERT_TRUE(store_->Get("key").ok());
+  EXPECT_TRUE(*RunTask(store_->VerifyNextPart()));
+  std::string content = ReadHostFile(table_path);
+  content[100] ^= 1;
+  WriteHostFile(table_path, content);
+  EXPECT_EQ(RunTask(store_->VerifyNextPart()).code(), ErrorCode::kCorrupt);
+}
+
+// The owners rebuild a store after kCorrupt, and retry for ever after any other error. They also detect a store that
+// has lost its last flushes, which is how RocksDB treats a manifest whose last record looks incomplete.
+TEST_F(RocksDbStoreTest, FlippedBitIsHarmlessOrReportedAsCorruption) {
+  ASSERT_EQ(RunTask(store_->Write({{"key", "value"}})), Status());
+  store_.reset();
+  std::map<std::string, std::string> files;
+  for (const std::string& name : std::vector(*RunTask(disk().ListDirectory("store")))) {
+    files[name] = ReadHostFile("store/" + name);
+  }
+  for (const auto& [damaged_name, original] : files) {
+    if (damaged_name.starts_with("OPTIONS")) continue;  // Never read.
+    for (size_t bit = 0; bit < original.size() * 8; bit += 37) {
+      std::filesystem::remove_all(GetPath("store"));
+      std::filesystem::create_directory(GetPath("store"));
+      std::string damaged = original;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+      for (const auto& [name, content] : files)
+        WriteHostFile("store/" + name, name == damaged_name ? damaged : content);
+      const Result<std::unique_ptr<KeyValueStore>> store = OpenStore();
+      const Result<std::optional<std::string>> value = store.ok() ? (*store)->Get("key") : store.status();
+      SCOPED_TRACE(fmt::format("bit {} of {}: {}", bit, damaged_name, value.status()));
+      if (!value.ok()) {
+        EXPECT_EQ(value.code(), ErrorCode::kCorrupt);
+      } else if (value->has_value() || !damaged_name.starts_with("MANIFEST")) {
+        EXPECT_EQ(*value, "value");
+      }
+    }
+  }
+}
+
 TEST_F(RocksDbStoreTest, ReportsMissingOrTruncatedFiles) {
   const std::string table_path = CreateTable();
   std::string manifest_path = "store/" + ReadHostFile("store/CURRENT");
