@@ -24,8 +24,13 @@ std::vector<ByteRange> SplitRange(ByteRange range) {
 
 }  // namespace
 
-NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket)
-    : runtime_(runtime), client_(client), stream_(runtime, std::move(socket)), memory_(kMaxConnectionBytes) {}
+NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket,
+                             ServerActivity& activity)
+    : runtime_(runtime),
+      client_(client),
+      activity_(activity),
+      stream_(runtime, std::move(socket)),
+      memory_(kMaxConnectionBytes) {}
 
 Task<Status> NbdConnection::Serve(Export served) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await client_.reader().Ask(GetAttributesQuery{kRootInode}));
@@ -60,25 +65,29 @@ Task<Status> NbdConnection::ReceiveRequests() {
     ROWAN_CO_ASSIGN_OR_RETURN(const Request request, ParseRequest({header.data(), header.size()}));
     if (request.command == Command::kDisconnect) co_return Status{};
     const size_t payload_size = request.command == Command::kWrite ? request.length : 0;
-    if (const Status status = ValidateRequest(request, agreement_); !status.ok()) {
+    const Status status = activity_.is_stopping ? MakeError(ErrorCode::kInterrupted, "the server is shutting down")
+                                                : ValidateRequest(request, agreement_);
+    if (!status.ok()) {
       ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Skip(payload_size));
-      QueueReply(EncodeFailure(request, agreement_, status), co_await memory_.Acquire(kMinRequestCostBytes));
+      QueueReply(EncodeFailure(request, agreement_, status), {co_await memory_.Acquire(kMinRequestCostBytes)});
       continue;
     }
-    const size_t data_size = request.command == Command::kRead ? request.length : payload_size;
-    Semaphore::Permit permit = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
+    const bool moves_data = request.command == Command::kRead || (request.flags & kCommandNoHole) != 0;
+    const size_t data_size = moves_data ? std::min(request.length, kMaxPayloadBytes) : payload_size;
+    Admission admission{.token = activity_.request_token};
+    admission.memory = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
     ROWAN_CO_ASSIGN_OR_RETURN(Buffer payload, co_await stream_.ReadBuffer(payload_size));
-    tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(permit)));
+    tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(admission)));
   }
 }
 
-Task<> NbdConnection::HandleRequest(Request request, Buffer payload, Semaphore::Permit permit) {
+Task<> NbdConnection::HandleRequest(Request request, Buffer payload, Admission admission) {
   const Result<BufferList> reply = co_await Execute(request, std::move(payload));
   if (!reply.ok()) {
     LogWarning("NBD command {} of {} bytes at offset {} failed: {}", static_cast<uint16_t>(request.command),
                request.length, request.offset, reply.status());
   }
-  QueueReply(reply.ok() ? *reply : EncodeFailure(request, agreement_, reply.status()), std::move(permit));
+  QueueReply(reply.ok() ? *reply : EncodeFailure(request, agreement_, reply.status()), std::move(admission));
 }
 
 Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer payload) {
@@ -95,8 +104,9 @@ Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer p
   }
   if (request.command == Command::kWrite) {
     ROWAN_CO_RETURN_IF_ERROR(co_await Write(range.offset, std::move(payload)));
+  } else if ((request.flags & kCommandNoHole) != 0) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await WriteZeros(range));
   } else {
-    // Also for NBD_CMD_FLAG_NO_HOLE: with redirect-on-write, stored zeros would reserve nothing for a later write.
     ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(AllocateRange{kRootInode, range, /*punches_hole=*/true}));
   }
   co_return EncodeSuccess(request, agreement_);
@@ -130,17 +140,28 @@ Task<Status> NbdConnection::Write(uint64_t offset, Buffer payload) {
   co_return Status{};
 }
 
+// Stored zeros count towards the quota, so a later write to them cannot exceed it.
+Task<Status> NbdConnection::WriteZeros(ByteRange range) {
+  Buffer zeros = Buffer::Allocate(std::min<uint64_t>(range.length, kMaxPayloadBytes));
+  std::ranges::fill(zeros.mutable_span(), '\0');
+  for (uint64_t done = 0; done < range.length; done += zeros.size()) {
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await Write(range.offset + done, zeros.Slice(0, std::min(zeros.size(), range.length - done))));
+  }
+  co_return Status{};
+}
+
 // The sender starts after the tasks that are ready now, so the replies of one batch share a system call.
-void NbdConnection::QueueReply(const BufferList& reply, Semaphore::Permit permit) {
+void NbdConnection::QueueReply(const BufferList& reply, Admission admission) {
   replies_.Append(reply);
-  reply_permits_.push_back(std::move(permit));
+  reply_admissions_.push_back(std::move(admission));
   if (!std::exchange(is_sending_, true)) tasks_.Spawn(SendReplies());
 }
 
 // A failed write means that the client is gone, which ReceiveRequests notices.
 Task<> NbdConnection::SendReplies() {
   while (!replies_.empty()) {
-    const auto permits = std::exchange(reply_permits_, {});
+    const auto admissions = std::exchange(reply_admissions_, {});
     std::ignore = co_await stream_.Write(std::exchange(replies_, {}));
   }
   is_sending_ = false;

@@ -11,30 +11,48 @@
 
 namespace rowan::nbd {
 
+// Shared by a server's connections.
+struct ServerActivity {
+  // Requests that arrive from then on fail with NBD_ESHUTDOWN.
+  bool is_stopping = false;
+  // Each request holds a copy until its reply has been sent.
+  std::shared_ptr<Empty> request_token = std::make_shared<Empty>();
+
+  bool has_requests() const { return request_token.use_count() > 1; }
+};
+
 class NbdConnection {
  public:
-  NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket);
+  NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, ServerActivity& activity);
 
   // Completes when the connection must be closed. `served.size` is read from the volume.
   Task<Status> Serve(Export served);
 
  private:
+  // What a request holds until its reply has been sent.
+  struct Admission {
+    Semaphore::Permit memory;
+    std::shared_ptr<Empty> token;
+  };
+
   Task<Status> Negotiate(Negotiation& negotiation);
   Task<Status> ReceiveRequests();
-  Task<> HandleRequest(Request request, Buffer payload, Semaphore::Permit permit);
+  Task<> HandleRequest(Request request, Buffer payload, Admission admission);
   Task<Result<BufferList>> Execute(const Request& request, Buffer payload);
   Task<Result<BufferList>> Read(ByteRange range);
   Task<Status> Write(uint64_t offset, Buffer payload);
-  void QueueReply(const BufferList& reply, Semaphore::Permit permit);
+  Task<Status> WriteZeros(ByteRange range);
+  void QueueReply(const BufferList& reply, Admission admission);
   Task<> SendReplies();
 
   PosixRuntime& runtime_;
   VolumeClient& client_;
+  ServerActivity& activity_;
   SocketStream stream_;
   Agreement agreement_;
   Semaphore memory_;
   BufferList replies_;
-  std::vector<Semaphore::Permit> reply_permits_;
+  std::vector<Admission> reply_admissions_;
   bool is_sending_ = false;
   TaskGroup tasks_;
 };

@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kMaxConnectionCount = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kShutdownTimeout = 3s;
+constexpr Duration kShutdownPollInterval = 10ms;
 
 FileDescriptor CreateSocket() { return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
@@ -47,14 +49,15 @@ Result<FileDescriptor> Listen(const std::string& path) {
   return listener;
 }
 
-Task<> ServeConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, nbd::Export served) {
-  nbd::NbdConnection connection(runtime, client, std::move(socket));
+Task<> ServeConnection(PosixRuntime& runtime, VolumeClient& client, FileDescriptor socket, nbd::Export served,
+                       nbd::ServerActivity& activity) {
+  nbd::NbdConnection connection(runtime, client, std::move(socket), activity);
   const Status status = co_await connection.Serve(std::move(served));
   if (!status.ok()) LogInfo("closed an NBD connection: {}", status);
 }
 
-Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options, Future<Status> ended,
-                         std::function<void()> on_ready) {
+Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, NbdServerOptions options,
+                         nbd::ServerActivity& activity, Future<Status> ended, std::function<void()> on_ready) {
   const Result<FileDescriptor> listener = Listen(options.socket_path);
   if (!listener.ok()) co_return ended.Set(listener.status());
   const absl::Cleanup remove_socket = [&] { unlink(options.socket_path.c_str()); };
@@ -71,7 +74,7 @@ Task<> AcceptConnections(PosixRuntime& runtime, VolumeClient& client, NbdServerO
     } else if (connections.size() == kMaxConnectionCount) {
       LogWarning("refused an NBD connection: the limit is {}", kMaxConnectionCount);
     } else {
-      connections.Spawn(ServeConnection(runtime, client, std::move(socket), served));
+      connections.Spawn(ServeConnection(runtime, client, std::move(socket), served, activity));
     }
   }
 }
@@ -91,10 +94,15 @@ Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOpti
   }
   runtime.EnablePolling();
   const Future<Status> ended;
+  nbd::ServerActivity activity;
   TaskGroup tasks;
   tasks.Spawn(WaitForTermination(runtime, ended));
-  tasks.Spawn(AcceptConnections(runtime, client, std::move(options), ended, std::move(on_ready)));
-  co_return co_await ended.Take();
+  tasks.Spawn(AcceptConnections(runtime, client, std::move(options), activity, ended, std::move(on_ready)));
+  Status status = co_await ended.Take();
+  activity.is_stopping = true;
+  const TimePoint deadline = runtime.Now() + kShutdownTimeout;
+  while (activity.has_requests() && runtime.Now() < deadline) co_await runtime.Sleep(kShutdownPollInterval);
+  co_return status;
 }
 
 }  // namespace rowan

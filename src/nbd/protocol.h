@@ -73,7 +73,15 @@ inline constexpr uint16_t kCommandFastZero = 1 << 4;
 enum class Chunk : uint16_t { kNone = 0, kData = 1, kBlockStatus = 5, kError = 0x8001 };
 inline constexpr uint16_t kChunkDone = 1 << 0;
 
-enum class Error : uint32_t { kNone = 0, kNotPermitted = 1, kIo = 5, kInvalid = 22, kNoSpace = 28 };
+enum class Error : uint32_t {
+  kNone = 0,
+  kNotPermitted = 1,
+  kIo = 5,
+  kInvalid = 22,
+  kNoSpace = 28,
+  kNotSupported = 95,
+  kShutdown = 108
+};
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;

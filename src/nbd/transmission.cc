@@ -30,6 +30,10 @@ Error ConvertToError(ErrorCode code) {
       return Error::kNotPermitted;
     case EINVAL:
       return Error::kInvalid;
+    case ENOTSUP:
+      return Error::kNotSupported;
+    case EINTR:
+      return Error::kShutdown;
     case ENOSPC:
     case EDQUOT:
     case EFBIG:
@@ -79,6 +83,9 @@ Status ValidateRequest(const Request& request, const Agreement& agreement) {
     return MakeError(is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalidArgument,
                      "length {} at offset {} exceeds the export's size {}", request.length, request.offset,
                      agreement.size);
+  }
+  if ((request.flags & kCommandNoHole) != 0 && (request.flags & kCommandFastZero) != 0) {
+    return MakeError(ErrorCode::kNotSupported, "zeroing without a hole is no faster than a write");
   }
   if (command == Command::kBlockStatus && (!agreement.has_allocation_context || request.length == 0)) {
     return MakeError(ErrorCode::kInvalidArgument, "block status needs a metadata context and a length above 0");

@@ -1,9 +1,11 @@
 """Block volumes through real NBD clients."""
 
 import contextlib
+import errno
 import json
 import os
 import random
+import signal
 import socket
 import stat
 import struct
@@ -83,11 +85,40 @@ def test_fio_verifies_through_the_other_gateway(servers):
 
 
 def test_trim_and_write_zeroes_make_holes(servers):
-    run_qemu_io(servers[0], "write -f -P 7 1M 5M", "discard 2M 1M", "write -z 4M 1M", "flush")
+    run_qemu_io(servers[0], "write -f -P 7 1M 5M", "discard 2M 1M", "write -z -u 4M 1M", "flush")
     run_qemu_io(servers[1], "read -P 7 1M 1M", "read -P 0 2M 1M", "read -P 0 4M 1M")
     extents = json.loads(run("nbdinfo", "--map", "--json", servers[1].uri).stdout)
     assert [(extent["offset"], extent["length"]) for extent in extents if extent["type"] == 0] == [
         (MIB, MIB), (3 * MIB, MIB), (5 * MIB, MIB)]
+
+
+def test_zeroes_without_a_hole_are_provisioned(cluster, servers):
+    cluster.run("volume", "resize", "disk", "--quota", 40 * MIB)
+    handle = nbd.NBD()
+    handle.connect_uri(servers[0].uri)
+    handle.pwrite(b"old", MIB)
+    with pytest.raises(nbd.Error) as raised:
+        handle.zero(MIB, MIB, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FAST_ZERO)
+    assert (raised.value.errnum, handle.pread(3, MIB)) == (errno.ENOTSUP, b"old")
+    handle.zero(40 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+    assert handle.pread(3, MIB) == bytes(3)
+    with pytest.raises(nbd.Error) as raised:
+        handle.pwrite(b"x", 40 * MIB)
+    assert raised.value.errnum == errno.ENOSPC
+    handle.pwrite(b"x", 40 * MIB - 1)
+
+
+def test_sigterm_answers_the_requests_in_flight_and_refuses_later_ones(cluster):
+    server = cluster.serve_nbd("disk", "--gateway", "gateway-0", "--no-failover")
+    with connect_without_extensions(server) as connection:
+        cluster.pause_node("gateway-0")
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 99, 0, 3) + b"new")
+        flush = 3
+        assert send_request(connection, flush, 0, 0) == 0
+        os.kill(server.get_pid(), signal.SIGTERM)
+        wait_until(lambda: send_request(connection, flush, 0, 0) == errno.ESHUTDOWN, "the server refuses requests")
+        cluster.resume_node("gateway-0")
+        assert struct.unpack(">IIQ", connection.recv(16, socket.MSG_WAITALL))[1:] == (0, 99)
 
 
 def test_snapshot_export_is_frozen_and_read_only(cluster, servers):
