@@ -108,6 +108,10 @@ a restarted mount knew no pins, while the job's absolute paths worked again: pin
 root's start time. Reasoned and rejected: carrying the release in an unused resource limit, which every descendant
 inherits, because one value cannot describe pins on several mounts and PAM resets it.
 
+The limit did become the last resort, for a SIGKILL of both supervisors. It holds only a 20-bit hash of up to three mount
+points, so the mount needs no state: a process with its tag and no pinned ancestor gets ESTALE. The price is one `prlimit`
+call per lookup of `current`.
+
 ## A killed mount must close its device
 
 The kernel ends a dead daemon's requests only when `/dev/fuse` is closed, which needs every thread to have exited. A thread

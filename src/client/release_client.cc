@@ -59,11 +59,11 @@ class SiteReleaseClient final : public ReleaseClient {
     co_return co_await resolutions_.Submit({});
   }
 
-  Task<Result<Release>> GetRelease(ReleaseNumber number) override {
+  Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) override {
     ROWAN_CO_ASSIGN_OR_RETURN(GetReleaseResponse response,
                               co_await pool_.Call(GetReleaseRequest{{options_.channel, number}}));
     ObserveState(std::move(response.state));
-    if (!IsUsable(number)) {
+    if (is_in_use ? !ContainsRelease(state_.active_releases, number) : !IsUsable(number)) {
       co_return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} is beyond the retention count", number,
                           options_.channel);
     }
@@ -173,9 +173,9 @@ class SiteReleaseClient final : public ReleaseClient {
     HostReport report{.session = session_,
                       .channel = options_.channel,
                       .host_name = options_.host_name,
-                      .known_version = state_.version,
-                      .is_closing = is_closing};
-    if (lister_ && !is_closing) report.used_releases = lister_(state_.retiring_releases);
+                      .known_version = state_.version};
+    if (lister_) report.used_releases = lister_(state_.retiring_releases);
+    report.is_closing = is_closing && report.used_releases.empty();
     used_releases_ = report.used_releases;
     ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await pool_.Call(ReportHostRequest{std::move(report)}));
     ObserveState(std::move(state));

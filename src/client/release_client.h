@@ -29,8 +29,9 @@ class ReleaseClient {
 
   // A fresh read, never below the floor; a higher floor is flushed before this completes (I11).
   virtual Task<Result<ReleaseNumber>> ResolveCurrent() = 0;
-  // kNotFound if the release is not active yet, or is retiring or retired.
-  virtual Task<Result<Release>> GetRelease(ReleaseNumber number) = 0;
+  // kNotFound if the release is not active yet or is retired, or if it is retiring and the host would start to use it.
+  virtual Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) = 0;
+  Task<Result<Release>> GetRelease(ReleaseNumber number) { return GetRelease(number, /*is_in_use=*/false); }
   // The active releases that are not retiring, or that this host uses, in ascending order.
   virtual Task<Result<std::vector<ReleaseNumber>>> ListReleases() = 0;
 
@@ -38,6 +39,7 @@ class ReleaseClient {
   // report, with the releases that are waiting to be retired, so that the host can drop its idle references to them.
   virtual void SetUsedReleaseLister(
       std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>& retiring_releases)> lister) = 0;
+  // Releases that the lister still returns are kept until the session expires.
   virtual Task<Status> Close() = 0;
 };
 

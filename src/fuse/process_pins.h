@@ -18,7 +18,8 @@
 
 namespace rowan {
 
-// On the directory releases/N: pins that release for the calling process and its descendants.
+// On the directory releases/N: pins that release for the calling process and its descendants, and returns the mount's
+// job tag.
 inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
 
 class ProcessPins {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "fuse/job_tag.h"
 #include "fuse/process_pins.h"
 
 namespace rowan {
@@ -28,9 +29,9 @@ Result<FileDescriptor> OpenRelease(const std::string& mount_point, std::optional
 }
 
 Status PinDescendants(const FileDescriptor& release_directory, const std::string& mount_point) {
-  if (ioctl(release_directory.get(), kPinReleaseIoctl) != 0) {
-    return MakeSystemError(errno, fmt::format("cannot pin a release of {:?}", mount_point));
-  }
+  const int job_tag = ioctl(release_directory.get(), kPinReleaseIoctl);
+  if (job_tag < 0) return MakeSystemError(errno, fmt::format("cannot pin a release of {:?}", mount_point));
+  AddJobTag(job_tag);
   if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return MakeSystemError(errno, "cannot become a child subreaper");
   return {};
 }
@@ -114,7 +115,7 @@ int ForwardSignals(pid_t inner_id, const sigset_t& signals) {
 }  // namespace
 
 // A descendant that outlived its pin would continue on another release. So two processes hold the pin, and each kills
-// the descendants when the other dies.
+// the descendants when the other dies. If both die at once, the mount refuses `current` to whoever has the job tag.
 Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<ReleaseNumber> release,
                              const std::vector<std::string>& command) {
   if (command.empty()) return MakeError(ErrorCode::kInvalidArgument, "the command is empty");

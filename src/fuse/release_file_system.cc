@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <set>
 
+#include "fuse/job_tag.h"
+
 namespace rowan {
 namespace {
 
@@ -47,13 +49,15 @@ ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client
       sites_(sites),
       disk_cache_(disk_cache),
       mount_time_(runtime().GetWallTime()),
-      pins_(runtime()) {
+      pins_(runtime()),
+      job_tag_(ComputeJobTag(session.options().mount_point)) {
   SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
 }
 
+// Pinned jobs outlive the mount, and continue on its successor.
 ReleaseFileSystem::~ReleaseFileSystem() {
-  client_.SetUsedReleaseLister([](const auto&) { return std::vector<ReleaseNumber>(); });
+  client_.SetUsedReleaseLister([pinned_releases = pins_.ListPinnedReleases()](const auto&) { return pinned_releases; });
 }
 
 Task<Status> ReleaseFileSystem::RestorePins() {
@@ -93,8 +97,11 @@ Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory,
 }
 
 Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
-  ReleaseNumber number = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  ReleaseNumber number = pins_.FindPinnedRelease(thread_id);
   if (!number) {
+    // The rest of a job that has lost its pin must not continue on another release.
+    if (HasJobTag(thread_id, job_tag_)) co_return MakeError(ErrorCode::kStale);
     ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
   }
   releases_[number].last_lookup_time = runtime().Now();
@@ -110,11 +117,10 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
   if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
   const ReleaseNumber number(value);
   if (!IsKnownToKernel(number)) {
-    Result<Release> release = co_await client_.GetRelease(number);
+    const bool is_pinned = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number;
+    Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
     // A job whose release ended during a remount must not take its files for absent.
-    if (release.code() == ErrorCode::kNotFound && pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number) {
-      co_return MakeError(ErrorCode::kStale);
-    }
+    if (release.code() == ErrorCode::kNotFound && is_pinned) co_return MakeError(ErrorCode::kStale);
     ROWAN_CO_ASSIGN_OR_RETURN(releases_[number].release, std::move(release));
     releases_[number].last_lookup_time = runtime().Now();
   }
@@ -206,7 +212,7 @@ Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, 
     co_return Status{};
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
-  fuse_reply_ioctl(request, 0, nullptr, 0);
+  fuse_reply_ioctl(request, static_cast<int>(job_tag_), nullptr, 0);
   co_return Status{};
 }
 

@@ -60,6 +60,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   WallTime mount_time_;
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;
+  uint32_t job_tag_;
   TaskGroup invalidations_;
 };
 

@@ -169,8 +169,22 @@ def test_killed_exec_leaves_no_descendant_without_its_pin(channel, victim):
     assert process.wait(60) != 0
 
 
+def test_job_that_outlives_both_supervisors_cannot_reach_another_release(channel):
+    orphan = "echo started; read line; env -i /bin/cat current/assets/textures/changing 2>&1"
+    process = channel.start_pinned(f"echo $PPID; setsid --fork sh -c '{orphan}'; exec sleep 600")
+    supervisors = [process.pid, int(process.stdout.readline())]
+    assert process.stdout.readline() == "started\n"
+    for signal_number, pid in itertools.product([signal.SIGSTOP, signal.SIGKILL], reversed(supervisors)):
+        os.kill(pid, signal_number)
+    process.wait(60)
+    channel.publish("two")
+    assert os.strerror(errno.ESTALE) in process.communicate("\n", 60)[0]
+    assert (channel.current / "textures/changing").read_text() == "two"
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_pin_survives_a_remount(channel, signal_number):
+def test_pin_survives_a_remount_beyond_the_retention_count(channel, signal_number):
+    channel.cluster.run("release", "retain", "assets", 1)
     process = channel.start_pinned(f"echo started; read line; cat {channel.current}/textures/changing")
     assert process.stdout.readline() == "started\n"
     channel.publish("two")
