@@ -102,3 +102,9 @@ groups:
         annotations:
           summary: "The p99 of {{ $labels.operation }} at {{ $labels.node }} is {{ $value | humanizeDuration }}."
           runbook: docs/runbooks.md#requests-are-slow
+      - alert: RowanCertificateExpiring
+        expr: rowan_certificate_expiry_time_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/security.md#renewal-and-revocation

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -130,9 +132,20 @@ struct RevokeArguments {
   }
 };
 
+// Also takes the forms that `openssl x509` prints. Revoking a mistyped serial would leave the certificate valid.
+Result<std::string> ParseSerial(const std::string& text) {
+  constexpr size_t kDigitCount = 32;
+  std::string serial = absl::AsciiStrToUpper(absl::StripPrefix(absl::StripAsciiWhitespace(text), "serial="));
+  std::erase(serial, ':');
+  if (serial.size() == kDigitCount && std::ranges::all_of(serial, absl::ascii_isxdigit)) return serial;
+  return MakeError(ErrorCode::kInvalidArgument, "--serial: {:?} is not {} hexadecimal digits", text, kDigitCount);
+}
+
 Status RevokeCertificate(const GlobalOptions& options, const RevokeArguments& arguments) {
-  std::string serial = arguments.serial;
-  if (serial.empty()) {
+  std::string serial;
+  if (!arguments.serial.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(serial, ParseSerial(arguments.serial));
+  } else {
     ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(arguments.certificate_path));
     serial = certificate.identity.certificate_serial;
   }
@@ -150,6 +163,15 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
   if (arguments.client_name.empty()) return RevokeCertificate(options, arguments);
   ROWAN_ASSIGN_OR_RETURN(const Grant grant, arguments.target.CreateGrant(arguments.client_name));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const auto is_wildcard = [&](const Grant& other) {
+    return other.client_name == grant.client_name && other.scope == grant.scope && other.target_name == kAnyGrantTarget;
+  };
+  if (!grant.target_name.empty() && !is_wildcard(grant) &&
+      std::ranges::any_of(session->topology().grants, is_wildcard)) {
+    return MakeError(ErrorCode::kConflict,
+                     "{0} would keep its access to {1} {2} through its grant on every {1}; revoke --{1} '*' first",
+                     grant.client_name, GetScopeName(grant), grant.target_name);
+  }
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(
       RemoveGrantRequest{session->CreateRequestId(), grant.client_name, grant.scope, grant.target_name}));
   PrintResult(options, {{"client", grant.client_name}},

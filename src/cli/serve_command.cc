@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/pid_file.h"
 #include "cli/service.h"
@@ -18,9 +19,19 @@ struct ServeArguments {
   }
 };
 
+// A renewal replaces the file while the node runs.
+Task<> TrackCertificateExpiry(Runtime& runtime, std::string certificate_path) {
+  for (;; co_await runtime.Sleep(1min)) {
+    const Result<CertificateInfo> certificate = LoadCertificateInfo(certificate_path);
+    if (certificate.ok()) runtime.metrics().GetValue("certificate_expiry_time_seconds") = certificate->expiry_time / 1s;
+  }
+}
+
 Task<Status> ServeNode(PosixRuntime& runtime, const ServerConfig& config) {
   const NodeInfo& self = config.node.self;
   Node node(runtime, config.node);
+  TaskGroup tasks;
+  tasks.Spawn(TrackCertificateExpiry(runtime, config.tls.certificate));
   bool is_started = false;
   std::unique_ptr<HttpServer> http_server;
   if (!config.http_address.empty()) {

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin_session.h"
+#include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "monitor/status_json.h"
@@ -59,10 +60,22 @@ std::string FormatStatus(const ClusterStatus& status) {
                      FormatSize(status.available_bytes), FormatNotes(status), verdict);
 }
 
+// The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
+void WarnOfCertificateExpiry(AdminSession& session) {
+  constexpr Duration kWarningPeriod = 60 * 24h;
+  const std::string& path = session.connection().config.tls.certificate;
+  const Result<CertificateInfo> certificate = LoadCertificateInfo(path);
+  if (!certificate.ok() || certificate->expiry_time > session.runtime().GetWallTime() + kWarningPeriod) return;
+  fmt::print(stderr,
+             "Certificate {:?} expires at {}. Renew it, and all others of its age, with `rowan access issue`.\n", path,
+             FormatTime(certificate->expiry_time));
+}
+
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
   PrintResult(options, ConvertToJson(status), FormatStatus(status));
+  WarnOfCertificateExpiry(*session);
   if (!arguments.requires_health || status.problems.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());
 }

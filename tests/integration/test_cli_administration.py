@@ -161,11 +161,22 @@ def test_access(cluster):
     frame = cluster.mount("shots", "--read-only", "--io-timeout", 1, config=issued["config"]).path / "frame"
     assert frame.read_text() == "pixels"
 
-    cluster.run("access", "revoke", "--serial", issued["serial"])
+    cluster.run("access", "grant", "host-1", "--volume", "*")
+    with pytest.raises(CommandError, match="would keep its access"):
+        cluster.run("access", "revoke", "host-1", "--volume", "shots")
+    with pytest.raises(CommandError, match="32 hexadecimal digits"):
+        cluster.run("access", "revoke", "--serial", issued["serial"][1:])
+    cluster.run("access", "revoke", "--serial", bytes.fromhex(issued["serial"]).hex(":"))
     wait_until(lambda: not os.access(frame, os.F_OK), "the mount has lost its access")
     cluster.run("access", "revoke", "host-1")
     assert json.loads(cluster.run("access", "list", "--json").stdout) == {
         "grants": [], "revoked_serials": [issued["serial"]]}
+
+
+def test_status_warns_of_an_expiring_certificate_until_it_is_renewed(cluster):
+    for validity, is_expiring in (("10d", True), ("90d", False)):
+        issued = cluster.run_json("access", "issue", "ops", cluster.root / "ops", "--role=admin", "--validity", validity)
+        assert ("expires at" in run_rowan("status", config=issued["config"]).stderr) == is_expiring
 
 
 def test_move_volume_under_a_mount_and_a_release(cluster, fuse):
