@@ -78,6 +78,32 @@ Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& le
                    leaving.name, is_meta ? "meta servers of its cell" : "stores", count, required_count);
 }
 
+// A group changes only while its other two members run, and a removed store never returns.
+Status CheckRemainingCopies(const Topology& topology, const NodeInfo& leaving) {
+  for (const PlacementGroup& group : topology.placement_groups) {
+    for (const auto* members : {&group.stores, &group.previous_stores}) {
+      if (std::ranges::count(*members, leaving.id) == 0) continue;
+      for (const NodeId member : *members) {
+        const NodeInfo& peer = topology.nodes.at(member);
+        if (member == leaving.id || peer.is_live) continue;
+        return MakeError(
+            ErrorCode::kBusy,
+            "{} may have the only copies of data that it shares with {}, which is down too; start one of them first",
+            leaving.name, peer.name);
+      }
+    }
+  }
+  return {};
+}
+
+Status CheckRemainingQuorum(const Topology& topology, const GroupInfo& group, const NodeInfo& leaving) {
+  const size_t live_count = std::ranges::count_if(
+      group.members, [&](const GroupMember& member) { return topology.nodes.at(member.node).is_live; });
+  if (!leaving.is_live || live_count > group.members.size() / 2) return {};
+  return MakeError(ErrorCode::kBusy, "without {}, only {} of the {} meta servers of its cell would be running",
+                   leaving.name, live_count, group.members.size());
+}
+
 Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState state) {
   const Topology& topology = context.state.topology;
   const NodeInfo* node = FindNodeByName(topology, name);
@@ -87,12 +113,15 @@ Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState
       count > 0 && node->is_live && state == NodeState::kRemoved) {
     return MakeError(ErrorCode::kBusy, "store {} still holds {} placement groups; drain it first", name, count);
   }
+  if (state == NodeState::kRemoved) ROWAN_RETURN_IF_ERROR(CheckRemainingCopies(topology, *node));
   TopologyChange change{.nodes = {*node}};
   change.nodes.front().state = state;
   if (state == NodeState::kRemoved) change.nodes.front().is_live = false;
   if (node->kind == NodeKind::kMeta) {
     ROWAN_ASSIGN_OR_RETURN(change.groups, GetStartedGroups(topology, node->cell));
+    const bool is_member = node->state == NodeState::kActive;
     RemoveMember(change.groups, node->id);
+    if (is_member) ROWAN_RETURN_IF_ERROR(CheckRemainingQuorum(topology, change.groups.front(), *node));
   }
   context.topology_change = std::move(change);
   return {};

@@ -107,12 +107,20 @@ Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& co
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request) {
   CatalogState& state = context.state;
   const Result<VolumeInfo> volume = FindActiveVolume(state, request.name);
-  if (!volume.ok()) {
+  if (request.is_permanent) {
     const Result<std::vector<VolumeRecord*>> deleted = FindDeletedVolumes(state, request.name);
-    if (!request.is_permanent || !deleted.ok()) return volume.status();
-    for (VolumeRecord* record : *deleted) record->phase = VolumePhase::kPurging;
-    return {};
+    if (deleted.ok() && volume.ok()) {
+      return MakeError(ErrorCode::kConflict,
+                       "{0:?} names both a live and a deleted volume; to purge the deleted one, rename it first with "
+                       "`rowan volume restore {0} NEW_NAME`",
+                       request.name);
+    }
+    if (deleted.ok()) {
+      for (VolumeRecord* record : *deleted) record->phase = VolumePhase::kPurging;
+      return {};
+    }
   }
+  ROWAN_RETURN_IF_ERROR(volume);
   ROWAN_RETURN_IF_ERROR(CheckNotReleased(state, *volume));
   ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume->id));
   VolumeRecord& record = state.volumes.at(volume->id);

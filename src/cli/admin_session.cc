@@ -93,6 +93,18 @@ Result<VolumeInfo> AdminSession::FindVolume(const std::string& name) {
   return CallCatalog(LookUpVolumeRequest{.name = name});
 }
 
+// A client closes its session just after umount has returned.
+Status AdminSession::CheckUnmounted(std::string_view subject, const std::function<Result<uint64_t>()>& count_sessions) {
+  for (const TimePoint deadline = runtime().Now() + 1s;; runtime().Run(runtime().Sleep(50ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const uint64_t session_count, count_sessions());
+    if (session_count == 0) return {};
+    if (runtime().Now() >= deadline) {
+      return MakeError(ErrorCode::kBusy, "{} is mounted (session count {}); unmount it first, or pass --force", subject,
+                       session_count);
+    }
+  }
+}
+
 Result<ServerPool*> AdminSession::GetGatewayPool() {
   if (!gateway_pool_) {
     ROWAN_ASSIGN_OR_RETURN(gateway_pool_, connection_->ConnectPool({.io_timeout = kCallTimeout}));

@@ -1,6 +1,7 @@
 // An administrator's blocking calls to the catalog and the shards.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -51,6 +52,9 @@ class AdminSession {
   std::vector<GroupId> ListShards() const;
   Result<NodeInfo> FindNode(const std::string& name) const;
   Result<VolumeInfo> FindVolume(const std::string& name);
+
+  // kBusy unless `count_sessions` reaches 0 within a second. `subject` names the volume or channel.
+  Status CheckUnmounted(std::string_view subject, const std::function<Result<uint64_t>()>& count_sessions);
 
   // Asks a gateway about the live volume.
   template <typename TypedQuery>

@@ -103,7 +103,7 @@ Status RunGc(const GlobalOptions& options, const GcArguments& arguments) {
 }  // namespace
 
 void AddGcCommand(Command& root) {
-  root.AddCommand("gc", "Reclaim the space of deleted and overwritten data now", RunGc);
+  root.AddCommand("gc", "Reclaim the space of deleted files, deleted snapshots and overwritten data now", RunGc);
 }
 
 }  // namespace rowan

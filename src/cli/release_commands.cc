@@ -212,15 +212,23 @@ Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments)
 struct DeleteArguments {
   std::string channel;
   bool is_confirmed = false;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel");
     command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+    command.AddFlag("--force", is_forced, "Delete it even if it is mounted");
   }
 };
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const auto count_hosts = [&]() -> Result<uint64_t> {
+    ROWAN_ASSIGN_OR_RETURN(const auto channels, session->CallCatalog(ListChannelsRequest{arguments.channel}));
+    return channels.empty() ? 0 : uint64_t{channels.front().host_count};
+  };
+  if (!arguments.is_forced)
+    ROWAN_RETURN_IF_ERROR(session->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
   ROWAN_RETURN_IF_ERROR(
       ConfirmAction(fmt::format("Delete channel {} and all its releases?", arguments.channel), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(DeleteChannelRequest{session->CreateRequestId(), arguments.channel}));
@@ -240,7 +248,7 @@ void AddReleaseCommands(Command& root) {
   group.AddCommand("hold", "Keep a release beyond the retention count", RunHold);
   group.AddCommand("rollback", "Publish an earlier release's content under a new number", RunRollback);
   group.AddCommand("retain", "Set how many releases a channel keeps", RunRetain);
-  group.AddCommand("delete", "Delete a channel", RunDelete);
+  group.AddCommand("delete", "Delete a channel that is not mounted", RunDelete);
 }
 
 }  // namespace rowan

@@ -29,6 +29,7 @@ struct ImportArguments : TransferArguments {
   void Declare(Command& command) {
     command.AddParameter("SOURCE", transfer.local_path, "A local directory, file or disk image");
     command.AddParameter("VOLUME", location, "VOLUME[:PATH]");
+    command.AddFlag("--force", transfer.is_forced, "Overwrite a block volume even if it is in use");
     DeclareOptions(command);
   }
 };
@@ -67,6 +68,8 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
   }
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const auto connection, ClusterConnection::Create(std::move(config)));
+  // Nothing is read twice, and each change of an import would first have to revoke the lease on what it looked up.
+  arguments.pool.uses_leases = false;
   ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(arguments.pool));
   PosixRuntime& runtime = *connection->runtime;
   ROWAN_ASSIGN_OR_RETURN(const auto client,

@@ -182,17 +182,10 @@ struct DeleteArguments {
 };
 
 Status CheckUnmounted(AdminSession& session, const VolumeInfo& volume) {
-  // A client closes its session just after umount has returned.
-  const TimePoint deadline = session.runtime().Now() + 1s;
-  for (;;) {
+  return session.CheckUnmounted(fmt::format("volume {:?}", volume.name), [&]() -> Result<uint64_t> {
     ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session.AskVolume(volume, GetUsageQuery{}));
-    if (usage.session_count == 0) return {};
-    if (session.runtime().Now() >= deadline) {
-      return MakeError(ErrorCode::kBusy, "volume {:?} is mounted (session count {}); unmount it first, or pass --force",
-                       volume.name, usage.session_count);
-    }
-    session.runtime().Run(session.runtime().Sleep(50ms));
-  }
+    return usage.session_count;
+  });
 }
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {

@@ -25,7 +25,6 @@ class SessionVolumeClient final : public VolumeClient {
       : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {}
 
   Task<Status> Start() {
-    if (reader_.view().snapshot) co_return {};
     SavedState saved;
     if (!options_.state_path.empty()) {
       const Result<SavedState> loaded = co_await LoadRecord<SavedState>(pool_.runtime().disk(), options_.state_path);
@@ -141,6 +140,10 @@ class SessionVolumeClient final : public VolumeClient {
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
     auto successor = std::make_shared<Session>(pool_, reader_, opened.session);
     co_await ReclaimLocks(*successor, predecessor);
+    if (const Version snapshot = reader_.view().snapshot) {
+      const Status status = (co_await successor->Mutate(CreatePin{snapshot})).status();
+      if (!status.ok()) LogWarning("cannot pin snapshot {:?}: {}", options_.snapshot_name, status);
+    }
     session_ = std::move(successor);
     co_return {};
   }
@@ -177,7 +180,7 @@ class SessionVolumeClient final : public VolumeClient {
   VolumeClientOptions options_;
   VolumeInfo volume_;
   ViewReader reader_;
-  // Null for a snapshot, and after Close. Mutations in flight keep an expired session's object alive.
+  // Null after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;
   Semaphore session_mutex_{1};
   WaitQueue mutation_started_;
@@ -201,6 +204,7 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
   Version snapshot;
   if (!options.snapshot_name.empty()) {
     ROWAN_CO_ASSIGN_OR_RETURN(snapshot, co_await FindSnapshot(pool, volume, options.snapshot_name));
+    options.is_writer = false;
   }
   auto client = std::make_unique<SessionVolumeClient>(pool, std::move(options), std::move(volume), snapshot);
   ROWAN_CO_RETURN_IF_ERROR(co_await client->Start());

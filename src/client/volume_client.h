@@ -17,7 +17,7 @@ namespace rowan {
 
 struct VolumeClientOptions {
   std::string volume_name;
-  // If set, the client reads that snapshot and cannot write.
+  // If set, the client reads that snapshot and cannot write. Its session pins the snapshot against deletion.
   std::string snapshot_name;
   std::string host_name;
   bool is_writer = true;

@@ -8,12 +8,14 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxTick = 500ms;
+constexpr Duration kSnapshotPurgeInterval = 5min;
 
 }  // namespace
 
 ExpiryMonitor::ExpiryMonitor(Runtime& runtime, Shard& shard, ShardOptions options)
     : runtime_(runtime), shard_(shard), options_(options) {
   tasks_.Spawn(Run());
+  tasks_.Spawn(RunSnapshotPurges());
 }
 
 Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
@@ -53,6 +55,22 @@ ReleaseUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version cur
     combined.held_inodes.insert(combined.held_inodes.end(), session.held_inodes.begin(), session.held_inodes.end());
   }
   return combined;
+}
+
+Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
+  for (const VolumeId volume : shard_.state().ListVolumes()) {
+    const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(volume);
+    if (!summary.ok() || !summary->has_deleted_snapshots) continue;
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}));
+  }
+  co_return Status{};
+}
+
+Task<> ExpiryMonitor::RunSnapshotPurges() {
+  while (true) {
+    co_await runtime_.Sleep(kSnapshotPurgeInterval);
+    std::ignore = co_await PurgeSnapshots(options_.deleted_snapshot_lifetime);
+  }
 }
 
 // A failed proposal is ignored throughout: the next tick repeats it.

@@ -19,6 +19,7 @@ class ExpiryMonitor {
   Result<RenewResponse> Renew(RenewRequest request);
   // What every open session of `volume` has stopped using.
   ReleaseUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
+  Task<Status> PurgeSnapshots(Duration min_age);
 
  private:
   struct SessionState {
@@ -28,6 +29,7 @@ class ExpiryMonitor {
   };
 
   Task<> Run();
+  Task<> RunSnapshotPurges();
   Task<> ExpireAttachments(Duration tick);
   Task<> ExpireVolumeSessions(VolumeId volume, Duration tick);
   Task<> ExpireHold(VolumeId volume, Duration tick);

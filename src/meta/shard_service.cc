@@ -88,7 +88,9 @@ Task<Result<typename Request::Response>> ProposeIfSpaceAllows(Shard& shard, Term
   return shard.ProposeInTerm(term, request);
 }
 
-Task<Result<GarbageReport>> CompactAndCollect(Compactor& compactor, GarbageCollector& collector) {
+Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor,
+                                              GarbageCollector& collector) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact(CompactionMode::kBackground));
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
   report.relocated_bytes = compaction.relocated_bytes;
@@ -137,6 +139,7 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleProposal<ResumeVolumeRequest>);
   server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest>);
   server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest>);
+  server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest>);
 }
 
 void ShardService::AddShard(RaftGroup& group) {
@@ -293,8 +296,9 @@ Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentit
   Leadership& leadership = *hosted->leadership;
   if (leadership.tasks.size() == 0) {
     leadership.requested_collection = {};
-    leadership.tasks.Spawn(Fulfill(leadership.requested_collection,
-                                   CompactAndCollect(leadership.compactor, leadership.garbage_collector)));
+    leadership.tasks.Spawn(
+        Fulfill(leadership.requested_collection,
+                CompactAndCollect(leadership.expiry_monitor, leadership.compactor, leadership.garbage_collector)));
   }
   co_return co_await leadership.requested_collection.Get();
 }

@@ -17,6 +17,7 @@ namespace {
 // A hop to a worker thread costs as much as dozens of cached system calls.
 constexpr size_t kJobCost = 16 * kKiB;
 constexpr BatcherOptions kBatching{.max_in_flight = 8, .max_batch_cost = 64 * kJobCost, .timeout = 24h};
+constexpr BatcherOptions kFlushBatching{.max_in_flight = 1, .max_batch_cost = 1 << 20, .timeout = 24h};
 constexpr size_t kListingBytes = 16 * kKiB;
 constexpr size_t kMaxRangesPerSearch = 1024;
 
@@ -78,7 +79,8 @@ class LocalTree::Inode final : public TreeInode {
 
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
     ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
-    InodeMetadata created{.attributes = {.mode = (metadata.attributes.mode & S_IFMT) | S_IRWXU}};
+    InodeMetadata created{.attributes = {.mode = (metadata.attributes.mode & S_IFMT) | S_IRWXU},
+                          .file_system_id = this->metadata().file_system_id};
     SharedDescriptor file;
     ROWAN_CO_RETURN_IF_ERROR(co_await RunJob([&]() -> Status {
       ROWAN_RETURN_IF_ERROR(CheckCall(CreateChild(name, metadata, file), "cannot create"));
@@ -136,11 +138,16 @@ class LocalTree::Inode final : public TreeInode {
   }
 
   Task<Status> Finish(const InodeMetadata& metadata) override {
-    return tree_.RunJob([this, &metadata]() -> Status {
-      if (S_ISREG(attributes().mode) && written_size_ != metadata.attributes.size) {
-        ROWAN_RETURN_IF_ERROR(
-            CheckCall(ftruncate(descriptor(), static_cast<off_t>(metadata.attributes.size)), "cannot set the size"));
-      }
+    const uint64_t size = metadata.attributes.size;
+    if (S_ISREG(attributes().mode) && size > 0) {
+      const auto set_size = [&] {
+        return CheckCall(ftruncate(descriptor(), static_cast<off_t>(size)), "cannot set the size");
+      };
+      if (written_size_ != size) ROWAN_CO_RETURN_IF_ERROR(co_await RunJob(set_size));
+      // After a power loss, a file could otherwise have its size and time, and zeros for content.
+      ROWAN_CO_RETURN_IF_ERROR(co_await tree_.flushes_.Submit({this->metadata().file_system_id, descriptor()}));
+    }
+    co_return co_await tree_.RunJob([this, &metadata]() -> Status {
       // Closing first makes a network file system write its cached data before the times are set.
       descriptor_ = nullptr;
       return ApplyLocalMetadata(directory_->get(), name_, metadata);
@@ -246,7 +253,8 @@ class LocalTree::Inode final : public TreeInode {
 LocalTree::LocalTree(PosixRuntime& runtime, bool is_writable)
     : runtime_(runtime),
       is_writable_(is_writable),
-      batcher_(runtime, kBatching, [this](auto jobs, Duration) { return RunBatch(std::move(jobs)); }) {}
+      batcher_(runtime, kBatching, [this](auto jobs, Duration) { return RunBatch(std::move(jobs)); }),
+      flushes_(runtime, kFlushBatching, [this](auto files, Duration) { return FlushFiles(std::move(files)); }) {}
 
 Result<std::unique_ptr<LocalTree>> LocalTree::Open(PosixRuntime& runtime, const std::string& path, bool is_writable) {
   std::error_code error;
@@ -272,6 +280,20 @@ Task<Status> LocalTree::Sync() {
     if (!directory.is_valid()) directory = FileDescriptor(openat(parent_descriptor_->get(), ".", flags));
     return CheckCall(directory.is_valid() ? syncfs(directory.get()) : -1, "cannot flush the file system");
   });
+}
+
+// One flush of a file system covers thousands of files for about the price of one fsync.
+Task<Result<std::vector<Status>>> LocalTree::FlushFiles(std::vector<WrittenFile> files) {
+  std::vector<Status> results;
+  co_await runtime_.RunBlocking([&] {
+    std::map<uint64_t, Status> flushes;
+    for (const auto& [file_system_id, descriptor] : files) {
+      const auto [flush, is_first] = flushes.try_emplace(file_system_id);
+      if (is_first) flush->second = CheckCall(syncfs(descriptor), "cannot flush the file system");
+      results.push_back(flush->second);
+    }
+  });
+  co_return results;
 }
 
 Task<Status> LocalTree::RunJob(Job job, size_t byte_count) {

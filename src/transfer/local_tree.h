@@ -31,12 +31,19 @@ class LocalTree {
   class Inode;
   using Job = std::function<Status()>;
 
+  struct WrittenFile {
+    uint64_t file_system_id = 0;
+    int descriptor = -1;
+  };
+
+  Task<Result<std::vector<Status>>> FlushFiles(std::vector<WrittenFile> files);
   Task<Status> RunJob(Job job, size_t byte_count = 0);
   Task<Result<std::vector<Status>>> RunBatch(std::vector<Job> jobs);
 
   PosixRuntime& runtime_;
   bool is_writable_;
   Batcher<Job, Status> batcher_;
+  Batcher<WrittenFile, Status> flushes_;
   std::shared_ptr<FileDescriptor> parent_descriptor_;
   TreeInode::Pointer parent_directory_;
   std::string root_name_;

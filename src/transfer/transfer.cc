@@ -65,6 +65,15 @@ Task<Status> OverwriteBlocks(VolumeClient& client, TreeInode& image, TreeInode& 
   co_return Status();
 }
 
+// The image replaces the blocks under whatever file system the other host has on them.
+Task<Status> CheckNoOtherSession(VolumeClient& client) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client.reader().Ask(GetUsageQuery{}));
+  if (usage.session_count <= 1) co_return Status();
+  co_return MakeError(ErrorCode::kBusy,
+                      "block volume {:?} is in use (session count {}); stop its users first, or pass --force",
+                      client.volume().name, usage.session_count - 1);
+}
+
 Task<Status> ImportImage(VolumeClient& client, TreeInode& image, CopyProgress& progress) {
   const std::string& name = client.volume().name;
   if (!S_ISREG(image.attributes().mode)) {
@@ -92,7 +101,10 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
   const Result<TreeInode::Pointer> source = co_await tree->parent_directory().LookUp(tree->root_name());
   if (!source.ok()) co_return MakeError(source.code(), "{:?}: {}", options.local_path, source.status());
-  if (client.volume().is_block) co_return co_await ImportImage(client, **source, progress);
+  if (client.volume().is_block) {
+    if (!options.is_forced) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNoOtherSession(client));
+    co_return co_await ImportImage(client, **source, progress);
+  }
 
   const Result<TreeInode::Pointer> target = co_await WalkPath(client, client.reader(), path);
   if (target.code() != ErrorCode::kNotFound) ROWAN_CO_RETURN_IF_ERROR(target);

@@ -13,6 +13,8 @@ constexpr size_t kMaxConcurrentFiles = 2048;
 constexpr size_t kMaxConcurrentDirectories = 256;
 constexpr size_t kMaxBufferedBytes = 48 * kMiB;
 constexpr uint64_t kChunkBytes = 1 * kMiB;
+// Such a file holds its buffer until it is finished, which may include the wait for a flush.
+constexpr uint64_t kSmallFileBytes = 64 * kKiB;
 
 bool IsDirectory(const TreeInode& inode) { return S_ISDIR(inode.attributes().mode); }
 
@@ -157,16 +159,31 @@ class TreeCopier {
       co_return LinkTarget{existing->attributes().inode, destination.path};
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
-    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, co_await destination.directory.Create(name, metadata));
-    Status status = S_ISREG(metadata.attributes.mode) ? co_await CopyData(source, *target) : Status();
-    if (status.ok()) status = co_await target->Finish(metadata);
-    if (!status.ok()) {
+    Result<TreeInode::Pointer> created = co_await destination.directory.Create(name, metadata);
+    if (co_await RemoveLeftover(destination, name, created.status()))
+      created = co_await destination.directory.Create(name, metadata);
+    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, std::move(created));
+    if (const Status status = co_await FillFile(source, *target, metadata); !status.ok()) {
       // An unreachable cluster would only time out again. A rerun replaces the partial file in any case.
       if (!IsRetryable(status.code)) std::ignore = co_await destination.directory.Remove(name, false);
       co_return status;
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await PublishName(destination, name));
     co_return LinkTarget{target->attributes().inode, destination.path};
+  }
+
+  Task<Status> FillFile(TreeInode& source, TreeInode& target, const InodeMetadata& metadata) {
+    const uint64_t size = S_ISREG(metadata.attributes.mode) ? metadata.attributes.size : 0;
+    if (size == 0 || size > kSmallFileBytes || metadata.attributes.allocated_bytes < size) {
+      if (size > 0) ROWAN_CO_RETURN_IF_ERROR(co_await CopyData(source, target));
+      co_return co_await target.Finish(metadata);
+    }
+    const Semaphore::Permit permit = co_await buffer_bytes_.Acquire(size);
+    if (IsRetryable(first_error_.code)) co_return first_error_;
+    ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await source.Read({0, size}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await target.FinishWithData(std::move(data), metadata));
+    progress_.copied_bytes += size;
+    co_return Status();
   }
 
   Task<Status> CopyLink(LinkTarget target, const Destination& destination) {
@@ -176,18 +193,25 @@ class TreeCopier {
       co_return Status();
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
-    ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory.Link(name, std::move(target)));
+    Status status = co_await destination.directory.Link(name, target);
+    if (co_await RemoveLeftover(destination, name, status)) status = co_await destination.directory.Link(name, target);
+    ROWAN_CO_RETURN_IF_ERROR(status);
     co_return co_await PublishName(destination, name);
   }
 
-  // Returns an unused name under which to create the copy: a temporary one if a file is to be replaced.
+  // Returns the name under which to create the copy: a temporary one if a file is to be replaced.
   static Task<Result<std::string>> PrepareName(const Destination& destination, const TreeInode* existing) {
     if (existing == nullptr) co_return destination.name;
-    const bool is_directory = IsDirectory(*existing);
-    std::string name = is_directory ? destination.name : GetTemporaryName(destination.name);
-    const Status status = co_await destination.directory.Remove(name, is_directory);
+    if (!IsDirectory(*existing)) co_return GetTemporaryName(destination.name);
+    const Status status = co_await destination.directory.Remove(destination.name, /*is_directory=*/true);
     if (!status.ok() && status.code != ErrorCode::kNotFound) co_return status;
-    co_return name;
+    co_return destination.name;
+  }
+
+  // Returns true if `name` could not be created because of an interrupted run's temporary file, which is now gone.
+  static Task<bool> RemoveLeftover(const Destination& destination, const std::string& name, const Status& creation) {
+    co_return creation.code == ErrorCode::kAlreadyExists&& name != destination.name &&
+        (co_await destination.directory.Remove(name, /*is_directory=*/false)).ok();
   }
 
   Task<Status> PublishName(const Destination& destination, const std::string& name) {

@@ -61,8 +61,14 @@ class TreeInode {
   virtual Task<Result<BufferList>> Read(ByteRange range) = 0;
   virtual Task<Status> Write(uint64_t offset, BufferList data) = 0;
 
-  // Applies size, owner, xattrs, mode and times. The modification time comes last, so it marks a complete copy.
+  // Applies size, owner, xattrs, mode and times. The modification time comes last, after the content is
+  // durable, so it marks a complete copy.
   virtual Task<Status> Finish(const InodeMetadata& metadata) = 0;
+  // Write and Finish in one step, for a file that `data` fills.
+  virtual Task<Status> FinishWithData(BufferList data, const InodeMetadata& metadata) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await Write(0, std::move(data)));
+    co_return co_await Finish(metadata);
+  }
 
  protected:
   explicit TreeInode(InodeMetadata metadata) : metadata_(std::move(metadata)) {}

@@ -94,8 +94,6 @@ class VolumeInode final : public TreeInode {
   }
 
   Task<Status> Finish(const InodeMetadata& expected_metadata) override {
-    // Before the times, so that a file which a rerun skips never blocks releases.
-    if (written_size_ > 0) ROWAN_CO_RETURN_IF_ERROR(co_await Modify(CloseFile{id()}));
     if (metadata().xattrs != expected_metadata.xattrs) {
       ROWAN_CO_RETURN_IF_ERROR(co_await ReplaceXattrs(expected_metadata.xattrs));
     }
@@ -112,7 +110,19 @@ class VolumeInode final : public TreeInode {
                                             .group_id = expected.group_id,
                                             .size = needs_resize ? std::optional(expected.size) : std::nullopt,
                                             .access_time = expected.access_time,
-                                            .modification_time = expected.modification_time});
+                                            .modification_time = expected.modification_time,
+                                            .closes_file = written_size_ > 0});
+  }
+
+  // Most files get their mode and owner from their creation.
+  Task<Status> FinishWithData(BufferList data, const InodeMetadata& expected_metadata) override {
+    const Attributes& expected = expected_metadata.attributes;
+    const auto get_fields = [](const Attributes& value) { return std::tie(value.mode, value.user_id, value.group_id); };
+    if (get_fields(attributes()) != get_fields(expected) || metadata().xattrs != expected_metadata.xattrs) {
+      co_return co_await TreeInode::FinishWithData(std::move(data), expected_metadata);
+    }
+    const WriteData write{.inode = id(), .final_times = FileTimes{expected.access_time, expected.modification_time}};
+    co_return (co_await client_.Write(write, std::move(data))).status();
   }
 
  private:

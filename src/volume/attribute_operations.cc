@@ -149,6 +149,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetAttribu
   attributes.modification_time = operation.sets_modification_time_to_now
                                      ? context.time
                                      : operation.modification_time.value_or(attributes.modification_time);
+  if (operation.closes_file) FinishFile(context, inode->value);
   context.SaveChanged(*inode);
   return MakeResult(*inode);
 }

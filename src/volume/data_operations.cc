@@ -59,15 +59,22 @@ Status CheckQuota(LiveVolume& volume, const Inode& file, const ByteRange& range,
 }
 
 OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& file, const ByteRange& range,
-                             std::span<const Extent> extents, uint32_t object_size, bool clears_privilege_bits) {
+                             std::span<const Extent> extents, uint32_t object_size, bool clears_privilege_bits,
+                             const std::optional<FileTimes>& final_times = {}) {
   if (range.length == 0) return MakeResult(file, range);
   ROWAN_RETURN_IF_ERROR(ValidateTargetRange(context.volume, file.value, range));
   ROWAN_RETURN_IF_ERROR(CheckQuota(context.volume, file.value, range, SumLengths(extents)));
   ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
   file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
   if (clears_privilege_bits) ClearPrivilegeBits(file->attributes);
-  MarkUnfinished(context, file.value);
-  context.SaveModified(file);
+  if (final_times) {
+    file->attributes.access_time = final_times->access_time;
+    file->attributes.modification_time = final_times->modification_time;
+    context.SaveChanged(file);
+  } else {
+    MarkUnfinished(context, file.value);
+    context.SaveModified(file);
+  }
   return MakeResult(file, range);
 }
 
@@ -97,7 +104,7 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
   const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
   return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size,
-                      operation.clears_privilege_bits);
+                      operation.clears_privilege_bits, operation.final_times);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {

@@ -34,15 +34,16 @@ enum class VolumeTable : char {
   kLocks = 'k',           // Inode, session.
   kLocksBySession = 'l',  // Session, inode.
   kHeader = 'm',
-  kSnapshotNames = 'n',    // Name.
-  kObjects = 'o',          // Generation, sequence, placement group.
-  kImports = 'p',          // Path.
-  kRemovalQueue = 'q',     // Queue index.
-  kLive = 'r',             // RecordKey.
-  kSessions = 's',         // Session.
-  kUnfinishedFiles = 'u',  // Inode, session.
-  kSnapshotReads = 'y',    // RecordKey, snapshot. Only in RecordCache.
-  kUnlinkedInodes = 'z',   // Version of the unlink.
+  kSnapshotNames = 'n',     // Name.
+  kObjects = 'o',           // Generation, sequence, placement group.
+  kImports = 'p',           // Path.
+  kRemovalQueue = 'q',      // Queue index.
+  kLive = 'r',              // RecordKey.
+  kSessions = 's',          // Session.
+  kDeletedSnapshots = 't',  // Name.
+  kUnfinishedFiles = 'u',   // Inode, session.
+  kSnapshotReads = 'y',     // RecordKey, snapshot. Only in RecordCache.
+  kUnlinkedInodes = 'z',    // Version of the unlink.
 };
 
 enum class RecordKind : char { kChunk = 'c', kEntry = 'e', kInode = 'i', kUsage = 'u', kXattrs = 'x' };

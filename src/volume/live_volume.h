@@ -43,6 +43,7 @@ struct VolumeHeader {
   uint64_t removal_queue_end = 0;
 
   LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
+  uint64_t deleted_snapshot_count = 0;
 };
 
 struct LiveVolume {

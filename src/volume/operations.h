@@ -62,7 +62,8 @@ void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
 // unfinished_files.cc
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
 OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
-// The caller of these two saves the inode.
+// The caller of these three saves the inode. FinishFile is CloseFile, and returns whether it has changed the inode.
+bool FinishFile(const OperationContext& context, Inode& file);
 void MarkUnfinished(const OperationContext& context, Inode& file);
 void ClearUnfinishedMarks(LiveVolume& volume, Inode& file);
 // Removes the session's mark from a file that it has created, unless the file has received data since.

@@ -23,6 +23,12 @@ struct ExpireSessions {
   std::vector<SessionId> sessions;
 };
 
+struct PurgeDeletedSnapshots {
+  using Response = Empty;
+  VolumeId volume;
+  Duration min_age{};
+};
+
 // Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
 struct ReleaseUnlinkedInodes {
   using Response = Empty;
@@ -58,7 +64,8 @@ using ShardOperation =
     std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest, DeleteShardVolumeRequest,
                  ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
                  DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest>;
+                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest, SetSnapshotDeletedRequest,
+                 PurgeDeletedSnapshots>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.

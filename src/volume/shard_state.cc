@@ -40,7 +40,8 @@ Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty
 
 Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
-  if (std::holds_alternative<ListSnapshotsQuery>(query)) return Answer(ListNamedSnapshots(volume));
+  if (const auto* list = std::get_if<ListSnapshotsQuery>(&query))
+    return Answer(ListNamedSnapshots(volume, list->lists_deleted));
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
     return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,
@@ -129,7 +130,8 @@ class StoredShardState final : public ShardState {
 
   Result<VolumeSummary> GetVolumeSummary(VolumeId id) override {
     ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, FindVolume(id));
-    return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0};
+    return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0,
+                         volume->header.deleted_snapshot_count > 0};
   }
 
   std::map<SessionId, Version> ListSessions(VolumeId id) override {
@@ -439,6 +441,17 @@ class StoredShardState final : public ShardState {
   Result<Empty> Execute(const DeleteSnapshotRequest& request) {
     ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
     return ConvertToResult(DeleteNamedSnapshot(*volume, request));
+  }
+
+  Result<Empty> Execute(const SetSnapshotDeletedRequest& request) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+    return ConvertToResult(SetSnapshotDeleted(*volume, request, time_));
+  }
+
+  Result<Empty> Execute(const PurgeDeletedSnapshots& command) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(command.volume));
+    PurgeSnapshots(*volume, time_, command.min_age);
+    return Empty();
   }
 
   Result<Empty> Execute(const ExpireSessions& command) {

@@ -26,6 +26,7 @@ struct VolumeSummary {
   Version version;
   std::optional<VolumeHold> hold;  // While it lasts, mutations of files fail with kUnavailable.
   bool has_unlinked_inodes = false;
+  bool has_deleted_snapshots = false;
 };
 
 struct DeadObject {

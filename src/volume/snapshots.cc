@@ -9,10 +9,22 @@ namespace {
 
 constexpr size_t kMaxSnapshotNameBytes = 1024;
 constexpr size_t kMaxSnapshots = 16384;
+constexpr size_t kMaxDeletedSnapshots = 1024;
 
 Status CheckSnapshotCapacity(LiveVolume& volume) {
   if (std::max(volume.header.snapshot_name_count, volume.map.history().GetSnapshotCount()) < kMaxSnapshots) return {};
   return MakeError(ErrorCode::kNoSpace, "volume has reached the limit of {} snapshots and pins", kMaxSnapshots);
+}
+
+std::string MakeSnapshotKey(const LiveVolume& volume, std::string_view name, bool is_deleted) {
+  return volume.MakeNameKey(is_deleted ? VolumeTable::kDeletedSnapshots : VolumeTable::kSnapshotNames, name);
+}
+
+void PurgeSnapshot(LiveVolume& volume, const SnapshotInfo& snapshot) {
+  volume.map.history().RemoveSnapshotReference(snapshot.version);
+  volume.store().Delete(MakeSnapshotKey(volume, snapshot.name, /*is_deleted=*/true));
+  --volume.header.deleted_snapshot_count;
+  ++volume.header.version;
 }
 
 // The header's version must be newer than every snapshot.
@@ -69,13 +81,46 @@ Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& requ
   return {};
 }
 
-std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume) {
+Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedRequest& request, WallTime time) {
+  VolumeHeader& header = volume.header;
+  const std::string source_key = MakeSnapshotKey(volume, request.name, !request.is_deleted);
+  const std::string target_key = MakeSnapshotKey(volume, request.name, request.is_deleted);
+  std::optional<NamedSnapshot> source = LoadStored<NamedSnapshot>(volume.store(), source_key);
+  const std::optional<NamedSnapshot> target = LoadStored<NamedSnapshot>(volume.store(), target_key);
+  if (!source || source->info.version != request.version) {
+    if (target && target->info.version == request.version) return {};
+    return MakeError(ErrorCode::kNotFound, "snapshot {:?} at version {} does not exist", request.name, request.version);
+  }
+  if (target && !request.is_deleted) {
+    return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", request.name);
+  }
+  if (target) PurgeSnapshot(volume, target->info);
+  if (request.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
+    PurgeSnapshot(
+        volume, std::ranges::min(ListNamedSnapshots(volume, /*lists_deleted=*/true), {}, &SnapshotInfo::deletion_time));
+  }
+  source->info.deletion_time = request.is_deleted ? time : WallTime();
+  volume.store().Delete(source_key);
+  volume.store().Put(target_key, EncodeToString(*source));
+  --(request.is_deleted ? header.snapshot_name_count : header.deleted_snapshot_count);
+  ++(request.is_deleted ? header.deleted_snapshot_count : header.snapshot_name_count);
+  ++header.version;
+  return {};
+}
+
+void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age) {
+  for (const SnapshotInfo& snapshot : ListNamedSnapshots(volume, /*lists_deleted=*/true)) {
+    // An earlier leader's clock may have been ahead.
+    if (std::max(time - snapshot.deletion_time, Duration::zero()) >= min_age) PurgeSnapshot(volume, snapshot);
+  }
+}
+
+std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
   std::vector<SnapshotInfo> snapshots;
-  ScanPrefix(volume.store(), volume.MakeKey(VolumeTable::kSnapshotNames),
-             [&](std::string_view, std::string_view value) {
-               snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
-               return true;
-             });
+  ScanPrefix(volume.store(), MakeSnapshotKey(volume, "", lists_deleted), [&](std::string_view, std::string_view value) {
+    snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
+    return true;
+  });
   std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.version, info.name); });
   return snapshots;
 }
@@ -106,7 +151,14 @@ void EndHold(LiveVolume& volume, uint64_t hold_id) {
 }
 
 // The session is saved with the operation's result.
-OperationResult ApplyOperation(const OperationContext& context, const CreatePin&) {
+OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation) {
+  if (const Version snapshot = operation.snapshot) {
+    RecordHistory& history = context.volume.map.history();
+    if (!history.HasSnapshot(snapshot)) return MakeStaleSnapshotError({context.volume.map.volume(), snapshot});
+    if (LoadSession(context.volume, context.session)->pins.insert(snapshot).second)
+      history.AddSnapshotReference(snapshot);
+    return MutationResult();
+  }
   ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(context.volume));
   SnapshotLiveVolume(context.volume);
   LoadSession(context.volume, context.session)->pins.insert(context.volume.header.version);

@@ -8,7 +8,10 @@ namespace rowan::volume {
 Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapshotRequest& request, WallTime time);
 // kNotFound if the name does not exist.
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& request);
-std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume);
+Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedRequest& request, WallTime time);
+// Ends the deleted snapshots that were deleted at least `min_age` before `time`.
+void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age);
+std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted);
 
 Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request);
 void EndHold(LiveVolume& volume, uint64_t hold_id);

@@ -63,7 +63,10 @@ class SquashPolicy {
                                          : MakeSquashError(ErrorCode::kNotPermitted, set.inode);
   }
 
-  Status Restrict(WriteData& write) { return RestrictDataChange(write.inode, write.clears_privilege_bits); }
+  Status Restrict(WriteData& write) {
+    if (write.final_times) ROWAN_RETURN_IF_ERROR(CheckOwner(write.inode));
+    return RestrictDataChange(write.inode, write.clears_privilege_bits);
+  }
   Status Restrict(AllocateRange& range) { return RestrictDataChange(range.inode, range.clears_privilege_bits); }
   Status Restrict(CopyRange& copy) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(copy.source_inode, S_IROTH));

@@ -85,15 +85,18 @@ Status CheckAllFinished(LiveVolume& volume) {
   return {};
 }
 
-OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation) {
+bool FinishFile(const OperationContext& context, Inode& file) {
   LiveVolume& volume = context.volume;
-  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(operation.inode));
   // A reader has not repaired what a lost writer left behind.
-  const bool is_writer = LoadSession(volume, context.session)->is_writer;
-  const auto is_finished = [&](SessionId writer) {
+  if (!LoadSession(volume, context.session)->is_writer) return false;
+  return RemoveMarks(volume, file, [&](SessionId writer) {
     return writer == context.session || !LoadSession(volume, writer).exists();
-  };
-  if (is_writer && RemoveMarks(volume, file->value, is_finished)) volume.SaveInode(*file);
+  });
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, context.volume.LoadInode(operation.inode));
+  if (FinishFile(context, file->value)) context.volume.SaveInode(*file);
   return MakeResult(*file);
 }
 

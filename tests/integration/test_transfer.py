@@ -3,6 +3,7 @@
 import hashlib
 import os
 import random
+import re
 import shutil
 import socket
 import stat
@@ -162,6 +163,25 @@ def test_killed_import_blocks_releases_and_resumes(cluster, source):
     cluster.run("release", "publish", "nightly", "assets")
     cluster.run("export", "assets", cluster.root / "destination")
     assert describe_tree(cluster.root / "destination") == describe_tree(source)
+
+
+def test_export_flushes_each_file_before_it_sets_its_time(cluster, source):
+    for index in range(20):
+        (source / str(index)).write_bytes(b"x" * 10_000 * (index + 1))
+    cluster.run("import", source, "assets")
+    trace_path = cluster.root / "trace"
+    cluster.command_prefix = ["strace", "-fy", "-o", trace_path, "-e", "trace=pwrite64,syncfs,utimensat"]
+    cluster.run("export", "assets", cluster.root / "copy")
+    unflushed_names, finished_names = set(), set()
+    for line in trace_path.read_text().splitlines():
+        if match := re.search(r"pwrite64\(.*/copy/(\d+)>", line):
+            unflushed_names.add(match[1])
+        elif "syncfs(" in line:
+            unflushed_names.clear()
+        elif match := re.search(r'utimensat\(.*/copy>, "(\d+)"', line):
+            assert match[1] not in unflushed_names
+            finished_names.add(match[1])
+    assert len(finished_names) == 20
 
 
 def test_killed_export_resumes(cluster, source):

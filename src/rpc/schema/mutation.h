@@ -75,6 +75,12 @@ struct SetAttributes {
   bool sets_modification_time_to_now = false;
   bool is_open_for_writing = false;    // The size changes through an open file: see CloseFile.
   bool clears_privilege_bits = false;  // As in WriteData, if `size` is set.
+  bool closes_file = false;            // Includes a CloseFile.
+};
+
+struct FileTimes {
+  WallTime access_time{};
+  WallTime modification_time{};
 };
 
 struct WriteData {
@@ -84,6 +90,8 @@ struct WriteData {
   StoredRange payload;     // Set by the gateway.
   // Clears setuid, and setgid if the group may execute the file, as for a writer without CAP_FSETID.
   bool clears_privilege_bits = false;
+  // If set, the write is the whole content of a new file, which gets these times and does not become unfinished.
+  std::optional<FileTimes> final_times;
 };
 
 // fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the
@@ -132,7 +140,9 @@ struct CloseFile {
 };
 
 // A pin is a snapshot that lasts as long as its session. MutationResult::version is its version.
-struct CreatePin {};
+struct CreatePin {
+  Version snapshot;  // If set, that snapshot is pinned instead of the live volume.
+};
 
 struct DeletePin {
   Version version;

@@ -119,11 +119,13 @@ struct SnapshotInfo {
   std::string name;
   Version version;
   WallTime creation_time{};
+  WallTime deletion_time{};  // Of a deleted snapshot that can still be restored.
 };
 
 // Named snapshots, oldest first.
 struct ListSnapshotsQuery {
   using Answer = std::vector<SnapshotInfo>;
+  bool lists_deleted = false;  // Instead of the others.
 };
 
 using Query =

@@ -95,6 +95,18 @@ struct DeleteSnapshotRequest {
   LogIndex attempt;  // As in CreateSnapshotRequest. It counts even if the name does not exist yet.
 };
 
+// Deletes a snapshot so that it can be restored, or restores it. It replaces an earlier deleted one of that name.
+struct SetSnapshotDeletedRequest {
+  static constexpr Method kMethod{322, "SetSnapshotDeleted", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  Version version;  // So that a delayed attempt cannot affect a later snapshot of that name.
+  bool is_deleted = false;
+};
+
 // A map record that differs between two snapshots; opaque outside src/volume.
 struct RecordChange {
   std::string key;
@@ -166,7 +178,8 @@ struct GarbageReport {
   bool has_more_work = false;
 };
 
-// Does a bounded amount of reclamation, compaction and deletion now, without the grace period.
+// Does a bounded amount of reclamation, compaction and deletion now, without the grace period. It also purges the
+// deleted snapshots.
 struct CollectGarbageRequest {
   static constexpr Method kMethod{321, "CollectGarbage", Role::kAdmin};
   using Response = GarbageReport;
