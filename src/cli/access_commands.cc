@@ -108,13 +108,15 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   if (arguments.squashes_root && grant.scope != GrantScope::kVolume) {
     return MakeError(ErrorCode::kInvalidArgument, "--root-squash applies to a volume, not to a channel");
   }
-  grant.is_writable = arguments.is_writable;
+  grant.is_writable = arguments.is_writable && grant.scope == GrantScope::kVolume;
   grant.squashes_root = arguments.squashes_root;
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
+  const bool is_absent = grant.scope == GrantScope::kVolume && grant.target_name != kAnyGrantTarget &&
+                         session->FindVolume(grant.target_name).code() == ErrorCode::kNotFound;
   PrintResult(options, ConvertToJson(grant),
-              fmt::format("Granted {} {} access to {} {}.", grant.client_name, GetAccessName(grant),
-                          GetScopeName(grant), grant.target_name));
+              fmt::format("Granted {} {} access to {} {}{}.", grant.client_name, GetAccessName(grant),
+                          GetScopeName(grant), grant.target_name, is_absent ? ", which does not exist yet" : ""));
   return {};
 }
 

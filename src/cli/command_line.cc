@@ -85,6 +85,12 @@ Selection FindSelection(const CLI::App& application, const Command& root) {
   return selection;
 }
 
+std::string FormatSubcommands(const Command& command) {
+  std::vector<std::string> names;
+  for (const Command& subcommand : command.subcommands()) names.push_back(subcommand.name());
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 int ReportUsageError(const Selection& selection, const std::string& message) {
   return ReportError(fmt::format("{}; see `{} --help`", message, selection.path), kUsageExitStatus);
 }
@@ -104,14 +110,18 @@ int RunCommandLine(const Command& root, std::vector<std::string> arguments) {
   } catch (const CLI::Success& help_or_version) {
     return application.exit(help_or_version);
   } catch (const CLI::ParseError& error) {
-    return ReportUsageError(FindSelection(application, root), error.what());
+    const Selection selection = FindSelection(application, root);
+    const std::vector<std::string> unknown_words = selection.application->remaining();
+    if (selection.command->subcommands().empty() || unknown_words.empty() || unknown_words.front().starts_with('-')) {
+      return ReportUsageError(selection, error.what());
+    }
+    return ReportUsageError(selection, fmt::format("{:?} is not a command ({})", unknown_words.front(),
+                                                   FormatSubcommands(*selection.command)));
   }
 
   const Selection selection = FindSelection(application, root);
   if (!selection.command->subcommands().empty()) {
-    std::vector<std::string> names;
-    for (const Command& subcommand : selection.command->subcommands()) names.push_back(subcommand.name());
-    return ReportUsageError(selection, fmt::format("expected a command ({})", fmt::join(names, ", ")));
+    return ReportUsageError(selection, fmt::format("expected a command ({})", FormatSubcommands(*selection.command)));
   }
   const Status status = selection.command->Run(options);
   return status.ok() ? EXIT_SUCCESS : ReportError(status.ToString(), kFailureExitStatus);

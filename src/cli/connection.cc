@@ -10,7 +10,9 @@ Result<ClientConfig> LoadClientConfig(const GlobalOptions& options) {
                      "no cluster configuration: pass --config FILE or set ROWAN_CONFIG, for example to the admin.toml "
                      "that `rowan cluster up` writes");
   }
-  return LoadClientConfig(options.config_path);
+  Result<ClientConfig> config = LoadClientConfig(options.config_path);
+  if (config.ok() || config.code() == ErrorCode::kNotFound) return config;
+  return MakeError(config.code(), "{}; --config takes an admin.toml or a client.toml", config.status());
 }
 
 Result<std::unique_ptr<ClusterConnection>> ClusterConnection::Create(ClientConfig config,

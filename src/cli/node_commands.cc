@@ -61,7 +61,7 @@ Result<std::vector<PlannedNode>> PlanNodes(const AddArguments& arguments, const 
   for (const std::string& name : names) {
     ROWAN_ASSIGN_OR_RETURN(PlannedNode node, PlanLocalNode(kind, name, arguments.cell, ports));
     if (!arguments.IsLocal()) {
-      ROWAN_RETURN_IF_ERROR(ValidateAddress(arguments.address));
+      ROWAN_RETURN_IF_ERROR(ValidateNodeAddress(arguments.address));
       node.info.address = arguments.address;
       node.info.failure_domain = GetAddressHost(arguments.address);
     }
@@ -172,9 +172,21 @@ struct RemoveArguments {
   }
 };
 
+Status CheckNotLastGateway(const Topology& topology, const NodeInfo& node) {
+  const auto is_running_gateway = [](const NodeInfo& other) {
+    return other.kind == NodeKind::kGateway && other.is_live;
+  };
+  const auto is_successor = [&](const auto& entry) {
+    return entry.first != node.id && is_running_gateway(entry.second);
+  };
+  if (!is_running_gateway(node) || std::ranges::any_of(topology.nodes, is_successor)) return {};
+  return MakeError(ErrorCode::kBusy, "{} is the only running gateway; add or start another first", node.name);
+}
+
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(session->topology(), node));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(RemoveNodeRequest{session->CreateRequestId(), node.name}));
   const auto directory = ClusterDirectory::FromConfigPath(options.config_path);

@@ -90,12 +90,11 @@ Result<SetSnapshotDeletedRequest> PrepareChange(AdminSession& session, const Sna
   if (name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session.FindVolume(arguments.reference.volume_name));
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(volume, ListSnapshotsQuery{!is_deletion}));
-  const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
-  if (found == snapshots.end()) {
+  if (std::ranges::find(snapshots, name, &SnapshotInfo::name) == snapshots.end()) {
     return MakeError(ErrorCode::kNotFound, "volume {:?} has no {}snapshot {:?}", volume.name,
                      is_deletion ? "" : "deleted ", name);
   }
-  return SetSnapshotDeletedRequest{volume.group, volume.id, name, found->version, is_deletion};
+  return SetSnapshotDeletedRequest{volume.group, volume.id, name, session.CreateRequestId(), is_deletion};
 }
 
 struct DeleteArguments {
@@ -119,7 +118,7 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   ROWAN_RETURN_IF_ERROR(ConfirmAction(
       fmt::format("Delete snapshot {}{}?", reference, is_permanent ? " permanently" : ""), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(is_permanent
-                            ? session->CallShard(DeleteSnapshotRequest{request.group, request.volume, request.name})
+                            ? session->CallShard(DeleteSnapshotRequest{request.group, request.volume, request.name, request.request_id})
                             : session->CallShard(request));
   PrintResult(
       options, {{"volume", volume_name}, {"name", request.name}, {"restorable", !is_permanent}},

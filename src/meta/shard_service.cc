@@ -98,6 +98,17 @@ Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Com
   co_return report;
 }
 
+template <typename Request>
+std::string DescribeRequest(const Request& request) {
+  std::string text = fmt::format("{} on shard {}", Request::kMethod.name, request.group);
+  if constexpr (requires { request.volume; }) text += fmt::format(", volume id {:016x}", request.volume);
+  if constexpr (requires { request.name; }) text += fmt::format(", name {:?}", request.name);
+  if constexpr (requires { request.is_deleted; }) text += fmt::format(", deleted {}", request.is_deleted);
+  if constexpr (requires { request.is_fenced; })
+    text += fmt::format(", node id {}, fenced {}", request.node, request.is_fenced);
+  return text;
+}
+
 Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>> task) { future.Set(co_await task); }
 
 }  // namespace
@@ -192,7 +203,7 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
     if (!request.request_id && !is_ordered)
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
   }
-  if (peer.role == Role::kAdmin) LogInfo("shard {}: {} by {:?}", request.group, Request::kMethod.name, peer.name);
+  if (peer.role == Role::kAdmin) LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
                 std::is_same_v<Request, DeleteShardVolumeRequest>) {
     co_return co_await ProposeChange(*hosted, request, [] { return std::vector{kAllLeaseKeys}; });

@@ -35,6 +35,12 @@ Status ValidateAddress(std::string_view address) {
   return MakeError(ErrorCode::kInvalidArgument, "invalid address {:?}: expected HOST:PORT", address);
 }
 
+Status ValidateNodeAddress(std::string_view address) {
+  if (!address.starts_with("0.0.0.0:") && !address.starts_with("[::]:")) return ValidateAddress(address);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "other machines cannot reach {:?}: a wildcard belongs in listen_address", address);
+}
+
 void ReadClusterId(const ConfigTable& table, ClusterId& cluster_id) {
   table.Require({"cluster_id"});
   table.ReadWith("cluster_id", [&](std::string_view text) {
@@ -58,7 +64,7 @@ NodeInfo ReadNodeInfo(const ConfigTable& table) {
     ROWAN_ASSIGN_OR_RETURN(node.kind, ParseNodeKind(text));
     return Status();
   });
-  ReadAddress(table, "address", node.address);
+  table.ReadWith("address", [&](const std::string& text) { return ValidateNodeAddress(node.address = text); });
   table.Read("failure_domain", node.failure_domain);
   table.Read("cell", node.cell);
   return node;

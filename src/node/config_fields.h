@@ -15,6 +15,8 @@ std::string_view GetNodeKindName(NodeKind kind);
 Result<NodeKind> ParseNodeKind(std::string_view name);
 // HOST:PORT.
 Status ValidateAddress(std::string_view address);
+// As ValidateAddress, for the address at which others reach a node.
+Status ValidateNodeAddress(std::string_view address);
 
 void ReadClusterId(const ConfigTable& table, ClusterId& cluster_id);
 void ReadAddress(const ConfigTable& table, std::string_view key, Address& address);

@@ -85,21 +85,18 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedRequest& r
   VolumeHeader& header = volume.header;
   const std::string source_key = MakeSnapshotKey(volume, request.name, !request.is_deleted);
   const std::string target_key = MakeSnapshotKey(volume, request.name, request.is_deleted);
-  std::optional<NamedSnapshot> source = LoadStored<NamedSnapshot>(volume.store(), source_key);
-  const std::optional<NamedSnapshot> target = LoadStored<NamedSnapshot>(volume.store(), target_key);
-  if (!source || source->info.version != request.version) {
-    if (target && target->info.version == request.version) return {};
-    return MakeError(ErrorCode::kNotFound, "snapshot {:?} at version {} does not exist", request.name, request.version);
-  }
+  std::optional<SnapshotInfo> source = LoadStored<SnapshotInfo>(volume.store(), source_key);
+  const std::optional<SnapshotInfo> target = LoadStored<SnapshotInfo>(volume.store(), target_key);
+  if (!source) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", request.name);
   if (target && !request.is_deleted) {
     return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", request.name);
   }
-  if (target) PurgeSnapshot(volume, target->info);
+  if (target) PurgeSnapshot(volume, *target);
   if (request.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
     PurgeSnapshot(
         volume, std::ranges::min(ListNamedSnapshots(volume, /*lists_deleted=*/true), {}, &SnapshotInfo::deletion_time));
   }
-  source->info.deletion_time = request.is_deleted ? time : WallTime();
+  source->deletion_time = request.is_deleted ? time : WallTime();
   volume.store().Delete(source_key);
   volume.store().Put(target_key, EncodeToString(*source));
   --(request.is_deleted ? header.snapshot_name_count : header.deleted_snapshot_count);

@@ -173,6 +173,16 @@ def test_access(cluster):
         "grants": [], "revoked_serials": [issued["serial"]]}
 
 
+def test_administrative_actions_are_logged_with_their_caller(cluster):
+    config = cluster.run_json("access", "issue", "ops", cluster.root / "ops", "--role=admin")["config"]
+    for command in ("volume create shots", "snapshot create shots monday", "snapshot delete shots monday",
+                    "access grant render --volume shots", "gateway fence gateway-0", "volume delete shots"):
+        run_rowan(*command.split(), config=config)
+    audit = "\n".join(line for lines in cluster.read_logs().values() for line in lines if 'audit: "ops"' in line)
+    for text in ('create volume "shots"', '"monday", deleted true', '"render"', "fenced true", 'delete volume "shots"'):
+        assert text in audit
+
+
 def test_status_warns_of_an_expiring_certificate_until_it_is_renewed(cluster):
     for validity, is_expiring in (("10d", True), ("90d", False)):
         issued = cluster.run_json("access", "issue", "ops", cluster.root / "ops", "--role=admin", "--validity", validity)

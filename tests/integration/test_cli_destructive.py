@@ -79,6 +79,8 @@ def test_removal_keeps_the_last_copies_and_the_quorum(create_cluster):
         cluster.run("node", "remove", "store-0")
     with pytest.raises(CommandError, match="only 2 of the 4 meta servers"):
         cluster.run("node", "remove", "meta-0")
+    with pytest.raises(CommandError, match="only running gateway"):
+        cluster.run("node", "remove", "gateway-0")
     cluster.start_node("store-1")
     wait_until(lambda: cluster.run("node", "remove", "store-0", check=False).returncode == 0, "store-0 is removed")
 

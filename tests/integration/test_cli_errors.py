@@ -16,7 +16,7 @@ def assert_one_line_error(result, *expected_parts):
 @pytest.mark.parametrize("arguments, expected_part", [
     ([], "expected a command"),
     (["volume"], "create, list"),
-    (["volumes"], "volumes"),
+    (["volumes", "list"], '"volumes" is not a command'),
     (["volume", "create"], "NAME"),
     (["volume", "create", "a", "b"], "b"),
     (["volume", "create", "a", "--blok", "1G"], "--blok"),
@@ -36,6 +36,8 @@ def assert_one_line_error(result, *expected_parts):
     (["cluster", "up", "new", "--stores", "-1"], '"-1"'),
     (["cluster", "up", "new", "--stores", "2"], "stores"),
     (["cluster", "up", "new", "--set", "store.capacty=1G"], "store.capacty"),
+    (["cluster", "up", "new", "--set", "store.capacity=4"], "give it a unit"),
+    (["status", "--config", "."], "takes an admin.toml"),
 ])
 def test_wrong_command_line(arguments, expected_part, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
@@ -61,6 +63,7 @@ def test_wrong_names(cluster, fuse):
         (["gateway", "fence", "store-0"], "not gateway"),
         (["node", "drain", "absent"], "absent"),
         (["node", "add", "store", "store-0"], "store-0"),
+        (["node", "add", "store", "--address", "0.0.0.0:7200"], "listen_address"),
         (["release", "publish", "channel", "absent"], "absent"),
         (["release", "status", "absent"], "absent"),
         (["mount", "absent", mount_point, *state], "absent"),

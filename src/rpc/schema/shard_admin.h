@@ -103,7 +103,7 @@ struct SetSnapshotDeletedRequest {
   GroupId group;
   VolumeId volume;
   std::string name;
-  Version version;  // So that a delayed attempt cannot affect a later snapshot of that name.
+  RequestId request_id;
   bool is_deleted = false;
 };
 

@@ -65,6 +65,27 @@ TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
   EXPECT_EQ(state->ReadDifference({kGroup, kVolume, {}, snapshot}).code(), ErrorCode::kStale);
 }
 
+TEST_F(ReleaseTest, DeletedSnapshotLastsUntilItIsOldAndUnpinned) {
+  const Version snapshot = CreateSnapshot("a");
+  const SetSnapshotDeletedRequest deletion{kGroup, kVolume, "a", RequestId(1), /*is_deleted=*/true};
+  ASSERT_TRUE(Apply(deletion).ok());
+  const Version namesake = CreateSnapshot("a");
+  ASSERT_TRUE(Apply(deletion).ok());
+  EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).version, namesake);
+
+  time += 23h;
+  ASSERT_TRUE(Apply(PurgeDeletedSnapshots{kVolume, 24h}).ok());
+  EXPECT_EQ(Ask(ListSnapshotsQuery{.lists_deleted = true})->at(0).version, snapshot);
+  const SessionId reader = OpenWriter("reader");
+  ASSERT_TRUE(Mutate(CreatePin{snapshot}, reader).ok());
+  time += 1h;
+  ASSERT_TRUE(Apply(PurgeDeletedSnapshots{kVolume, 24h}).ok());
+  EXPECT_TRUE(Ask(ListSnapshotsQuery{.lists_deleted = true})->empty());
+  EXPECT_TRUE(GetView(snapshot).Ask(GetUsageQuery()).ok());
+  ASSERT_TRUE(Mutate(CloseSession{}, reader).ok());
+  EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery()).code(), ErrorCode::kStale);
+}
+
 // The store reads for a difference of 100 files, across a deleted snapshot.
 size_t CountDifferenceReads(size_t file_count) {
   TestShard shard;
