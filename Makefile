@@ -36,10 +36,10 @@ test: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
 	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)
 
-# Separate from `test`, because Blender is a download of several hundred MB.
+# Separate from `test`, because Blender is a download of several hundred MB, and the clone is a second build.
 test-applications: all
 	@tools/install_packages.sh tools/packages-test.txt tools/packages-applications.txt
-	$(PYTHON) -m pytest tests/applications/check_applications.py
+	$(PYTHON) -m pytest tests/applications/check_*.py
 
 lint: configure
 	@tools/install_packages.sh tools/packages-lint.txt

@@ -117,9 +117,9 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   const bool is_permanent = arguments.is_permanent;
   ROWAN_RETURN_IF_ERROR(ConfirmAction(
       fmt::format("Delete snapshot {}{}?", reference, is_permanent ? " permanently" : ""), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(is_permanent
-                            ? session->CallShard(DeleteSnapshotRequest{request.group, request.volume, request.name, request.request_id})
-                            : session->CallShard(request));
+  ROWAN_RETURN_IF_ERROR(is_permanent ? session->CallShard(DeleteSnapshotRequest{request.group, request.volume,
+                                                                                request.name, request.request_id})
+                                     : session->CallShard(request));
   PrintResult(
       options, {{"volume", volume_name}, {"name", request.name}, {"restorable", !is_permanent}},
       is_permanent

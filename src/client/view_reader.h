@@ -57,7 +57,10 @@ class ViewReader {
   View view() const { return view_; }
   // The highest version seen. Every request carries it, and a reply below it is rejected (I7).
   Version floor() const { return floor_; }
-  void RaiseFloor(Version version) { floor_ = std::max(floor_, version); }
+  // A snapshot has none: it answers at its own version, whatever its session has seen of the live volume.
+  void RaiseFloor(Version version) {
+    if (!view_.snapshot) floor_ = std::max(floor_, version);
+  }
 
  private:
   struct LeasedState;

@@ -16,8 +16,12 @@ Status CheckSnapshotCapacity(LiveVolume& volume) {
   return MakeError(ErrorCode::kNoSpace, "volume has reached the limit of {} snapshots and pins", kMaxSnapshots);
 }
 
+VolumeTable GetSnapshotTable(bool is_deleted) {
+  return is_deleted ? VolumeTable::kDeletedSnapshots : VolumeTable::kSnapshotNames;
+}
+
 std::string MakeSnapshotKey(const LiveVolume& volume, std::string_view name, bool is_deleted) {
-  return volume.MakeNameKey(is_deleted ? VolumeTable::kDeletedSnapshots : VolumeTable::kSnapshotNames, name);
+  return volume.MakeNameKey(GetSnapshotTable(is_deleted), name);
 }
 
 void PurgeSnapshot(LiveVolume& volume, const SnapshotInfo& snapshot) {
@@ -114,10 +118,11 @@ void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age) {
 
 std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
   std::vector<SnapshotInfo> snapshots;
-  ScanPrefix(volume.store(), MakeSnapshotKey(volume, "", lists_deleted), [&](std::string_view, std::string_view value) {
-    snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
-    return true;
-  });
+  ScanPrefix(volume.store(), volume.MakeKey(GetSnapshotTable(lists_deleted)),
+             [&](std::string_view, std::string_view value) {
+               snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
+               return true;
+             });
   std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.version, info.name); });
   return snapshots;
 }

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import ROWAN_BINARY
+from mount_support import requires_root
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 
@@ -37,6 +38,32 @@ def test_packages(tmp_path, fuse):
     assert re.search(rf"librocksdb\S+ => {re.escape(str(tmp_path))}", run_command("ldd", binary))
     output = run_command(sys.executable, SOURCE_DIRECTORY / "tools/demo.py", env={**os.environ, "ROWAN_BINARY": binary})
     assert re.search(r"Wrong answers: +0\n +Errors: +0\n", output)
+
+
+@requires_root
+def test_installed_package_serves_a_mount_from_fstab(tmp_path, cluster, fuse):
+    run_command(SOURCE_DIRECTORY / "tools/build_packages.sh", ROWAN_BINARY, tmp_path)
+    # The overlays and the empty /run keep the installation, and systemd, away from this machine.
+    script = """mount -t tmpfs none /run
+        for name in etc usr var; do
+          mkdir /run/$name-upper /run/$name-work
+          mount -t overlay none /$name -o lowerdir=/$name,upperdir=/run/$name-upper,workdir=/run/$name-work
+        done
+        dpkg --install rowan_*.deb >&2
+        stat --format %U:%a /var/lib/rowan/nodes
+        /usr/bin/rowan volume create shots >&2
+        mkdir shots
+        echo "shots $PWD/shots rowan config=$ROWAN_CONFIG,_netdev 0 0" >> /etc/fstab
+        mount "$PWD/shots" >&2
+        echo pixels > shots/frame
+        umount shots
+        /usr/bin/rowan export shots:frame frame >&2
+        cat frame
+        dpkg --remove rowan >&2
+        test ! -e /usr/bin/rowan"""
+    output = run_command("unshare", "--mount", "sh", "-ec", script, cwd=tmp_path,
+                         env={**os.environ, "ROWAN_CONFIG": cluster.config})
+    assert output.split() == ["rowan:700", "pixels"]
 
 
 @pytest.mark.usefixtures("fuse")
