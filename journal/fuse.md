@@ -125,3 +125,6 @@ blocks, until its caller gets a fatal signal.
 Negotiation and transmission are pure functions of bytes, so they are fuzzed without sockets. Each structured reply is
 one chunk: hole chunks would save copying only on a local socket, and copying tools ask for BLOCK_STATUS anyway. Memory
 is bounded per connection, not per server, so that a client that stops reading cannot stall the others.
+
+Against the protocol's specification, two things were wrong. `NO_HOLE` made a hole, on the argument that redirect-on-write
+reserves nothing; but stored zeros do reserve quota, and the flag is a MUST. And SIGTERM dropped the requests in flight.

@@ -16,8 +16,8 @@ thousands of files in flight, resume after a kill, and never let a partial file 
 | Only the mode or owner differs | Copy again | `chmod` in place: the same escape through a hard link |
 | Local system calls | Worker threads, up to 64 calls per hop | Inline: one slow NFS call stalls all. One hop per call: 160 to 440 us each (runtime.md) |
 
-`CloseFile` and `SetAttributes` are not sent together, because concurrent mutations apply in any order: a kill between
-them could leave a file that every rerun skips and that blocks releases forever.
+`CloseFile` and `SetAttributes` cannot be sent concurrently, because such mutations apply in any order: a kill between
+them could leave a file that every rerun skips and that blocks releases forever. So they became one mutation.
 
 ## Measured
 
@@ -31,9 +31,30 @@ had 32 cores and a load average of 145 from other work, so the rates are lower b
 | Export to tmpfs, 2 runs | 7,232; 7,760 | 68 MiB |
 
 An import cost about 58 us of CPU per file in the client (all threads), 37 us in the gateway and 40 us in each meta
-server. One event loop at 40 us per file bounds an idle machine at about 25,000 files/s; that was not measured. A file is
-4 mutations (create, write, close, set attributes), so the next step is a write that also closes the file and sets its
-times, which would halve them.
+server. One event loop at 40 us per file bounds an idle machine at about 25,000 files/s; that was not measured. A file was
+4 mutations (create, write, close, set attributes).
+
+## Fewer mutations, and no leases
+
+`tools/benchmark_transfer.py` on 18 quiet cores, with 50,000 files of 1,000 bytes, in seconds. One run each, not
+alternated, and the second build also had other changes to the servers, so the gains of the three steps are not separated.
+
+| Build | Import | Unchanged | Export | All replaced |
+|---|---|---|---|---|
+| Before | 3.87 | 1.13 | 2.19 | 51.2 |
+| After | 2.13 | 0.60 | 2.13 | 6.9 |
+
+- A file of up to 64 KiB is a create and one write that also sets its times. Any other saves the `CloseFile`.
+- Replacing files was 13 times slower than creating them. Its lookups took leases, which its own renames then had to
+  revoke, and transfers now take none.
+- A temporary name is removed only if creating it fails.
+
+## An export after a power loss
+
+The destination was flushed once, at the end. A file's size and time could reach the disk before its content, and a rerun
+would skip it. Reasoned and rejected: `fsync` per file, which costs a journal commit each, and a marker with the boot id,
+which needs a place in the user's tree. Files now wait for a shared `syncfs` before they get their time. The export above
+includes that, and is no slower. Other programs' dirty data on that file system would slow it.
 
 ## fsck under concurrent change
 

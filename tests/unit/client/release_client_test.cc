@@ -143,8 +143,17 @@ TEST_F(ReleaseClientTest, ReportsItsUseAndStartsNoUseOfARetiringRelease) {
   EXPECT_EQ(last_report_.known_version, state_.version);
   EXPECT_THAT(last_report_.used_releases, testing::ElementsAre(ReleaseNumber(2)));
   EXPECT_THAT(*simulator_.Run(client_->ListReleases()), testing::ElementsAre(ReleaseNumber(2), ReleaseNumber(3)));
-  EXPECT_TRUE(simulator_.Run(client_->Close()).ok());
-  EXPECT_TRUE(last_report_.is_closing);
+  EXPECT_TRUE(simulator_.Run(client_->GetRelease(ReleaseNumber(2), /*is_in_use=*/true)).ok());
+}
+
+TEST_F(ReleaseClientTest, ClosingEndsTheSessionUnlessAReleaseIsStillUsed) {
+  SetCurrent(1);
+  for (const std::vector<ReleaseNumber>& used_releases : {std::vector{ReleaseNumber(1)}, {}}) {
+    ASSERT_TRUE(RestartClient().ok());
+    client_->SetUsedReleaseLister([used_releases](const auto&) { return used_releases; });
+    EXPECT_TRUE(simulator_.Run(client_->Close()).ok());
+    EXPECT_EQ(last_report_.is_closing, used_releases.empty());
+  }
 }
 
 }  // namespace
