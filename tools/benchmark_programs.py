@@ -107,10 +107,9 @@ class Programs:
 
     def time_dbench(self, local: Path, remote: Path) -> float:
         """Seconds per 1,000 operations of 4 clients."""
-        duration = max(2, self.file_count // 200)
-        # dbench takes the id 0 of the machine's first semaphore for an error, and still runs.
-        output = run_command("dbench", "-c", DBENCH_LOAD_PATH, "-D", ".", "-t", duration, "--warmup=0",
-                             "--skip-cleanup", 4, directory=local)
+        duration = max(3, self.file_count // 200)
+        output = run_command("dbench", "-c", DBENCH_LOAD_PATH, "-D", ".", "-t", duration, "--skip-cleanup", 4,
+                             directory=local)
         counts = re.findall(r"^ \w+ +(\d+) +[\d.]+ +[\d.]+$", output, re.MULTILINE)
         return 1000 * duration / sum(map(int, counts))
 
@@ -150,7 +149,7 @@ def main() -> None:
                     (local / directory_name).mkdir()
                     seconds = WORKLOADS[name](programs, local / directory_name, remote / directory_name)
                     print(f"{system} {directory_name}: {seconds:.3f} s", file=sys.stderr)
-                    samples[name, programs.file_count, system].append(f"{seconds:.2f}")
+                    samples[name, programs.file_count, system].append(f"{seconds:.3g}")
     print_row(["Program", "Files", *arguments.systems])
     print("|---" * (2 + len(arguments.systems)) + "|")
     for name in arguments.only:

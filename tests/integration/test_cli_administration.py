@@ -185,7 +185,8 @@ def test_administrative_actions_are_logged_with_their_caller(cluster):
 
 def test_status_warns_of_an_expiring_certificate_until_it_is_renewed(cluster):
     for validity, is_expiring in (("10d", True), ("90d", False)):
-        issued = cluster.run_json("access", "issue", "ops", cluster.root / "ops", "--role=admin", "--validity", validity)
+        issued = cluster.run_json("access", "issue", "ops", cluster.root / "ops", "--role=admin",
+                                  "--validity", validity)
         assert ("expires at" in run_rowan("status", config=issued["config"]).stderr) == is_expiring
 
 

@@ -73,7 +73,7 @@ def test_removal_keeps_the_last_copies_and_the_quorum(create_cluster):
     cluster = create_cluster("--meta", 5, "--sites", 0, "--gateways", 1)
     names = ["store-0", "store-1", "meta-3", "meta-4"]
     cluster.kill_nodes(*names)
-    wait_until(lambda: sum(node["state"] == "down" for node in cluster.try_json("status").get("nodes", [])) == len(names),
+    wait_until(lambda: [node["state"] for node in cluster.try_json("status").get("nodes", [])].count("down") == 4,
                "the nodes are down")
     with pytest.raises(CommandError, match="store-1, which is down too"):
         cluster.run("node", "remove", "store-0")
