@@ -70,6 +70,17 @@ depth 1 went from 114 to 129/s, and the median of 4 KiB from 2.70 to 2.57 ms.
 **The witness record** was replaced 20 times a second on each busy gateway: five flushes and a discard each, which the
 trace showed in the middle of commits. It is now overwritten in place, in two files. Its gain was not measured by itself.
 
+All of these together with the event loop on epoll (`runtime.md`), against the build before, in turns:
+
+| | Before | After |
+|---|---|---|
+| Wave of 6 s, tasks/s | 51.4, 55.1, 50.7 | 73.9, 86.5, 82.7 |
+| CPU per task, ms | 157, 147, 150 | 121, 99, 109 |
+| Wave of 25 s, tasks/s and CPU per task | 59.9, 129 ms | 90.8, 97 ms |
+
+The disk is about 90% busy at 1,050 to 1,350 MiB/s. Once it recycles, that is still a quarter below the overwriting
+roofline, probably because a write averages 450 KiB and a task causes 20 to 26 flushes.
+
 ## One shard
 
 75k commits/s was the disk's limit, not the shard's: each 4 KiB write is 12.2 KiB on the one disk, which was 85% busy at
@@ -82,6 +93,8 @@ record cache's index and on a chunk's extents, so a shard should reach about 300
 | Experiment | Result |
 |---|---|
 | More and smaller objects for small writes: 4 of 256 KiB, 8 of 128 KiB, 16 of 64 KiB in flight, against 2 of 1 MiB | 24.3k, 22.8k, 24.1k against 24.7k/s at 8 x 32, at up to 50% more CPU. The limit of 2 was not the cause of the loss against `baseline` |
+| Turns of 32 KiB in `rowan nbd` instead of 1 MiB, so that a deep queue does not move through the stages as one batch | 29.6k, 29.0k, 29.4k against 27.7k, 27.7k, 30.2k/s, with turns of 128 KiB in the gateway. With 4 objects of 256 KiB in flight too, 33k; that was left out, since it should make more objects under a farm's load, which was not measured |
+| `MADV_POPULATE_WRITE` for cached writes, whose page faults are 31% of a gateway in a stream | 262, 334 against 416, 320 writes/s of 1 MiB |
 | Huge pages for the whole heap, against the cache's page faults | The gateway's CPU per MiB rose from 3.7 to 8.5 ms. The guest returns free huge blocks to the host, which faults them in again page by page |
 
 ## Reasoned about, not built

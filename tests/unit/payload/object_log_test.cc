@@ -283,6 +283,26 @@ TEST_P(ObjectLogTest, RecyclesSegmentsUnderLoad) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_P(ObjectLogTest, RecyclesSegmentsThatOnlySmallObjectsPin) {
+  // No amount of garbage starts an ordinary compaction.
+  options_.max_garbage_ratio = 1e6;
+  ASSERT_EQ(Start(), Status());
+  for (int count = 0; count < 400; ++count) {
+    PutObjects(1, 10);
+    const ObjectId large_object = MakeObjectId(++last_sequence_);
+    ASSERT_EQ(simulator_.Run(log_->Put(large_object, MakeObjectData(large_object, 100000))), Status());
+    ASSERT_EQ(log_->Delete(large_object), Status());
+    simulator_.RunFor(100ms);
+    if (count % 40 != 39) continue;
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+  }
+  EXPECT_GT(GetMetric("spare_segments_total"), 20);
+  EXPECT_LT(GetMetric("relocated_bytes_total"), 400 * 100000 / 50);
+  host_.CutPower();
+  ASSERT_EQ(Start(), Status());
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 TEST_P(ObjectLogTest, FullLogDeletesAndReachesASteadyState) {
   constexpr uint64_t kCapacity = 16 * kMiB;
   GetParam() % 2 == 0 ? host_.SetDiskCapacity(kCapacity) : void(options_.capacity_bytes = kCapacity);

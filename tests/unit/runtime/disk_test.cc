@@ -1,5 +1,8 @@
 #include <fcntl.h>
 
+#include <atomic>
+#include <thread>
+
 #include "base/checksum.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/log_appender.h"
@@ -153,6 +156,22 @@ TEST_F(DiskTest, RefusesLockedDataDirectory) {
   const Status status = PosixRuntime::Create({.data_directory = directory_}).status();
   EXPECT_EQ(status.code, ErrorCode::kBusy);
   EXPECT_THAT(status.message, HasSubstr(directory_));
+}
+
+TEST_F(DiskTest, WaitsForTheWritesOfAPreviousProcess) {
+  runtime_.reset();
+  // The lock that a killed process's ring retains.
+  FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
+  const struct flock lock{.l_type = F_RDLCK};
+  ASSERT_EQ(fcntl(directory.get(), F_OFD_SETLK, &lock), 0);
+  std::atomic<bool> has_completed = false;
+  const std::jthread predecessor([&] {
+    std::this_thread::sleep_for(100ms);
+    has_completed = true;
+    directory = FileDescriptor();
+  });
+  RestartRuntime();
+  EXPECT_TRUE(has_completed);
 }
 
 using RecordFileTest = PosixFixture;
