@@ -142,6 +142,7 @@ def test_correct_history_is_accepted(workload):
     ("counters", "final", {"value": 1}, "durability"),
     ("directories", "read", {"value": 0}, "freshness"),
     ("directories", "read", {"value": 2}, "atomicity"),
+    ("appends", "final", {"action": "read", "arguments": 0}, "coverage"),
     ("appends", "read", {"value": [1]}, "freshness"),
     ("appends", "read", {"value": [1, 8]}, "durability"),
     ("appends", "write 1", {"value": 7}, "durability"),

@@ -85,7 +85,9 @@ class AppendWorkload(Workload):
     def check(self, calls: list[Call]) -> list[Violation]:
         """A version is a number of records."""
         reads, writes = split_calls(calls)
-        log: list[int] = next((read.value for read in reads if read.action == "read-all"), [])
+        log: list[int] | None = next((read.value for read in reads if read.action == "read-all"), None)
+        if log is None:
+            return [Violation("coverage", f"{calls[0].key} has no final read, which the other checks need", [])]
         indexes = {value: index for index, value in enumerate(log)}
         violations = check_writes(writes, log)
         observations = [Observation(write, 0 if write.error else indexes[write.value] + 1, indexes[write.value])
