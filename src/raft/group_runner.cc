@@ -57,8 +57,10 @@ void GroupRunner::ScheduleStep() {
 
 Task<> GroupRunner::RunSteps() {
   while (true) {
+    // A step that has asked for another one, to continue a long apply, lets the loop handle its events first.
+    if (is_step_scheduled_) co_await host_.runtime.Yield();
     while (!is_step_scheduled_) co_await step_scheduled_.Wait();
-    co_await host_.runtime.Yield();
+    co_await host_.runtime.WaitForEndOfTurn();
     is_step_scheduled_ = false;
     if (is_running()) RunStep();
   }

@@ -195,7 +195,7 @@ Task<Status> ClientChannel::UseConnection(std::unique_ptr<Connection> connection
 Task<Status> ClientChannel::WriteFrames(FrameStream& stream) {
   while (true) {
     while (queue_.empty() && !should_send_ping_) co_await frame_queued_.Wait();
-    co_await runtime_.Yield();
+    co_await runtime_.WaitForEndOfTurn();
     if (std::exchange(should_send_ping_, false)) stream.QueueFrame({.type = FrameType::kPing});
     for (const QueuedFrame& frame : queue_) {
       if (frame.call != nullptr) frame.call->queue_index_.reset();

@@ -74,7 +74,7 @@ Task<Status> ServerSession::ReadFrames() {
 Task<Status> ServerSession::WriteFrames() {
   while (true) {
     while (stream_->GetQueuedBytes() == 0) co_await frame_queued_.Wait();
-    co_await context_.runtime.Yield();
+    co_await context_.runtime.WaitForEndOfTurn();
     backlog_taken_.NotifyAll();
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Flush());
     if (!backlog_taken_.empty()) silence_ = {};

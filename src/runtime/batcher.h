@@ -79,7 +79,7 @@ class Batcher {
   }
 
   Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
-    co_await runtime_.Yield();
+    co_await runtime_.WaitForEndOfTurn();
     const Semaphore::Permit slot = co_await slots_.Acquire();
     // A full batch does not wait, so that the interval cannot limit the throughput.
     while (open_batch_ == batch && runtime_.Now() < last_start_time_ + options_.min_interval) {

@@ -60,6 +60,7 @@ class LinuxRuntime final : public PosixRuntime {
   }
   void CancelTimer(TimerId id) override { loop_->CancelTimer(id); }
   Task<> Yield() override { return loop_->Yield(); }
+  Task<> WaitForEndOfTurn() override { return loop_->WaitForEndOfTurn(); }
 
   void Run(Task<> task) override { loop_->Run(std::move(task)); }
   void EnablePolling() override { loop_->EnablePolling(); }

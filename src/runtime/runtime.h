@@ -41,6 +41,9 @@ class Runtime {
   // Resumes after the I/O events that are ready now have been handled, without sleeping: the point at which a batch
   // is closed.
   virtual Task<> Yield() = 0;
+  // Resumes before the loop looks for events again, after those that it has found: the point at which output is sent.
+  // Unlike Yield, it lets no new event in, so a task must not repeat it without waiting for something else.
+  virtual Task<> WaitForEndOfTurn() { return Yield(); }
   Task<> Sleep(Duration duration);
   // Now() + `timeout`, without overflow, so that Duration::max() means never.
   TimePoint GetDeadline(Duration timeout);

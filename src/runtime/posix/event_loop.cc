@@ -63,7 +63,7 @@ class EpollEventLoop final : public EventLoop {
     TaskGroup group;
     bool is_complete = false;
     group.Spawn(RunAndSetFlag(std::move(task), is_complete));
-    FinishEvent();
+    FinishTurn();
     while (!is_complete) RunTurn();
   }
 
@@ -78,6 +78,8 @@ class EpollEventLoop final : public EventLoop {
     Waiter waiter;
     co_await Enqueue{{}, waiter, yielded_};
   }
+
+  Task<> WaitForEndOfTurn() override { co_await turn_ended_.Wait(); }
 
   std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override {
     return std::make_unique<Watcher>(*this, descriptor);
@@ -196,7 +198,15 @@ class EpollEventLoop final : public EventLoop {
     RunPosted();
     FireTimers();
     while (!yielded.empty()) yielded.front().Schedule();
+    FinishTurn();
+  }
+
+  void FinishTurn() {
     FinishEvent();
+    while (!turn_ended_.empty()) {
+      turn_ended_.NotifyAll();
+      FinishEvent();
+    }
   }
 
   void FinishEvent() {
@@ -270,6 +280,7 @@ class EpollEventLoop final : public EventLoop {
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();
   internal::IntrusiveList<Waiter> yielded_;
+  WaitQueue turn_ended_;
 
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

@@ -22,6 +22,7 @@ class EventLoop {
   virtual Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
   virtual void CancelTimer(Runtime::TimerId id) = 0;
   virtual Task<> Yield() = 0;
+  virtual Task<> WaitForEndOfTurn() = 0;
   // Waits are level-triggered: they also complete if the descriptor was ready before the call.
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   virtual Task<int> WaitForTerminationSignal() = 0;

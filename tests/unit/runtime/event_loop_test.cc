@@ -93,6 +93,32 @@ TEST_F(EventLoopTest, TimersFireInDeadlineOrderUnlessCancelled) {
 
 TEST_F(EventLoopTest, YieldResumesAfterReadyEvents) { EXPECT_TRUE(RunTask(CheckReadableAfterYield())); }
 
+TEST_F(EventLoopTest, EndOfTurnLetsNoNewEventIn) {
+  TaskGroup group;
+  group.Spawn(RecordReadable());
+  RunTask(runtime_->Yield());
+  MakeReadable();
+  RunTask(runtime_->WaitForEndOfTurn());
+  EXPECT_FALSE(is_readable_);
+  RunTask(runtime_->Yield());
+  EXPECT_TRUE(is_readable_);
+}
+
+TEST_F(EventLoopTest, WatcherDestroyedByAnEarlierEventOfTheTurnIsSkipped) {
+  std::array<std::unique_ptr<DescriptorWatcher>, 2> watchers = {std::move(watcher_), runtime_->Watch(remote_.get())};
+  int wake_count = 0;
+  const auto wait_and_destroy_other = [](auto& own, auto& other, int& count) -> Task<> {
+    co_await own->WaitUntilWritable();
+    other.reset();
+    ++count;
+  };
+  TaskGroup group;
+  group.Spawn(wait_and_destroy_other(watchers[0], watchers[1], wake_count));
+  group.Spawn(wait_and_destroy_other(watchers[1], watchers[0], wake_count));
+  RunTask(runtime_->Yield());
+  EXPECT_EQ(wake_count, 1);
+}
+
 TEST_F(EventLoopTest, YieldLoopDoesNotStarveTimers) {
   bool has_fired = false;
   const Timer timer(*runtime_, runtime_->Now() + 1ms, [&] { has_fired = true; });
