@@ -62,6 +62,26 @@ TEST(BlockCacheTest, AStreamTakesOnlyAQuarterOfTheCapacity) {
   EXPECT_TRUE(access_run(99));
 }
 
+TEST(BlockCacheTest, AFullCacheAdmitsOnlyARepeatedMiss) {
+  BlockCache cache(8 * kMiB);
+  EXPECT_TRUE(cache.Admit({MakeObjectId(5000), 0, kChecksumBlockBytes}));
+  for (uint64_t sequence = 0; sequence < 3000; ++sequence) AccessBlock(cache, sequence);
+  for (uint32_t offset = 0; offset < 100 * kChecksumBlockBytes; offset += kChecksumBlockBytes) {
+    EXPECT_FALSE(cache.Admit({MakeObjectId(5001), offset, kChecksumBlockBytes}));
+    EXPECT_TRUE(cache.Admit({MakeObjectId(5001), offset, kChecksumBlockBytes}));
+  }
+}
+
+TEST(BlockCacheTest, FindsOnlyAnOverlappingRun) {
+  BlockCache cache(kMiB);
+  const ObjectId object = MakeObjectId(1);
+  const auto run = cache.FindOrReserve({object, kChecksumBlockBytes, 1}).first;
+  EXPECT_EQ(cache.Find({object, 0, kChecksumBlockBytes}), nullptr);
+  EXPECT_EQ(cache.Find({object, 1, kChecksumBlockBytes}), run.get());
+  EXPECT_EQ(cache.Find({object, 2 * kChecksumBlockBytes - 1, 1}), run.get());
+  EXPECT_EQ(cache.Find({object, 2 * kChecksumBlockBytes, 1}), nullptr);
+}
+
 TEST(BlockCacheTest, DoesNotKeepAFailure) {
   BlockCache cache(kMiB);
   cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).first, MakeError(ErrorCode::kUnavailable));
