@@ -36,3 +36,21 @@ altogether, and was not built.
 Before a checkpoint, the record cache was flushed in one step: five seconds of dirty chunks and object records. It is now
 flushed 512 records at a time. This was not measured by itself, and the copy in `WriteBehindStore::Checkpoint` still
 blocks the loop.
+
+## Shorter turns, and a lower limit
+
+A request needs several turns of a gateway's loop, so a connection now starts at most 32 requests per turn. At twice the
+peak, one run each on an idle 32-core machine:
+
+| | Reads/s | Light client's read p50 / p99, ms |
+|---|---|---|
+| No limit per turn (two runs, with and without polling) | 432k, 383k | 18 / 78, 20 / 71 |
+| 32 per turn | 415k | 17 / 37 |
+| 12 per turn | 416k | 16 / 38 |
+| On a slower machine: 32 per turn | 354k | 24 / 76 |
+| The same with `gateway.max_requests = 256` | 297k | 6 / 21 |
+
+The median is the admitted requests divided by the throughput, so only the lower limit moves it, for a sixth of the
+throughput. It is not the default, because a gateway on a network with milliseconds per hop needs 700 requests in
+progress. A limit that follows the measured latency would serve both, and was not built. With the defaults, three later
+runs gave a p99 of 41, 33 and 33 ms, against 44, 61 and 73 before and 1.6 when idle: 5 times idle is still far away.

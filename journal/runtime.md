@@ -7,7 +7,8 @@ sum of both ends.
 
 ## Event loop
 
-One Asio `io_context` per node reports readiness. Rowan makes the system calls itself, so cancelling a task never leaves
+The loop now uses epoll directly ([read-path.md](read-path.md)); this section is about its first version.
+One Asio `io_context` per node reported readiness. Rowan makes the system calls itself, so cancelling a task never leaves
 Asio with a pointer into a destroyed coroutine frame.
 
 | Operation | Time |

@@ -26,8 +26,28 @@ Loading the library takes 0.6 ms. The cipher is now 8 to 12% of a gateway's CPU 
 
 ## Limits, and a wrong guess
 
-- Version 1.3 has vector GCM only for AVX-512. On an AVX2 processor the provider is not loaded. The first end-to-end
+- Version 1.3 has vector GCM only for AVX-512. On an AVX2 processor the provider was not loaded. The first end-to-end
   comparison ran on such a machine, so its "on" and "off" runs were the same code (140k and 138k reads/s). The
   end-to-end gain of this change by itself has not been measured.
 - The cipher was expected to be the largest cost of a large write. Congestion control and page faults were larger
   (`message-costs.md`, `page-faults.md`).
+
+## Processors without AVX-512
+
+The provider is now also loaded with AVX2. The library's code for it does 3.7 GB/s against OpenSSL's 3.1 (one run). The
+1 MiB NBD read did not show it.
+
+## A record layer of our own (built, and reverted)
+
+Commit a136704 took the traffic secrets from OpenSSL's handshake and framed the records itself, encrypting from the
+caller's buffers and decrypting into them. That saves two copies per direction. Three alternating runs of the peak load:
+
+| | OpenSSL's record layer | Ours |
+|---|---|---|
+| Reads/s | 263k, 258k, 237k | 283k, 263k, 257k |
+| Gateway CPU per operation, µs | 14.3, 14.3, 15.2 | 12.6, 13.8, 13.7 |
+| Server CPU per operation, µs | 30.0, 30.8, 32.0 | 27.5, 28.8, 29.0 |
+| NBD 1 MiB reads/s (two noisy runs) | 992, 1,079 | 1,541, 1,223 |
+
+Commit 658ada9 reverts it, at a cost of about 8% of the servers' CPU and more on streams. The key schedule, nonces and key
+updates are security protocol code, which belongs in a maintained library.
