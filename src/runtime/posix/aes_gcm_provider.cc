@@ -164,9 +164,7 @@ bool LoadProvider() {
   if (manager == nullptr) return false;
   IMB_ARCH architecture = IMB_ARCH_NONE;
   init_mb_mgr_auto(manager, &architecture);
-  if (architecture != IMB_ARCH_AVX512 || (manager->features & IMB_FEATURE_VAES) == 0 || imb_get_errno(manager) != 0) {
-    return false;
-  }
+  if (architecture < IMB_ARCH_AVX2 || imb_get_errno(manager) != 0) return false;
   static const OSSL_PROVIDER* const provider = OSSL_PROVIDER_add_builtin(nullptr, "rowan", InitializeProvider) == 1
                                                    ? OSSL_PROVIDER_try_load(nullptr, "rowan", /*retain_fallbacks=*/1)
                                                    : nullptr;

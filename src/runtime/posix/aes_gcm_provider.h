@@ -1,4 +1,4 @@
-// An OpenSSL provider that forwards AES-128-GCM to Intel's multi-buffer library, whose vector AES instructions are four
+// An OpenSSL provider that forwards AES-128-GCM to Intel's multi-buffer library, which is 1.2 (AVX2) to 4 (AVX-512)
 // times as fast as OpenSSL 3.0's own code (journal/tls-cipher.md). The TLS protocol stays entirely in OpenSSL.
 #pragma once
 
