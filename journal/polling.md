@@ -16,11 +16,12 @@ and raised the CPU of a render task by half.
 | Only while the work between two waits averages under 60 µs | A loop that works on batches already shares its wake-ups |
 | Only with 8 or more usable cores | On a small machine the network stack and other nodes need them |
 
-Only the fourth rule was measured by itself. The setting `polling = false` turns a server's polling off.
+No rule was measured by itself. The setting `polling = false` turns a server's polling off.
 
 ## Measurements
 
-An idle 32-core machine, one run each. The two halves of the table ran on different machines of that type.
+An idle 32-core machine, one run each. The two halves of the table ran on different machines of that type, and
+the second half also has a stricter first rule and OpenSSL's record layer, so compare only within a half.
 
 | | No polling | Without the fourth rule | No polling | All rules |
 |---|---|---|---|---|
@@ -32,5 +33,6 @@ An idle 32-core machine, one run each. The two halves of the table ran on differ
 | Machine CPU per task, ms | 109 | 151 | 138 | 152 |
 
 Without the fourth rule, every loop under load polls away its idle time. That buys a lower median and perhaps a tenth more
-tasks for 39% more CPU per task. With it, the doubling at depth 1 stays, and a task costs 10% more. Writes gain nothing:
+tasks for 39% more CPU per task. With all rules a task costs 10% more, and single reads are 2.4 times as fast as
+before polling and the other changes of [read-path.md](read-path.md). Writes gain nothing:
 their waits for the disk are longer than the limit.

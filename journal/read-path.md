@@ -69,8 +69,8 @@ same hour to writes and placement.
   batches follow each other as fast as it can send them. Reasoned, not built: a gateway could ask a follower for its term
   while it asks the leader, which removes two hops but doubles its messages; or a round could go to one follower only,
   which exposes reads to that follower's stalls.
-- Pauses of 100 to 270 ms still occurred in 2 of 13 short open-loop runs, with every server idle in the one that was traced
-  before these changes. Their cause is unknown.
+- The read p99 was above 100 ms in 2 of 15 short open-loop runs, and each of the last three had a stall of 55 to 129 ms. The
+  cause is unknown. In the last timeline no loop was busy with one job for more than 28 ms (a follower flushing its cache).
 - Deep NBD reads are bound by the one thread of `rowan nbd`. Per MiB it spends 32% in the cipher, 15% in OpenSSL's copies
   and 42% in the kernel; per 4 KiB, 46% in the kernel, a quarter of that waking its clients. Only more threads and
   gateways per export would change that. They were not built.
