@@ -126,7 +126,8 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   if (!request.claim.accepts_grants || !pool_.options().uses_leases) return;
   Mutation& mutation = request.mutation;
   mutation.requests_leases =
-      requests_writer_leases_ && HoldsAnyOf<CreateInode, CreateLink, RemoveEntry, RenameEntry>(mutation.operation);
+      requests_writer_leases_ &&
+      HoldsAnyOf<CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, SetXattr>(mutation.operation);
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, LookupQuery lookup) {
     lookup.is_for_traversal = true;

@@ -43,8 +43,8 @@ class ViewReader {
   // Walks `path` from the root without following symlinks.
   Task<Result<Attributes>> ResolvePath(std::string path);
 
-  // Makes changes of directory entries bring new leases on those directories. It pays for a host that reads a directory
-  // before each change in it, as a mount does.
+  // Makes changes of directory entries and attributes bring new leases on what they change. It pays for a host that
+  // reads the attributes before each change, as a mount does.
   void EnableWriterLeases() { requests_writer_leases_ = true; }
   // Adds to `request` the leases that it would have to revoke from this host, and stops using them.
   void PrepareMutation(MutateRequest& request);

@@ -41,7 +41,9 @@ class ChangedKeyList {
                      AddEntry(rename.source_directory, rename.source_name);
                      AddEntry(rename.target_directory, rename.target_name);
                    },
-                   [&](const SetAttributes& set) { AddInode(set.inode); },
+                   [&](const SetAttributes& set) {
+                     set.mode || set.user_id || set.group_id ? AddInode(set.inode) : AddContent(set.inode);
+                   },
                    [&](const SetXattr& set) { AddInode(set.inode); },
                    [&](const WriteData& write) { AddContent(write.inode); },
                    [&](const AllocateRange& allocation) { AddContent(allocation.inode); },
@@ -133,6 +135,8 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
                    add_inode(rename.source_directory);
                    if (rename.target_directory != rename.source_directory) add_inode(rename.target_directory);
                  },
+                 [&](const SetAttributes& set) { add_inode(set.inode); },
+                 [&](const SetXattr& set) { add_inode(set.inode); },
                  [](const auto&) {},
              },
              operation);
