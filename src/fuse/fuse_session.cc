@@ -158,13 +158,13 @@ Status FuseSession::Mount() {
   if (fuse_session_custom_io(session, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
     return MakeSystemError(errno, "cannot configure /dev/fuse");
   }
-  is_mounted_ = true;
+  reply_writer_.emplace(descriptor);
   return {};
 }
 
 void FuseSession::Unmount() {
   handlers_.Cancel();
-  is_mounted_ = false;
+  reply_writer_.reset();
   if (session_) fuse_session_unmount(session_.get());
 }
 
@@ -216,6 +216,10 @@ ssize_t FuseSession::WriteReply(int descriptor, iovec* parts, int part_count, vo
   if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) return writev(descriptor, parts, part_count);
   FuseSession& self = *static_cast<FuseSession*>(session);
   if (const auto patch = std::exchange(self.patch_next_reply_, nullptr)) patch(parts[part_count - 1]);
+  if (self.reply_writer_ && !self.reply_deadline_.is_armed()) {
+    return self.reply_writer_->Write({parts, static_cast<size_t>(part_count)}, self.handlers_.size(),
+                                     self.runtime_.Now());
+  }
   const ssize_t size = writev(descriptor, parts, part_count);
   self.reply_deadline_.Disarm();
   return size;
@@ -288,7 +292,7 @@ Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte
 }
 
 void FuseSession::InvalidateAttributes(fuse_ino_t node) {
-  if (is_mounted_) fuse_lowlevel_notify_inval_inode(session_.get(), node, /*off=*/-1, 0);
+  if (reply_writer_) fuse_lowlevel_notify_inval_inode(session_.get(), node, /*off=*/-1, 0);
 }
 
 Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {

@@ -7,10 +7,12 @@
 #include <fuse_lowlevel.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "fuse/interrupt_policy.h"
 #include "fuse/reply_deadline.h"
+#include "fuse/reply_writer.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
@@ -80,7 +82,7 @@ class FuseSession {
   FileSystem* file_system_ = nullptr;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
-  bool is_mounted_ = false;
+  std::optional<ReplyWriter> reply_writer_;  // Set while mounted.
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
   ReplyDeadline reply_deadline_;

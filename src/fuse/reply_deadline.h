@@ -24,6 +24,7 @@ class ReplyDeadline {
   // Until Disarm, `timeout` is zero whenever this thread runs after `deadline`, which is on CLOCK_BOOTTIME.
   void Arm(uint32_t& timeout, TimePoint deadline);
   void Disarm();
+  bool is_armed() const { return is_armed_; }
 
  private:
   std::optional<timer_t> timer_;
