@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 #include "client/view_reader.h"
 
@@ -11,7 +13,8 @@ namespace {
 // One fetch costs the servers about as much as these misses did.
 constexpr size_t kMissesPerFetch = 4;
 constexpr uint32_t kPageEntryCount = 512;
-constexpr size_t kSiblingsPerFetch = 128;
+// It doubles with each fetch, because a program that keeps missing is going through the whole directory.
+constexpr size_t kMinSiblingsPerFetch = 128;
 constexpr size_t kMaxNameFetchCount = 8;
 constexpr size_t kMaxListingBytes = 12 * kMiB;
 constexpr size_t kListingOverheadBytes = 1024;
@@ -149,12 +152,14 @@ void DirectoryPrefetcher::RecordMiss(const Attributes& directory, const LookupQu
 
 Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings) {
   if (!includes_siblings || listing->unfetched_names.empty()) co_await FetchPage(listing);
+  const size_t sibling_count = std::clamp<size_t>(listing->fetched_name_count, kMinSiblingsPerFetch, kPageEntryCount);
   TaskGroup siblings;
-  for (auto& names = listing->unfetched_names;
-       includes_siblings && siblings.size() < kSiblingsPerFetch && !names.empty(); names.pop_front()) {
+  for (auto& names = listing->unfetched_names; includes_siblings && siblings.size() < sibling_count && !names.empty();
+       names.pop_front()) {
     lookup.name = std::move(names.front());
     if (listing->names.contains(lookup.name)) siblings.Spawn(reader_.Prefetch(lookup));
   }
+  listing->fetched_name_count += siblings.size();
   co_await siblings.Join();
   listing->is_fetching_names = false;
 }

@@ -58,6 +58,7 @@ class DirectoryPrefetcher {
     size_t cost = 0;
 
     std::deque<std::string> unfetched_names;
+    size_t fetched_name_count = 0;
     size_t miss_count = 0;
     bool is_fetching_names = false;
 
