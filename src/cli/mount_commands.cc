@@ -42,8 +42,9 @@ struct MountArguments {
     command.AddFlag("--write-back", mount.uses_write_back, "Acknowledge writes at fsync and close, not at write");
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
-    command.AddFlag("--no-kernel-cache", mount.bypasses_kernel_cache,
-                    "Keep the kernel from caching leased directories");
+    command.AddFlag(
+        "--kernel-cache", mount.uses_kernel_cache,
+        "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
     command.AddFlag("--allow-split-io", mount.allows_split_io,
                     "Mount even if the kernel splits unaligned 1 MiB calls, which are then not atomic");
   }

@@ -1,6 +1,8 @@
 // Lets the kernel cache the leased directories of a live volume for a few milliseconds, so that a path walk costs no
 // request per component. Files and absent names are never cached: every call on one reaches the mount.
 //
+// It is an option, because the kernel starts a timeout only when the caller runs, which is assumed to be within 0.4 s.
+//
 // A timeout is given only while the lease's term has a wide margin left, so it ends first even if this process stops.
 // A revocation completes only when the kernel has dropped the directory: its attributes by a notification, and its name
 // by expiry, because a notification for a name waits for the directory's lock, which the revoking change may hold.

@@ -23,7 +23,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
       client_(client),
       uses_write_back_(options.uses_write_back),
       write_back_memory_(kMaxWriteBackBytes),
-      kernel_cache_(session, client.reader(), !options.bypasses_kernel_cache) {
+      kernel_cache_(session, client.reader(), options.uses_kernel_cache) {
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.reader().EnableWriterLeases();
 }

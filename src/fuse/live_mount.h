@@ -23,9 +23,11 @@ struct LiveMountOptions {
   // Acknowledges write(2) before the commit; fsync and close wait for it and report errors. It is off by default
   // because a returned write is then not saved yet. Turn it on for programs that issue many small sequential writes.
   bool uses_write_back = false;
-  // Makes every path component cost two requests. Turn it on where the whole machine may be paused or suspended, and a
-  // directory must not be stale for 30 ms afterwards (journal/kernel-cache.md).
-  bool bypasses_kernel_cache = false;
+  // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 100 times faster at
+  // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
+  // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
+  // programs use deep paths (journal/kernel-cache.md).
+  bool uses_kernel_cache = false;
 };
 
 // Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller

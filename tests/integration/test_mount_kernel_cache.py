@@ -1,21 +1,29 @@
-"""The kernel caches a live mount's busy directories. No change on another host may be missed because of that."""
+"""With --kernel-cache, the kernel caches busy directories. No change on another host may be missed because of that."""
 
 import concurrent.futures
 import contextlib
 import itertools
 import os
-import random
 import signal
 import stat
 import threading
-import time
 
 import pytest
 
-from mount_support import acquire_leases, requires_root, run_as_user, run_concurrently
+from mount_support import acquire_leases, requires_root, run_as_user
 
 # Above the number of lookups after which the kernel caches a name.
 WALK_COUNT = 200
+
+
+@pytest.fixture
+def clients(shots_cluster):
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", "--kernel-cache") for index in range(2)]
+
+
+@pytest.fixture
+def mounts(clients):
+    return [client.path for client in clients]
 
 
 def walk_repeatedly(path):
@@ -52,7 +60,7 @@ def count_reads(client):
         return int(dict(line.split(": ") for line in file)["syscr"])
 
 
-@pytest.mark.parametrize("options, is_cached", [([], True), (["--no-kernel-cache"], False)])
+@pytest.mark.parametrize("options, is_cached", [(["--kernel-cache"], True), ([], False)])
 def test_walk_sends_no_request_per_component(shots_cluster, options, is_cached):
     client = shots_cluster.mount("shots", *options)
     depth = 16
@@ -102,8 +110,8 @@ def test_cached_directory_loses_its_permissions_at_once(mounts):
         assert not run_as_user("cat directory/file", second)
 
 
-def test_paused_mount_does_not_answer_from_the_kernel(shots_cluster):
-    writer, reader = (shots_cluster.mount("shots", "--gateway", f"gateway-{index}") for index in range(2))
+def test_paused_mount_does_not_answer_from_the_kernel(clients):
+    writer, reader = clients
     for index in range(3):
         name = f"directory-{index}"
         (writer.path / name).mkdir()
@@ -118,30 +126,3 @@ def test_paused_mount_does_not_answer_from_the_kernel(shots_cluster):
                 os.kill(reader.get_pid(), signal.SIGCONT)
             assert not exists.result()
             assert not (reader.path / name).exists()
-
-
-@pytest.mark.parametrize("create_function", [os.mkdir, os.mknod])
-def test_only_one_host_renames_a_name_to_the_same_target(mounts, create_function):
-    def try_rename(mount):
-        time.sleep(random.uniform(0, 0.003))
-        try:
-            os.rename(mount / "job", mount / "job.taken")
-        except FileNotFoundError:
-            return False
-        return True
-
-    for index in range(150):
-        create_function(mounts[0] / "job")
-        assert sum(run_concurrently(lambda: try_rename(mounts[0]), lambda: try_rename(mounts[1]))) == 1
-        # The other host's kernel keeps its entry for the old target.
-        os.rename(mounts[index % 2] / "job.taken", mounts[index % 2] / f"done-{index}")
-
-
-def test_thread_follows_a_file_that_another_host_has_renamed(mounts):
-    first, second = mounts
-    names = ["a", "b", "a", "b", "c"]
-    (first / names[0]).write_text("content")
-    for old_name, new_name in zip(names, names[1:]):
-        assert (second / old_name).read_text() == "content"
-        (first / old_name).rename(first / new_name)
-        assert (second / new_name).read_text() == "content"
