@@ -47,6 +47,22 @@ setuid bits, so the mount asks the write's own commit to do it.
 
 pjdfstest passes as root on a live mount: 238 files, 8,798 checks.
 
+## Replies on helper threads
+
+With 16 processes, 69% of the mount's samples were in the wake-up of the caller inside `writev`, about 15 µs each. Two
+helper threads now write the small replies while there are more than 16,000 per second and three requests in progress.
+They poll for 50 µs, so they cost CPU only during such a burst. Three alternating runs, 16 threads, with `--kernel-cache`:
+
+| Operations/s | One thread | With helpers |
+|---|---|---|
+| Warm `stat` | 29k, 23k, 28k | 60k, 49k, 56k |
+| Absent name | 63k, 47k, 49k | 111k, 103k, 113k |
+| Cold read of 16 KiB | 7.0k, 5.8k, 5.8k | 11.7k, 11.5k, 10.4k |
+| 4 KiB direct read | 24k, 21k, 21k | 27k, 29k, 28k |
+
+A single caller is unchanged at about 14,000 warm stats per second. FUSE over io_uring would serve a request on its
+caller's core, but needs a module parameter that is off by default and a thread per core; it was not tried.
+
 ## Interrupts
 
 The kernel sends INTERRUPT for any signal. EINTR for each would fail programs with timers during every failover, and a

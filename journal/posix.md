@@ -31,6 +31,10 @@ Each has a test. The first four were also run against the code before the fix, a
   of one page under different locks.
 - **A host that had lost a lock could still write other files**, which defeats a lock file. It now changes nothing until
   it releases that lock. The price is that one idle lock holder stops a whole mount after an outage of 60 s.
+- **Two hosts that renamed one name to the same target both succeeded.** The loser's kernel found the source, then the
+  same inode under the target, and returned success without a request. That second lookup now gets ESTALE, and the kernel
+  repeats the call. The first fix compared only consecutive lookups, and missed the case in which the kernel revalidates
+  an old entry for the target in between. A file with several links cannot be told from a real pair of links.
 - A user other than root could not replace the mount of a killed process.
 
 ## Mappings that programs take for shared memory

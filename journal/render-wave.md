@@ -44,7 +44,8 @@ depth-16 row cannot have gained from this change; its run shows how noisy a one-
 
 **No leases on files whose directory is being emptied.** The kernel looks a name up before it unlinks it, so `rm -r`
 took a lease and revoked it for every file. No gain was measured (363 before, 333 to 344 after): the workload lists the
-tree first, which leases every file anyway. A tree that was not listed has not been timed.
+tree first, which leases every file anyway. A tree that was not listed has not been timed. The rule was removed when
+an unlink began to return its own leases.
 
 **Polling.** A mount polls for 60 µs before it sleeps, while that keeps succeeding. Without it and with it: absent names
 6,507 and 9,896, `ls -lR` 617 and 1,361, depth 16 588 and 750, render wave 64.9 and 67.1 tasks/s at the same CPU per
@@ -68,9 +69,9 @@ about:
 | Check permissions in the mount, from leased permissions | FIFOs and sockets would go unchecked, and FUSE passes no capabilities (`fuse.md`) |
 | Answer the GETATTR with leased permissions and old times | It cannot be told from a `stat`, which would be stale |
 | Read the caller's system call from `/proc/PID/syscall` | That takes a lock which `execve` can hold while it waits for this mount |
-| Kernel timeouts within the lease's term, with invalidation | A timeout starts when the caller wakes, not when the lease was checked, so a pause at that point outlasts the lease. The same rules out caching `current` |
+| Kernel timeouts within the lease's term, with invalidation | A timeout starts when the caller wakes, not when the lease was checked, so a pause at that point outlasts the lease. The same rules out caching `current`. Since built as an option (`kernel-cache.md`) |
 | Leases of 2 ms that a writer waits out | Saves one or two of four rounds, and delays other hosts' writes |
-| A lease that survives its holder's own changes, with the new attributes in the commit's reply | The most promising: one round instead of four. It needs a protocol change and a new model |
+| A lease that survives its holder's own changes, with the new attributes in the commit's reply | The most promising: one round instead of four. Built since (`writer-leases.md`) |
 
 Deep paths and `ls -l` stay far behind the peers for a related reason: those answer from the kernel's cache for a second,
 whether or not another host has changed the name. A release mount has that speed without the staleness.

@@ -1,0 +1,39 @@
+# The kernel's cache of a live mount
+
+## Problem
+
+With zero timeouts, each path component costs a LOOKUP and a GETATTR, and a GETXATTR for a caller who does not own it.
+A request takes about 30 µs, nearly all of it two wake-ups, so `stat` at depth 16 ran at 0.004 of MooseFS's rate. Only
+fewer requests can help. The kernel's code was read in Linux 6.12, and in patches for later versions.
+
+## Checking permissions in the mount: not possible
+
+Without `default_permissions` a component costs one request. But `fuse_permission` then returns success without a
+request, except for `access`, `chdir` and the execute bit. Opening a FIFO and connecting to a socket reach no other
+FUSE code, and their LOOKUP looks like that of a `stat`. Their modes would go unenforced. `FUSE_POSIX_ACL` also turns
+`default_permissions` back on.
+
+## Timeouts within the lease: built, and off by default
+
+`--kernel-cache` gives leased directories a timeout of 10 ms. Files and absent names get none.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| How are attributes revoked? | `FUSE_NOTIFY_INVAL_INODE`, which takes no directory lock and makes the kernel discard replies to earlier requests. Only GETATTR replies have the timeout, because their inode exists. | A timeout in the LOOKUP reply: the notification can precede the inode's creation. |
+| How is a name revoked? | The acknowledgement waits until the timeout has passed, counted from the same thread's next request, which proves that the timeout has started. | `FUSE_NOTIFY_INVAL_ENTRY` needs the directory's lock, which a local create holds while its commit waits behind this revocation. It and `FUSE_NOTIFY_INC_EPOCH` also detach mounts below the name. |
+| Which names? | After 64 lookups without a pause of 50 ms, which cost about as much as that wait. | All: `rm -r` would wait 20 ms per directory. |
+| The mount stops after its reply | A timeout is given only with 300 ms of the term left. | |
+| The mount stops between its check and its reply | A timer signal zeroes the timeout in the reply's buffer before the thread's next instruction. | Checking again after the write leaves a window. |
+
+`specs/kernel_cache.pml` fails without the margin, the signal, the wait or the proof of the start.
+
+One assumption cannot be removed. FUSE timeouts are relative, and start when the caller runs again, by a tick count that
+stands still during a suspend. After a pause of the whole machine, a timeout can therefore run although the lease has
+ended. A last uncached request in each call could notice that, but `stat` of a directory and `O_PATH` send none. The
+cache was first on by default, with this case documented. That was wrong: workstations do suspend, and a pause may cost
+time but never a right answer. For the same reason `current` is not cached.
+
+FIGURES
+
+A bug of the first version: RMDIR did not count as its thread's next request, so removing a directory whose name had
+just been cached waited for the whole term. `rm -r` fell to 137 files/s, and returned to 504 with the fix.
