@@ -33,7 +33,17 @@ ended. A last uncached request in each call could notice that, but `stat` of a d
 cache was first on by default, with this case documented. That was wrong: workstations do suspend, and a pause may cost
 time but never a right answer. For the same reason `current` is not cached.
 
-FIGURES
+One run each of `tools/benchmark.py --only file --duration 2 --file-scale 0.25`, and two of the render wave, on 18 cores
+of a busy machine. Rows that the cache cannot affect differed by up to 1.4x.
+
+| Operations/s | Default | `--kernel-cache` | MooseFS |
+|---|---|---|---|
+| Stat at depth 16 | 875 | 78,433 | 179,761 |
+| Cold `ls -lR` | 1,481 | 2,752 | 1,710 |
+| Absent name, 1 / 16 processes | 7,511 / 26,016 | 15,684 / 31,403 | 2,406 / 2,053 |
+| Cold stat, 1 / 16 processes | 4,622 / 12,777 | 5,607 / 15,435 | 1,832 / 1,992 |
+| `rm -r`, 62 files to a directory | 985 | 623 | 1,830 |
+| Render wave, tasks/s | 73.6, 69.6 | 68.5, 63.8 | |
 
 A bug of the first version: RMDIR did not count as its thread's next request, so removing a directory whose name had
 just been cached waited for the whole term. `rm -r` fell to 137 files/s, and returned to 504 with the fix.

@@ -26,8 +26,8 @@ revocation, so hosts that take turns in one directory pay one revocation every 2
 An absent name needs the directory's listing. Proving that a lease was continuous across a return was dropped for
 something simpler: a listing belongs to a `content_version`, and a mutation's result names the version that it replaced.
 
-Traced with `strace`, a create with a write now makes two round trips instead of six and one for its close mark, and an
-unlink one instead of four. The close mark travels with the next mutation, or after 5 ms. `tar` showed that changes of
+Traced with `strace`, a create with a write now makes two round trips, and an unlink one. By the kernel's requests they
+were seven and four. The file's close mark travels with the next mutation, or after 5 ms. `tar` showed that changes of
 attributes need the same leases. Neither of these two additions was timed by itself.
 
 ## Small files

@@ -23,7 +23,7 @@ struct LiveMountOptions {
   // Acknowledges write(2) before the commit; fsync and close wait for it and report errors. It is off by default
   // because a returned write is then not saved yet. Turn it on for programs that issue many small sequential writes.
   bool uses_write_back = false;
-  // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 100 times faster at
+  // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at
   // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
   // programs use deep paths (journal/kernel-cache.md).
