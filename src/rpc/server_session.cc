@@ -50,9 +50,12 @@ Task<Status> ServerSession::ReadFrames() {
   while (true) {
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Receive());
     silence_ = {};
-    for (size_t frame_count = 0; std::optional<Frame> frame = stream_->ParseFrame(); ++frame_count) {
-      if (frame_count > 0 && frame_count % context_.options.max_requests_per_turn == 0)
+    size_t frame_count = 0;
+    while (std::optional<Frame> frame = stream_->ParseFrame()) {
+      if (frame_count++ == context_.options.max_requests_per_turn) {
         co_await context_.runtime.Yield();
+        frame_count = 1;
+      }
       while (HasResponseBacklog()) co_await backlog_taken_.Wait();
       const FrameType type = frame->header.type;
       if (type == FrameType::kPing) {
