@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs the render wave, the file and block workloads and the peak load on new local clusters, and prints tables.
 
-The clusters are below $TMPDIR, which needs about 15 GiB, or 25 GiB for Ceph. $ROWAN_BINARY selects another build, and
+The clusters are below $TMPDIR, which needs about 30 GiB. $ROWAN_BINARY selects another build, and
 --systems other systems, which take turns. The exit status is 1 if any run on Rowan had a wrong answer or an error.
 """
 
@@ -55,8 +55,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1, help="repetitions of each workload (default: 1)")
     parser.add_argument("--duration", type=int, default=20, metavar="SECONDS",
                         help="of each run; a timed file or block workload takes a quarter (default: 20)")
-    parser.add_argument("--max-tasks", type=int, default=1000, metavar="COUNT",
-                        help="ends a wave earlier; each task writes 12 MiB to the disk (default: 1000)")
+    parser.add_argument("--max-tasks", type=int, default=4000, metavar="COUNT",
+                        help="ends a wave earlier; each task writes 12 MiB to the disk (default: 4000)")
     for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("render", "bench render"),
                           ("load", "bench load")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
@@ -100,6 +100,8 @@ def run_wave(name: str, arguments: argparse.Namespace, hosts: list[tuple[Path, P
                "--max-tasks", arguments.max_tasks, *options, *arguments.render_options]
     for asset_directory, shot_directory in hosts:
         command += ["--assets", asset_directory, "--shots", shot_directory]
+    # The set-up's dirty pages would otherwise be written during the wave.
+    os.sync()
     with subprocess.Popen([str(word) for word in command], text=True, stdout=subprocess.PIPE,
                           stderr=subprocess.PIPE) as wave:
         try:
