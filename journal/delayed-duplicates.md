@@ -14,7 +14,7 @@ Reading every command for that pattern found more:
 | `HoldVolume`, after two holds had ended | An interrupted hold looked whole, so a release was not one cut | Hold ids increase: term and counter |
 | A release's `CreateSnapshot`, over 15 s after its cleanup | A leaked snapshot | The volume keeps the highest deleted attempt |
 | `Attach` | Fenced the gateway's later generation | It names the generation that it replaces |
-| Exclusive `OpenSession` | Fenced the session that its retry had opened | It names the version that its client has read |
+| Exclusive `OpenSession` | Fenced the session that its retry had opened | It replaces only an exclusive session that is older than its floor |
 
 ## Options for the history
 

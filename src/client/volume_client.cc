@@ -131,11 +131,19 @@ class SessionVolumeClient final : public VolumeClient {
     co_return co_await OpenNewSession(expired_session);
   }
 
-  Task<Status> OpenNewSession(SessionId predecessor) {
+  Task<Result<MutationResult>> SendOpenSession(SessionId predecessor) {
     Session opener(pool_, reader_, SessionId());
-    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened,
-                              co_await opener.Mutate(OpenSession{options_.host_name, predecessor, options_.is_writer,
-                                                                 options_.is_exclusive}));
+    while (true) {
+      Result<MutationResult> opened = co_await opener.Mutate(
+          OpenSession{options_.host_name, predecessor, options_.is_writer, options_.is_exclusive});
+      if (opened.code() != ErrorCode::kConflict || !options_.is_exclusive) co_return opened;
+      // It replaces only an exclusive session that is older than the floor, which this fresh read raises.
+      ROWAN_CO_RETURN_IF_ERROR(co_await reader_.Ask(GetUsageQuery{}));
+    }
+  }
+
+  Task<Status> OpenNewSession(SessionId predecessor) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
     // Saved before its first use, so that a successor can close every session that has mutations in flight.
     ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
     auto successor = std::make_shared<Session>(pool_, reader_, opened.session);

@@ -113,6 +113,11 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   if (const auto* open = std::get_if<OpenSession>(&mutation.operation)) {
     ROWAN_RETURN_IF_ERROR(admission);
     ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
+    // Otherwise a delayed duplicate would fence the session that its retry has opened.
+    if (open->is_exclusive && volume.header.first_writer_version > mutation.floor) {
+      return MakeError(ErrorCode::kConflict, "an exclusive session was opened at version {}, after the floor {}",
+                       volume.header.first_writer_version, mutation.floor);
+    }
     OpenSession operation = *open;
     if (!IsOpenFor(LoadSession(volume, operation.predecessor), mutation.principal)) operation.predecessor = SessionId();
     OperationResult result = ExecuteOperation(context, operation);

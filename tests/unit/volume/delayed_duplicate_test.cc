@@ -78,6 +78,16 @@ TEST_F(DelayedDuplicateTest, AttachDoesNotFenceALaterAttachment) {
   EXPECT_TRUE(Mutate(CreatePin()).ok());
 }
 
+TEST_F(DelayedDuplicateTest, ExclusiveOpenDoesNotFenceTheSessionOfItsRetry) {
+  const Mutation first = MakeMutation(OpenSession{"host-b", {}, true, true});
+  ASSERT_TRUE(Commit(first).ok());
+  Mutation retry = first;
+  retry.floor = GetVersion();
+  session = Commit(retry)->session;
+  EXPECT_EQ(Commit(first).code(), ErrorCode::kConflict);
+  EXPECT_TRUE(Mutate(CreateInode{kRootInode, "file", S_IFREG}).ok());
+}
+
 TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateAVolumeThatMoves) {
   for (const DepartureStep step : {DepartureStep::kFreeze, DepartureStep::kFinish}) {
     ASSERT_TRUE(Apply(ChangeDeparture{kVolume, step}).ok());
