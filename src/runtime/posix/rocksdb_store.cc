@@ -12,6 +12,7 @@
 #include <cstdio>
 
 #include "base/log.h"
+#include "runtime/posix/rocksdb_table.h"
 #include "runtime/posix/worker_pool.h"
 
 namespace rowan {
@@ -161,6 +162,7 @@ class RocksDbStore final : public KeyValueStore {
     if (unverified_tables_.empty()) return true;
     const std::string path = unverified_tables_.back().db_path + unverified_tables_.back().name;
     unverified_tables_.pop_back();
+    ROWAN_RETURN_IF_ERROR(CheckTableProperties(path));
     // With a cache of its own, so that no cached block hides the file's.
     const rocksdb::Status status = rocksdb::VerifySstFileChecksum(MakeOptions({.cache_bytes = kMiB}), {}, path);
     // A compaction may have replaced the table.
@@ -183,6 +185,9 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
   if (std::ranges::any_of(file_names, [](const std::string& name) { return name.ends_with(".sst"); }) &&
       std::ranges::find(file_names, "CURRENT") == file_names.end()) {
     return MakeError(ErrorCode::kCorrupt, "key-value store {:?} has tables but no CURRENT file", directory);
+  }
+  for (const std::string& name : file_names) {
+    if (name.ends_with(".sst")) ROWAN_RETURN_IF_ERROR(CheckTableProperties(fmt::format("{}/{}", directory, name)));
   }
   rocksdb::DB* database = nullptr;
   ROWAN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(MakeOptions(options), directory, &database), directory));

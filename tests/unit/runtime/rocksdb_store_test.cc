@@ -105,6 +105,18 @@ TEST_F(RocksDbStoreTest, VerificationFindsDamageBehindACachedBlock) {
   EXPECT_EQ(RunTask(store_->VerifyNextPart()).code(), ErrorCode::kCorrupt);
 }
 
+TEST_F(RocksDbStoreTest, ReportsDamagedPropertiesInsteadOfAborting) {
+  const std::string table_path = CreateTable();
+  const std::string original = ReadHostFile(table_path);
+  // The properties block ends with its restart count, whose top bit announces a hash index.
+  const size_t count_offset = original.rfind(std::string("\0\0\0\0\1\0\0\0", 8), original.rfind("rocksdb.properties"));
+  ASSERT_NE(count_offset, std::string::npos);
+  std::string damaged = original;
+  damaged[count_offset + 7] = '\x80';
+  WriteHostFile(table_path, damaged);
+  EXPECT_EQ(OpenStore().code(), ErrorCode::kCorrupt);
+}
+
 // The owners rebuild a store after kCorrupt, and retry for ever after any other error. They also detect a store that
 // has lost its last flushes, which is how RocksDB treats a manifest whose last record looks incomplete.
 TEST_F(RocksDbStoreTest, FlippedBitIsHarmlessOrReportedAsCorruption) {
