@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kMaxDirectoryPageEntries = 4096;
 constexpr size_t kMaxFindDataChunks = 256;
+constexpr size_t kMaxFindDataRanges = 16384;  // The chunk that reaches it is the last.
 
 // The part of `range` that lies within the file.
 ByteRange ClipToFile(const ByteRange& range, const Inode& file) {
@@ -203,6 +204,10 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
       {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1}, snapshot_, kMaxFindDataChunks);
   if (page.next_key) answer.end_offset = page.next_key->index * kChunkBytes;
   for (const Record& record : page.records) {
+    if (answer.ranges.size() >= kMaxFindDataRanges) {
+      answer.end_offset = record.key.index * kChunkBytes;
+      break;
+    }
     const Chunk* chunk = FindChunk(*file, record.key.index);
     if (chunk == nullptr) continue;
     VisitExtents(map_.volume(), *chunk, record.key.index, range, [&](const Extent& extent) {
