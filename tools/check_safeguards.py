@@ -42,13 +42,13 @@ SAFEGUARDS = {
         Edit("src/volume/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),
     ],
     "abandoned-sequences": [
-        Edit("src/client/session.cc", "if (!is_outcome_known)", "if (!is_outcome_known && false)"),
+        Edit("src/client/session.cc", "if (is_outcome_known) return;", "if (is_outcome_known || true) return;"),
     ],
     "quorum-confirmation": [
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),
     ],
     "object-watermark": [
-        Edit("src/volume/shard_state.cc", "found.ok() ? lifecycle_.IsSealed(object)", "found.ok() ? true"),
+        Edit("src/volume/shard_state.cc", "is_foreign || lifecycle_.IsSealed(object)", "is_foreign || true"),
     ],
     "epoch-seal": [
         return_early("src/store/store_server.cc", "CheckEpoch(const PutObjectRequest& request) const {", "return {}"),
@@ -59,18 +59,20 @@ SAFEGUARDS = {
     "release-floor": [
         return_early("src/client/release_client.cc", "Task<Status> LoadFloor() {", "co_return {}"),
     ],
-    "raft-fsync": [
-        Edit("src/raft/segmented_log.cc", "data), Durability::kSynced", "data), Durability::kBuffered"),
+    "log-fsync": [
+        Edit("src/runtime/log_appender.cc", "Durability::kSynced", "Durability::kBuffered"),
     ],
-    "store-fsync": [
-        Edit("src/payload/log/log_writer.cc", "? Durability::kSynced", "? Durability::kBuffered"),
-        Edit("src/payload/log/log_writer.cc", "(cached), Durability::kSynced", "(cached), Durability::kBuffered"),
+    "request-history": [
+        Edit("src/volume/shard_state.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
+    ],
+    "witness-propagation": [
+        Edit("src/catalog/node_monitor.cc", "RecordCommitPoint(status);", "RecordCommitPoint({status.group});"),
     ],
     "lease-revocation": [
-        return_early("src/lease/lease_grantor.cc", "void LeaseGrantor::Revoke(LeaseKey key) {", "return"),
+        return_early("src/lease/lease_grantor.cc", "bool LeaseGrantor::Revoke(LeaseKey key) {", "return false"),
     ],
     "lease-handover": [
-        Edit("src/lease/lease_authority.cc", "has_predecessor ? kLeaseTerm", "has_predecessor && false ? kLeaseTerm"),
+        Edit("src/lease/lease_authority.cc", "+ kLeaseTerm - predecessor_silence", "- predecessor_silence"),
     ],
     "draining-voter": [
         Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
