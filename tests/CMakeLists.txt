@@ -18,7 +18,9 @@ foreach(layer base runtime rpc simulator cluster lease raft volume payload catal
               monitor fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
-target_link_libraries(catalog_test PRIVATE rowan_meta)  # The catalog is tested against real shards.
+# The catalog is tested against real shards.
+target_sources(catalog_test PRIVATE simulation/simulated_cluster.cc simulation/tunables.cc)
+target_link_libraries(catalog_test PRIVATE rowan_node rowan_client)
 add_test_program(simulation simulation rowan_node rowan_client rowan_bench)
 
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)

@@ -15,7 +15,8 @@ constexpr std::array kKindNames = {"meta", "store", "gateway", "site"};
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options) : simulator_(options.seed) {
+SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
+    : run_stub_(options.run_stub), simulator_(options.seed) {
   if (options.prepare_simulator) options.prepare_simulator(simulator_);
   config_.cluster_id = kClusterId;
   ScaleTunablesDown(config_);
@@ -99,6 +100,7 @@ Task<> SimulatedCluster::RunNode(Runtime& runtime, std::string name) {
   for (;; co_await runtime.Sleep(kRestartDelay)) {
     NodeConfig config = config_;
     config.self = GetNode(name);
+    if (run_stub_ && config.self.kind != NodeKind::kMeta) co_return co_await run_stub_(runtime, std::move(config));
     Node node(runtime, std::move(config));
     const Status status = co_await node.Start();
     start_statuses_[name] = status;

@@ -29,6 +29,8 @@ struct SimulatedClusterOptions {
   std::function<void(NodeConfig&)> configure;
   // Called before any node starts.
   std::function<void(Simulator&)> prepare_simulator;
+  // If set, it runs instead of every node that is not a meta server.
+  std::function<Task<>(Runtime&, NodeConfig)> run_stub;
 };
 
 class SimulatedCluster {
@@ -58,12 +60,15 @@ class SimulatedCluster {
   Status GetStartStatus(const std::string& name) { return start_statuses_[name]; }
   // Registers a node with the catalog and starts it. Completes with its name.
   Task<std::string> AddNode(NodeKind kind, uint32_t cell = 0);
+  // Starts a node that the catalog has registered.
+  void AddNodeHost(const NodeInfo& node);
   // Removes the node from the catalog and stops it.
   Task<Status> RemoveNode(std::string name);
 
   // Blocks both directions between `side` and all other hosts. The administrator stays with the others.
   void SetPartitioned(const std::set<std::string>& side, bool is_partitioned);
 
+  GroupClient& GetGroupClient(GroupId group);
   // Fills in a new request id, unless the request has one.
   template <typename Request>
   Task<Result<typename Request::Response>> CallCatalog(Request request, Duration timeout = kCallTimeout) {
@@ -128,12 +133,11 @@ class SimulatedCluster {
 
  private:
   NodeInfo MakeNodeInfo(NodeKind kind, uint32_t cell);
-  void AddNodeHost(const NodeInfo& node);
-  GroupClient& GetGroupClient(GroupId group);
   std::vector<Address> ListMetaAddresses() const;
   Task<> RunNode(Runtime& runtime, std::string name);
 
   NodeConfig config_;
+  std::function<Task<>(Runtime&, NodeConfig)> run_stub_;
   std::map<std::string, NodeInfo> nodes_;
   std::map<NodeKind, size_t> node_counts_;
   std::vector<std::string> host_names_;

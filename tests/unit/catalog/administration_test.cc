@@ -17,7 +17,7 @@ uint32_t CountGroupsOf(TestCluster& cluster, const std::string& name) {
 
 std::vector<NodeInfo> AddAndStartNodes(TestCluster& cluster, std::vector<NodeInfo> nodes) {
   nodes = *cluster.Call(AddNodesRequest{.nodes = nodes});
-  for (const NodeInfo& node : nodes) cluster.AddHost(node);
+  for (const NodeInfo& node : nodes) cluster.AddNodeHost(node);
   return nodes;
 }
 
@@ -42,7 +42,7 @@ TEST(Cluster, IdleClusterAppendsNothingToTheLog) {
 
 TEST(Cluster, NewLeaderMarksOnlyTheDeadNode) {
   TestCluster cluster;
-  const std::string leader = cluster.GetCatalogLeaderName();
+  const std::string leader = cluster.FindLeader(kCatalogGroup);
   cluster.simulator().RunFor(1s);
   cluster.GetHost(leader).CutPower();
   for (int step = 0; step < 1000; ++step) {
@@ -52,7 +52,7 @@ TEST(Cluster, NewLeaderMarksOnlyTheDeadNode) {
   for (const auto& [id, node] : cluster.GetTopology().nodes) EXPECT_EQ(node.is_live, node.name != leader) << node.name;
   EXPECT_THAT(cluster.GetStatus().problems, Contains(HasSubstr(leader)));
   cluster.StartNode(leader);
-  EXPECT_TRUE(cluster.WaitUntilHealthy());
+  EXPECT_THAT(cluster.WaitUntilHealthy(), IsOk());
 }
 
 TEST(Cluster, StateSurvivesPowerLossOfAllMetaServers) {
@@ -62,7 +62,7 @@ TEST(Cluster, StateSurvivesPowerLossOfAllMetaServers) {
   const VolumeInfo second = cluster.CreateVolume("logged");
   for (const char* name : {"meta-0", "meta-1", "meta-2"}) cluster.GetHost(name).CutPower();
   for (const char* name : {"meta-0", "meta-1", "meta-2"}) cluster.StartNode(name);
-  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  ASSERT_THAT(cluster.WaitUntilHealthy(), IsOk());
   EXPECT_EQ(cluster.Call(LookUpVolumeRequest{.name = first.name})->id, first.id);
   EXPECT_EQ(cluster.Call(LookUpVolumeRequest{.name = second.name})->id, second.id);
 }
@@ -151,14 +151,14 @@ TEST(MetaServers, EveryOriginalServerCanBeReplacedWhileServing) {
     const NodeInfo node = MakeNode(0, fmt::format("meta-{}", index + 3), NodeKind::kMeta);
     AddAndStartNodes(cluster, {node});
     addresses.push_back(node.address);
-    cluster.catalog().SetMembers(addresses);
-    ASSERT_TRUE(cluster.WaitUntilHealthy());
+    cluster.GetGroupClient(kCatalogGroup).SetMembers(addresses);
+    ASSERT_THAT(cluster.WaitUntilHealthy(), IsOk());
     const std::string old_name = fmt::format("meta-{}", index);
     ASSERT_THAT(cluster.Call(RemoveNodeRequest{.name = old_name}), IsOk());
-    ASSERT_TRUE(cluster.WaitUntilHealthy());
+    ASSERT_THAT(cluster.WaitUntilHealthy(), IsOk());
     cluster.GetHost(old_name).Kill();
   }
-  cluster.GetShard(volume.group).SetMembers(addresses);
+  cluster.GetGroupClient(volume.group).SetMembers(addresses);
   EXPECT_THAT(cluster.Query(volume, Version(), GetAttributesQuery{kRootInode}), IsOk());
   EXPECT_THAT(cluster.Call(CreateVolumeRequest{.name = "shots"}), IsOk());
 }
@@ -171,7 +171,7 @@ TEST(MetaServers, NewCellGetsShardsAndNewVolumes) {
     nodes.emplace_back(MakeNode(0, name, NodeKind::kMeta)).cell = 1;
   EXPECT_THAT(cluster.Call(AddNodesRequest{.nodes = {nodes[0]}}), IsError(ErrorCode::kInvalidArgument, "3 or 5"));
   AddAndStartNodes(cluster, nodes);
-  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  ASSERT_THAT(cluster.WaitUntilHealthy(), IsOk());
   const GroupId group = cluster.CreateVolume("d").group;
   EXPECT_EQ(cluster.GetTopology().groups.at(group).cell, 1);
 }

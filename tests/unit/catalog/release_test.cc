@@ -125,8 +125,8 @@ TEST_F(ReleaseTest, CutIsConsistentWhenOneShardIsReachedLate) {
   const ClusterStatus status = cluster.GetStatus();
   const NodeId shard_leader = status.groups.at(textures.group - kCatalogGroup).status.leader;
   ASSERT_NE(shard_leader, status.groups.front().status.leader);
-  cluster.simulator().SetLinkBlocked(cluster.GetCatalogLeaderName(), cluster.GetTopology().nodes.at(shard_leader).name,
-                                     true);
+  cluster.simulator().SetLinkBlocked(cluster.FindLeader(kCatalogGroup),
+                                     cluster.GetTopology().nodes.at(shard_leader).name, true);
   const RequestId id = StartPublish(MakePublishRequest());
   cluster.simulator().RunFor(200ms);
   cluster.simulator().UnblockAllLinks();
@@ -141,7 +141,7 @@ TEST_F(ReleaseTest, RacingPublishersGetDistinctNumbers) {
   for (size_t index = 0; index < requests.size(); ++index) {
     requests[index] = MakePublishRequest();
     if (index % 2 == 1) requests[index].channel = "other";
-    calls.push_back(cluster.catalog().Call(requests[index], 10s));
+    calls.push_back(cluster.GetGroupClient(kCatalogGroup).Call(requests[index], 10s));
   }
   EXPECT_THAT(cluster.simulator().Run(RunAll(std::move(calls))), testing::Each(IsOk()));
   std::vector<uint64_t> numbers;
@@ -192,7 +192,8 @@ TEST_F(ReleaseTest, SnapshotThatArrivesAfterItsAttemptWasAbandonedIsRefused) {
   cluster.simulator().RunFor(10min);
   const CreateSnapshotRequest delayed{
       .group = models.group, .volume = models.id, .name = MakeSnapshotName(kChannel, attempt), .attempt = attempt};
-  EXPECT_EQ(cluster.simulator().Run(cluster.GetShard(models.group).Call(delayed, 5s)).code(), ErrorCode::kConflict);
+  EXPECT_EQ(cluster.simulator().Run(cluster.GetGroupClient(models.group).Call(delayed, 5s)).code(),
+            ErrorCode::kConflict);
   ExpectSnapshotCount(0);
 }
 
@@ -204,7 +205,7 @@ TEST_F(ReleaseTest, NamedSnapshotIsPublishedAndAMissingOneLeavesNothingBehind) {
   ExpectSnapshotCount(0);
 
   texture_writer.Apply(SetAttributes{.inode = kRootInode, .user_id = 1});
-  GroupClient& shard = cluster.GetShard(textures.group);
+  GroupClient& shard = cluster.GetGroupClient(textures.group);
   ASSERT_THAT(cluster.simulator().Run(shard.Call(
                   CreateSnapshotRequest{textures.group, textures.id, "approved", cluster.MakeRequestId()}, 5s)),
               IsOk());
@@ -257,7 +258,7 @@ TEST_F(ReleaseTest, DeadSiteIsNotWaitedForButOneSiteIsNeeded) {
 
 TEST_F(ReleaseTest, DeposedLeaderAnswersNoResolution) {
   Publish();
-  const std::string leader = cluster.GetCatalogLeaderName();
+  const std::string leader = cluster.FindLeader(kCatalogGroup);
   for (const char* name : {"meta-0", "meta-1", "meta-2"})
     cluster.simulator().SetLinkBlocked(name, leader, name != leader);
   RpcClient client(cluster.runtime());
@@ -284,7 +285,7 @@ TEST_F(ReleaseTest, ReportMadeBeforeLearningOfTheRetirementDoesNotCount) {
 
 TEST_F(ReleaseTest, NewLeaderWaitsUntilUnknownSessionsHaveExpired) {
   StartRetirement([&] { ReportFor(5s, {ReleaseNumber(1)}); });
-  cluster.GetHost(cluster.GetCatalogLeaderName()).CutPower();
+  cluster.GetHost(cluster.FindLeader(kCatalogGroup)).CutPower();
   cluster.simulator().RunFor(50s);
   EXPECT_THAT(ListNumbers(), ElementsAre(1, 2));
   cluster.simulator().RunFor(20s);
@@ -338,10 +339,11 @@ TEST(ReleaseFaults, PublishSurvivesALeaderFaultAtEveryStep) {
     const Duration publish_duration = cluster.runtime().Now() - start_time;
 
     // Every fourth fault hits a server that leads only shards.
-    const std::string name = step % 4 == 3 ? "meta-1" : cluster.GetCatalogLeaderName();
+    const std::string name = step % 4 == 3 ? "meta-1" : cluster.FindLeader(kCatalogGroup);
     const PublishReleaseRequest request = fixture.MakePublishRequest();
     std::optional<Result<Empty>> first_result;
-    fixture.background_tasks.Spawn(internal::StoreResult(cluster.catalog().Call(request, 10s), first_result));
+    fixture.background_tasks.Spawn(
+        internal::StoreResult(cluster.GetGroupClient(kCatalogGroup).Call(request, 10s), first_result));
     cluster.simulator().RunFor(publish_duration * step / kStepCount);
     const bool is_pause = step % 3 == 0;
     is_pause ? cluster.GetHost(name).Pause(/*freezes_clock=*/step % 2 == 0) : cluster.GetHost(name).CutPower();
