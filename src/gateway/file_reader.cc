@@ -61,6 +61,7 @@ bool FileReader::HasStableMap(Validator& validator, const ReadRequest& request) 
 }
 
 void FileReader::FetchPayload(std::unique_ptr<Operation> read, Result<VersionedAnswer> validated) {
+  if (validated.code() == ErrorCode::kTooLarge) return tasks_.Spawn(ReadWithCachedMap(std::move(read)));
   const ReadRequest& request = read->request_;
   const Result<ExtentMap*> map = GetExtentMap(validated, request.inode, /*may_be_unchanged=*/false);
   if (!map.ok()) return read->Complete(map.status());

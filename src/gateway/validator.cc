@@ -6,6 +6,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kLargeAnswerCost = 256;
+// The extents of a range of this length fit into one message, even if each byte is one.
+constexpr uint64_t kMapPageBytes = 512 * kKiB;
 
 size_t EstimateAnswerCost(const Query& query) {
   return std::visit(Overloaded{
@@ -25,6 +27,7 @@ size_t EstimateAnswerCost(const Query& query) {
 Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
     : context_(context),
       group_(group),
+      max_batch_cost_(options.max_batch_cost),
       leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
       leases_(context.runtime,
               [context, group](LeaseSync sync, Duration timeout) {
@@ -34,7 +37,36 @@ Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
 
 Task<Result<VersionedAnswer>> Validator::Ask(ViewQuery query) {
   const size_t cost = EstimateAnswerCost(query.query);
-  return queries_.Submit(std::move(query), cost);
+  Result<VersionedAnswer> answer = co_await queries_.Submit(query, cost);
+  // The answers of its batch exceeded one message. At the highest cost it has a batch to itself.
+  if (answer.code() == ErrorCode::kTooLarge) answer = co_await queries_.Submit(query, max_batch_cost_);
+  if (answer.code() != ErrorCode::kTooLarge || !std::holds_alternative<GetExtentsQuery>(query.query)) co_return answer;
+  co_return co_await AskInPages(std::move(query));
+}
+
+// The pages are one version (I6) if the whole range is afterwards unchanged since the first.
+Task<Result<VersionedAnswer>> Validator::AskInPages(ViewQuery query) {
+  ++context_.runtime.metrics().GetValue("gateway_paged_maps_total");
+  GetExtentsQuery whole = std::get<GetExtentsQuery>(query.query);
+  std::vector<Extent> extents;
+  for (uint64_t offset = 0; offset < whole.range.length; offset += kMapPageBytes) {
+    query.query = GetExtentsQuery{whole.inode,
+                                  {whole.range.offset + offset, std::min(kMapPageBytes, whole.range.length - offset)}};
+    ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer page, co_await queries_.Submit(query, max_batch_cost_));
+    const ExtentMap* map = page.answer.ok() ? std::get_if<ExtentMap>(&*page.answer) : nullptr;
+    if (map == nullptr) co_return page;
+    if (offset == 0) whole.cached_version = page.version;
+    extents.insert(extents.end(), map->extents.begin(), map->extents.end());
+  }
+  query.query = whole;
+  Result<VersionedAnswer> answer = co_await queries_.Submit(std::move(query), max_batch_cost_);
+  if (answer.code() == ErrorCode::kTooLarge) {
+    co_return MakeError(ErrorCode::kUnavailable, "inode {} changed while its {} extents were listed", whole.inode,
+                        extents.size());
+  }
+  ExtentMap* map = answer.ok() && answer->answer.ok() ? std::get_if<ExtentMap>(&*answer->answer) : nullptr;
+  if (map != nullptr && std::exchange(map->is_unchanged, false)) map->extents = std::move(extents);
+  co_return answer;
 }
 
 void Validator::Ask(ViewQuery query, absl::AnyInvocable<void(Result<VersionedAnswer>)> callback) {

@@ -20,7 +20,7 @@ class Validator {
 
   // An error in routing or at the leader is the outer error; the answer's own error has a version.
   Task<Result<VersionedAnswer>> Ask(ViewQuery query);
-  // The same without a coroutine.
+  // The same without a coroutine. It fails with kTooLarge if the answers of its batch exceed one message.
   void Ask(ViewQuery query, absl::AnyInvocable<void(Result<VersionedAnswer>)> callback);
   // As Ask, but under a lease if the client's claim allows, and with a lease for the client.
   Task<Result<VersionedAnswer>> AnswerClient(AnswerCache& cache, QueryRequest request);
@@ -28,10 +28,12 @@ class Validator {
   LeaseRelay& leases() { return leases_; }
 
  private:
+  Task<Result<VersionedAnswer>> AskInPages(ViewQuery query);
   Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
 
   NodeContext context_;
   GroupId group_;
+  size_t max_batch_cost_;
   uint64_t& leased_answer_count_;
   LeaseRelay leases_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
