@@ -22,7 +22,7 @@ bool is_stored[OBJECT_COUNT];
 /* A commit stays deliverable for ever once it has been sent. */
 bool is_commit_sent[OBJECT_COUNT];
 /* The collector's verdict and the deletion are separate steps. */
-bool is_condemned[OBJECT_COUNT];
+bool is_marked_dead[OBJECT_COUNT];
 
 #ifdef MUTATION_IGNORE_SNAPSHOT
 #define IS_REFERENCED(object) (live_object == object)
@@ -56,11 +56,11 @@ end:
        assert(object_generation[object] == shard_generation); live_object = object
      }
 #ifdef MUTATION_COLLECT_UNREFERENCED
-  :: atomic { !IS_REFERENCED(object) -> is_condemned[object] = true }
+  :: atomic { !IS_REFERENCED(object) -> is_marked_dead[object] = true }
 #else
-  :: atomic { !IS_REFERENCED(object) && IS_SEALED(object) -> is_condemned[object] = true }
+  :: atomic { !IS_REFERENCED(object) && IS_SEALED(object) -> is_marked_dead[object] = true }
 #endif
-  :: atomic { is_condemned[object] -> is_stored[object] = false }
+  :: atomic { is_marked_dead[object] -> is_stored[object] = false }
   /* The watermark passes an object that the gateway has finished with. */
   :: atomic { gateway_generation == shard_generation && shard_watermark == object &&
               (!is_reserved[object] || object_generation[object] != gateway_generation) ->

@@ -42,7 +42,7 @@ def start_wave(cluster: Cluster) -> subprocess.Popen[str]:
                             stdout=subprocess.PIPE, start_new_session=True)
 
 
-def disturb_wave(cluster: Cluster, wave: subprocess.Popen[str], workstation: Path) -> None:
+def inject_faults(cluster: Cluster, wave: subprocess.Popen[str], workstation: Path) -> None:
     """Rolls out the second release and kills two nodes, all while the wave runs."""
     shots = cluster.clients[-1].path
     wait_until(lambda: any(shots.iterdir()) or wave.poll() is not None, "the render wave has started")
@@ -83,7 +83,7 @@ def run_demo(cluster: Cluster) -> None:
     publish_assets(cluster, workstation, 1)
     wave = start_wave(cluster)
     try:
-        disturb_wave(cluster, wave, workstation)
+        inject_faults(cluster, wave, workstation)
         print_result(wave)
     finally:
         wave.kill()

@@ -35,9 +35,9 @@ std::string FormatTime(WallTime time) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::duration_cast<std::chrono::seconds>(time).count()));
 }
 
-Status ConfirmAction(std::string_view question, bool is_confirmed) {
+Status ConfirmAction(std::string_view prompt, bool is_confirmed) {
   if (is_confirmed || isatty(STDIN_FILENO) == 0) return {};
-  fmt::print(stderr, "{} [y/N] ", question);
+  fmt::print(stderr, "{} [y/N] ", prompt);
   std::string answer;
   std::getline(std::cin, answer);
   answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));

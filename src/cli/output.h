@@ -20,8 +20,8 @@ std::string FormatTable(const Table& table);
 // ISO 8601, in UTC.
 std::string FormatTime(WallTime time);
 
-// Asks `question` if standard input is a terminal and `is_confirmed` (--yes) is false. Fails unless the answer is yes.
-Status ConfirmAction(std::string_view question, bool is_confirmed);
+// Asks `prompt` if standard input is a terminal and `is_confirmed` (--yes) is false. Fails unless the answer is yes.
+Status ConfirmAction(std::string_view prompt, bool is_confirmed);
 
 // One line that is rewritten in place, and erased on destruction. Silent unless standard error is a terminal.
 class ProgressLine {

@@ -167,14 +167,14 @@ Task<> DiskCache::RunWriter() {
 
 // The write bypasses the page cache, which already has these bytes as pages of the mount.
 Task<Status> DiskCache::WriteBatch() {
-  const auto has_room = [&](uint64_t batch_cost) {
+  const auto has_capacity = [&](uint64_t batch_cost) {
     return segments_.rbegin()->second.cost + batch_cost + GetEntryCost(queue_.front().data.size()) <= segment_bytes_;
   };
-  if (!index_file_ || !has_room(0)) ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment());
+  if (!index_file_ || !has_capacity(0)) ROWAN_CO_RETURN_IF_ERROR(co_await StartSegment());
   const auto& [number, segment] = *segments_.rbegin();
   BufferList batch;
   std::vector<IndexRecord> records;
-  for (uint64_t cost = 0; !queue_.empty() && cost < kMaxBatchBytes && has_room(cost); queue_.pop_front()) {
+  for (uint64_t cost = 0; !queue_.empty() && cost < kMaxBatchBytes && has_capacity(cost); queue_.pop_front()) {
     const EntryKey& key = queue_.front().key;
     const Buffer data = queue_.front().data.Flatten();
     const Location location{ComputeEntryChecksum(key, data.view()), number,

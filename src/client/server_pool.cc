@@ -98,11 +98,11 @@ Task<Status> ServerPool::RefreshServers(Address address) {
 Task<> ServerPool::ReturnToPreferredServer() {
   for (Duration interval = kMinReturnInterval;;) {
     co_await runtime().Sleep(interval + runtime().GetRandomDuration(interval));
-    const bool was_away = current_address_ != preferred_address_;
+    const bool had_failed_over = current_address_ != preferred_address_;
     if ((co_await RefreshServers(preferred_address_)).ok()) {
       current_address_ = preferred_address_;
-      interval = was_away ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
-    } else if (was_away) {
+      interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
+    } else if (had_failed_over) {
       std::ignore = co_await RefreshServers(current_address_);
     }
   }

@@ -79,7 +79,7 @@ struct GatewayServer::State {
         file_reader(context.runtime, payload, options.map_cache_bytes - options.map_cache_bytes / 4) {}
 
   // Checks the peer's grant, and finds the volume's shard.
-  Task<Result<VolumeRoute>> Route(const PeerIdentity& peer, VolumeId volume_id, Access access) {
+  Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access) {
     if (const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id))
       co_return GetRoute(peer, *volume, access);
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(volume_id));
@@ -128,13 +128,13 @@ struct GatewayServer::State {
   }
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.volume, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
     co_return co_await route.link->attachment.GetGeneration();
   }
 
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {
     const VolumeId volume = request.query.view.volume;
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, volume, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
     if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedRead(*route.link, request));
     ++query_count;
     ROWAN_CO_ASSIGN_OR_RETURN(
@@ -176,7 +176,7 @@ struct GatewayServer::State {
 
   Task<> RouteAndRead(std::unique_ptr<ClientRead> read) {
     const ReadRequest& request = read->request();
-    const Result<VolumeRoute> route = co_await Route(read->reply.peer(), request.view.volume, Access::kRead);
+    const Result<VolumeRoute> route = co_await ResolveRoute(read->reply.peer(), request.view.volume, Access::kRead);
     if (!route.ok()) co_return read->Complete(route.status());
     if (route->is_root_squashed) {
       const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
@@ -191,7 +191,7 @@ struct GatewayServer::State {
     request.mutation.principal = GetPrincipal(peer);
     ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
-                              co_await Route(peer, volume, GetRequiredAccess(request.mutation.operation)));
+                              co_await ResolveRoute(peer, volume, GetRequiredAccess(request.mutation.operation)));
     Privilege& privilege = request.mutation.privilege;
     if (route.is_root_squashed && privilege != Privilege::kNobody) privilege = Privilege::kAnyUserButRoot;
     if (privilege > Privilege::kNobody) privilege = Privilege::kNobody;
@@ -237,12 +237,12 @@ struct GatewayServer::State {
       co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
                           kMaxHeldInodeCount);
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, volume, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
     co_return ForgetIfMoved(volume, co_await route.link->attachment.RenewSession(std::move(request.report)));
   }
 
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await Route(peer, request.volume, Access::kRead));
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
     co_return co_await route.link->validator.leases().HandleSync(request.sync);
   }
 

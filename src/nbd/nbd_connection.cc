@@ -38,7 +38,7 @@ Task<Status> NbdConnection::Serve(Export served) {
   Negotiation negotiation(std::move(served));
   ROWAN_CO_RETURN_IF_ERROR(co_await RunWithTimeout(runtime_, kNegotiationTimeout, Negotiate(negotiation)));
   if (negotiation.state() == Negotiation::State::kAborted) co_return Status{};
-  agreement_ = negotiation.agreement();
+  settings_ = negotiation.settings();
   ROWAN_CO_RETURN_IF_ERROR(co_await ReceiveRequests());
   co_await tasks_.Join();
   co_return Status{};
@@ -66,10 +66,10 @@ Task<Status> NbdConnection::ReceiveRequests() {
     if (request.command == Command::kDisconnect) co_return Status{};
     const size_t payload_size = request.command == Command::kWrite ? request.length : 0;
     const Status status = activity_.is_stopping ? MakeError(ErrorCode::kInterrupted, "the server is shutting down")
-                                                : ValidateRequest(request, agreement_);
+                                                : ValidateRequest(request, settings_);
     if (!status.ok()) {
       ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Skip(payload_size));
-      QueueReply(EncodeFailure(request, agreement_, status), {co_await memory_.Acquire(kMinRequestCostBytes)});
+      QueueReply(EncodeFailure(request, settings_, status), {co_await memory_.Acquire(kMinRequestCostBytes)});
       continue;
     }
     const bool moves_data = request.command == Command::kRead || (request.flags & kCommandNoHole) != 0;
@@ -87,16 +87,16 @@ Task<> NbdConnection::HandleRequest(Request request, Buffer payload, Admission a
     LogWarning("NBD command {} of {} bytes at offset {} failed: {}", static_cast<uint16_t>(request.command),
                request.length, request.offset, reply.status());
   }
-  QueueReply(reply.ok() ? *reply : EncodeFailure(request, agreement_, reply.status()), std::move(admission));
+  QueueReply(reply.ok() ? *reply : EncodeFailure(request, settings_, reply.status()), std::move(admission));
 }
 
 Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer payload) {
   const ByteRange range{request.offset, request.length};
   // Every write that has been answered is durable, so a flush has nothing to wait for.
-  if (request.command == Command::kFlush || range.length == 0) co_return EncodeSuccess(request, agreement_);
+  if (request.command == Command::kFlush || range.length == 0) co_return EncodeSuccess(request, settings_);
   if (request.command == Command::kRead) {
     ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await Read(range));
-    co_return EncodeSuccess(request, agreement_, data);
+    co_return EncodeSuccess(request, settings_, data);
   }
   if (request.command == Command::kBlockStatus) {
     ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await client_.reader().Ask(FindDataQuery{kRootInode, range}));
@@ -109,7 +109,7 @@ Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer p
   } else {
     ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(AllocateRange{kRootInode, range, /*punches_hole=*/true}));
   }
-  co_return EncodeSuccess(request, agreement_);
+  co_return EncodeSuccess(request, settings_);
 }
 
 Task<Result<BufferList>> NbdConnection::Read(ByteRange range) {

@@ -49,7 +49,7 @@ class NbdConnection {
   VolumeClient& client_;
   ServerActivity& activity_;
   SocketStream stream_;
-  Agreement agreement_;
+  NegotiatedSettings settings_;
   Semaphore memory_;
   BufferList replies_;
   std::vector<Admission> reply_admissions_;

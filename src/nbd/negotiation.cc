@@ -34,7 +34,7 @@ Result<OptionHeader> ParseOptionHeader(std::string_view bytes) {
 }
 
 Negotiation::Negotiation(Export served)
-    : name_(std::move(served.name)), agreement_{.size = served.size, .is_read_only = served.is_read_only} {}
+    : name_(std::move(served.name)), settings_{.size = served.size, .is_read_only = served.is_read_only} {}
 
 std::string Negotiation::EncodeGreeting() {
   return Pack(kGreetingMagic, kOptionMagic, uint16_t{kHandshakeFixedNewstyle | kHandshakeNoZeroes});
@@ -52,8 +52,8 @@ Status Negotiation::AcceptClientFlags(uint32_t flags) {
 uint16_t Negotiation::GetExportFlags() const {
   constexpr uint16_t kWriteFlags = kExportFua | kExportTrim | kExportWriteZeroes | kExportFastZero;
   return kExportHasFlags | kExportFlush | kExportMultiConnection |
-         (agreement_.is_read_only ? kExportReadOnly : kWriteFlags) |
-         (agreement_.has_structured_replies ? kExportDontFragment : 0);
+         (settings_.is_read_only ? kExportReadOnly : kWriteFlags) |
+         (settings_.has_structured_replies ? kExportDontFragment : 0);
 }
 
 Result<std::string> Negotiation::HandleOption(Option option, std::string_view payload) {
@@ -62,7 +62,7 @@ Result<std::string> Negotiation::HandleOption(Option option, std::string_view pa
       // This option has no error reply.
       if (!IsExportName(payload)) return Status{ErrorCode::kNotFound, DescribeUnknownExport(payload, name_)};
       state_ = State::kTransmitting;
-      return Pack(agreement_.size, GetExportFlags(), std::string(omits_zeroes_ ? 0 : kExportNamePaddingBytes, '\0'));
+      return Pack(settings_.size, GetExportFlags(), std::string(omits_zeroes_ ? 0 : kExportNamePaddingBytes, '\0'));
     case Option::kAbort:
       state_ = State::kAborted;
       return EncodeAcknowledgement(option);
@@ -75,7 +75,7 @@ Result<std::string> Negotiation::HandleOption(Option option, std::string_view pa
       return HandleInfo(option, payload);
     case Option::kStructuredReply:
       if (!payload.empty()) return EncodeMalformedError(option);
-      agreement_.has_structured_replies = true;
+      settings_.has_structured_replies = true;
       return EncodeAcknowledgement(option);
     case Option::kListMetaContext:
     case Option::kSetMetaContext:
@@ -98,14 +98,14 @@ std::string Negotiation::HandleInfo(Option option, std::string_view payload) {
   const auto encode_info = [option](const auto&... info) {
     return EncodeReply(option, OptionReply::kInfo, Pack(info...));
   };
-  return encode_info(InfoType::kExport, agreement_.size, GetExportFlags()) +
+  return encode_info(InfoType::kExport, settings_.size, GetExportFlags()) +
          encode_info(InfoType::kBlockSize, uint32_t{1}, kPreferredBlockBytes, kMaxPayloadBytes) +
          (requests_name ? encode_info(InfoType::kName, name_) : "") + EncodeAcknowledgement(option);
 }
 
 std::string Negotiation::HandleMetaContext(Option option, std::string_view payload) {
   const bool is_list = option == Option::kListMetaContext;
-  if (!is_list) agreement_.has_allocation_context = false;  // Also if this selection fails.
+  if (!is_list) settings_.has_allocation_context = false;  // Also if this selection fails.
   Unpacker fields(payload);
   const std::string_view name = fields.ReadString();
   auto query_count = fields.Read<uint32_t>();
@@ -115,12 +115,12 @@ std::string Negotiation::HandleMetaContext(Option option, std::string_view paylo
     if (query == kAllocationContextName || (is_list && query == "base:")) is_matched = true;
   }
   if (!fields.is_complete()) return EncodeMalformedError(option);
-  if (!is_list && !agreement_.has_structured_replies) {
+  if (!is_list && !settings_.has_structured_replies) {
     return EncodeReply(option, OptionReply::kInvalid, "metadata contexts need structured replies");
   }
   if (!IsExportName(name)) return EncodeReply(option, OptionReply::kUnknownExport, DescribeUnknownExport(name, name_));
   if (!is_matched) return EncodeAcknowledgement(option);
-  if (!is_list) agreement_.has_allocation_context = true;
+  if (!is_list) settings_.has_allocation_context = true;
   return EncodeReply(option, OptionReply::kMetaContext,
                      Pack(is_list ? 0 : kAllocationContextId, kAllocationContextName)) +
          EncodeAcknowledgement(option);

@@ -16,7 +16,7 @@ struct Export {
 };
 
 // What the transmission phase needs to know.
-struct Agreement {
+struct NegotiatedSettings {
   uint64_t size = 0;
   bool is_read_only = false;
   bool has_structured_replies = false;
@@ -43,7 +43,7 @@ class Negotiation {
   Result<std::string> HandleOption(Option option, std::string_view payload);
 
   State state() const { return state_; }
-  const Agreement& agreement() const { return agreement_; }
+  const NegotiatedSettings& settings() const { return settings_; }
 
  private:
   bool IsExportName(std::string_view name) const { return name.empty() || name == name_; }
@@ -52,7 +52,7 @@ class Negotiation {
   std::string HandleMetaContext(Option option, std::string_view payload);
 
   std::string name_;
-  Agreement agreement_;
+  NegotiatedSettings settings_;
   bool omits_zeroes_ = false;
   State state_ = State::kNegotiating;
 };

@@ -5,10 +5,10 @@
 namespace rowan::nbd {
 namespace {
 
-std::optional<uint16_t> GetAllowedFlags(Command command, const Agreement& agreement) {
+std::optional<uint16_t> GetAllowedFlags(Command command, const NegotiatedSettings& settings) {
   switch (command) {
     case Command::kRead:
-      return kCommandFua | (agreement.has_structured_replies ? kCommandDontFragment : 0);
+      return kCommandFua | (settings.has_structured_replies ? kCommandDontFragment : 0);
     case Command::kWrite:
     case Command::kDisconnect:
     case Command::kFlush:
@@ -64,38 +64,38 @@ Result<Request> ParseRequest(std::string_view header) {
                  fields.Read<uint32_t>()};
 }
 
-Status ValidateRequest(const Request& request, const Agreement& agreement) {
+Status ValidateRequest(const Request& request, const NegotiatedSettings& settings) {
   const Command command = request.command;
-  const auto allowed_flags = GetAllowedFlags(command, agreement);
+  const auto allowed_flags = GetAllowedFlags(command, settings);
   if (!allowed_flags || (request.flags & ~*allowed_flags) != 0) {
     return MakeError(ErrorCode::kInvalidArgument, "command {} with flags {:#x} is not supported",
                      static_cast<uint16_t>(command), request.flags);
   }
   if (command == Command::kFlush) return {};
   const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
-  if (agreement.is_read_only && (is_write || command == Command::kTrim)) {
+  if (settings.is_read_only && (is_write || command == Command::kTrim)) {
     return MakeError(ErrorCode::kReadOnly, "the export is read-only");
   }
   if ((command == Command::kRead || command == Command::kWrite) && request.length > kMaxPayloadBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "length {} exceeds {}", request.length, kMaxPayloadBytes);
   }
-  if (request.offset > agreement.size || request.length > agreement.size - request.offset) {
+  if (request.offset > settings.size || request.length > settings.size - request.offset) {
     return MakeError(is_write ? ErrorCode::kNoSpace : ErrorCode::kInvalidArgument,
                      "length {} at offset {} exceeds the export's size {}", request.length, request.offset,
-                     agreement.size);
+                     settings.size);
   }
   if ((request.flags & kCommandNoHole) != 0 && (request.flags & kCommandFastZero) != 0) {
     return MakeError(ErrorCode::kNotSupported, "zeroing without a hole is no faster than a write");
   }
-  if (command == Command::kBlockStatus && (!agreement.has_allocation_context || request.length == 0)) {
+  if (command == Command::kBlockStatus && (!settings.has_allocation_context || request.length == 0)) {
     return MakeError(ErrorCode::kInvalidArgument, "block status needs a metadata context and a length above 0");
   }
   return {};
 }
 
-BufferList EncodeSuccess(const Request& request, const Agreement& agreement, const BufferList& data) {
+BufferList EncodeSuccess(const Request& request, const NegotiatedSettings& settings, const BufferList& data) {
   BufferList reply;
-  if (request.command != Command::kRead || !agreement.has_structured_replies) {
+  if (request.command != Command::kRead || !settings.has_structured_replies) {
     reply = EncodeSimpleReply(request, Error::kNone);
   } else if (data.empty()) {
     reply = EncodeChunk(request, Chunk::kNone, {});
@@ -106,9 +106,9 @@ BufferList EncodeSuccess(const Request& request, const Agreement& agreement, con
   return reply;
 }
 
-BufferList EncodeFailure(const Request& request, const Agreement& agreement, const Status& status) {
+BufferList EncodeFailure(const Request& request, const NegotiatedSettings& settings, const Status& status) {
   const Error error = ConvertToError(status.code);
-  if (!agreement.has_structured_replies) return EncodeSimpleReply(request, error);
+  if (!settings.has_structured_replies) return EncodeSimpleReply(request, error);
   const std::string message = status.ToString().substr(0, kMaxStringBytes);
   return EncodeChunk(request, Chunk::kError, Pack(error, static_cast<uint16_t>(message.size()), message));
 }

@@ -18,11 +18,11 @@ struct Request {
 // After an error the stream has no known message boundary, so the connection must be closed.
 Result<Request> ParseRequest(std::string_view header);
 // An error is the reply to that request alone.
-Status ValidateRequest(const Request& request, const Agreement& agreement);
+Status ValidateRequest(const Request& request, const NegotiatedSettings& settings);
 
 // `data` is that of a read.
-BufferList EncodeSuccess(const Request& request, const Agreement& agreement, const BufferList& data = {});
-BufferList EncodeFailure(const Request& request, const Agreement& agreement, const Status& status);
+BufferList EncodeSuccess(const Request& request, const NegotiatedSettings& settings, const BufferList& data = {});
+BufferList EncodeFailure(const Request& request, const NegotiatedSettings& settings, const Status& status);
 // Describes a prefix of the request's range.
 BufferList EncodeBlockStatus(const Request& request, const DataRanges& data);
 

@@ -145,7 +145,7 @@ struct ObjectLog::State {
       return MakeError(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} are in use", size, index.live_bytes(),
                        limit);
     }
-    if (!compactor.HasRoom(size)) {
+    if (!compactor.HasCapacity(size)) {
       is_put_blocked = true;
       RequestMaintenance();
       return MakeError(ErrorCode::kWouldBlock);

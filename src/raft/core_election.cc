@@ -79,10 +79,10 @@ bool RaftCore::IsEligible(LogPosition candidate_last) const {
 }
 
 void RaftCore::HandlePreVote(const RaftMessage& message, const VoteRequest& request) {
-  const bool hears_leader =
+  const bool has_live_leader =
       is_leader() || (leader_.node && silence_ + GetTickInterval(config_.options) < config_.options.election_timeout);
   const bool is_granted =
-      message.term >= state_.term && IsEligible(request.last) && (request.is_transfer || !hears_leader);
+      message.term >= state_.term && IsEligible(request.last) && (request.is_transfer || !has_live_leader);
   // Of two simultaneous pre-candidates only one continues, which avoids most split votes.
   if (is_granted && campaign_ && campaign_->is_pre_vote &&
       (request.last > log_.last() || message.sender.node < config_.self.node)) {

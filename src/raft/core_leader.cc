@@ -5,7 +5,7 @@
 namespace rowan {
 namespace {
 
-// Leaves room in one message for a batch of smaller entries and the header.
+// Leaves space in one message for a batch of smaller entries and the header.
 constexpr uint64_t kMaxCommandBytes = kMaxMessageBytes - 4 * kMiB;
 
 }  // namespace
@@ -63,7 +63,7 @@ void RaftCore::TickLeader() {
   }
   time_since_transfer_ += elapsed;
   if (time_since_transfer_ > config_.options.election_timeout) transfer_target_ = NodeId();
-  if (!transfer_target_) TransferIfBeneficial();
+  if (!transfer_target_) TransferLeadershipIfNeeded();
   if (!transfer_target_) ChangeMembership();
 }
 
@@ -80,7 +80,7 @@ void RaftCore::ChangeMembership() {
   CountEvent("raft_membership_changes_total");
 }
 
-void RaftCore::TransferIfBeneficial() {
+void RaftCore::TransferLeadershipIfNeeded() {
   const RaftOptions& options = config_.options;
   // A transfer refuses proposals while it lasts, so a failed one is not repeated at once.
   if (time_since_transfer_ < options.leadership_return_delay) return;

@@ -63,10 +63,10 @@ void RaftCore::Tick() {
 void RaftCore::Receive(RaftMessage message) {
   if (message.receiver != config_.self.node || message.sender.node == config_.self.node) return;
   const auto* vote_request = std::get_if<VoteRequest>(&message.body);
-  const bool is_inquiry =
+  const bool keeps_term =
       std::holds_alternative<RecoveryRequest>(message.body) || (vote_request && vote_request->is_pre_vote);
   if (std::holds_alternative<AppendRequest>(message.body)) leaderless_tick_count_ = 0;
-  if (message.term > state_.term && !is_inquiry) AdoptTerm(message.term);
+  if (message.term > state_.term && !keeps_term) AdoptTerm(message.term);
   std::visit([&](auto& body) { Handle(message, body); }, message.body);
 }
 
@@ -155,13 +155,13 @@ void RaftCore::RecordCheckpoint(const LogBase& checkpoint) {
 
 void RaftCore::CompactLog() {
   LogIndex index = log_.base_index();
-  const auto is_expendable = [&](LogIndex replicated_index, uint64_t retained_bytes) {
+  const auto is_discardable = [&](LogIndex replicated_index, uint64_t retained_bytes) {
     return index < replicated_index || log_.GetBytesAfter(index) > retained_bytes;
   };
   const LogIndex all_index = is_leader() ? replicator_->GetReplicatedIndex(false) : follower_.replicated_index;
   const LogIndex responsive_index = is_leader() ? replicator_->GetReplicatedIndex(true) : log_.last_index();
-  while (index < checkpoint_index_ && is_expendable(all_index, config_.options.retained_log_bytes) &&
-         is_expendable(responsive_index, config_.options.max_log_bytes / 2)) {
+  while (index < checkpoint_index_ && is_discardable(all_index, config_.options.retained_log_bytes) &&
+         is_discardable(responsive_index, config_.options.max_log_bytes / 2)) {
     ++index;
   }
   log_.CompactThrough(index);

@@ -134,7 +134,7 @@ class RaftCore {
   void Handle(const RaftMessage& message, const AppendResponse& response);
   void AdvanceCommitIndex();
   void ChangeMembership();
-  void TransferIfBeneficial();
+  void TransferLeadershipIfNeeded();
   NodeId ChooseSuccessor() const;
   void ContinueTransfer();
 

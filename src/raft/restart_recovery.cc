@@ -24,78 +24,78 @@ const Membership& RestartRecovery::GetNewestMembership() const {
   return newest ? newest->membership : log_.membership();
 }
 
-RestartRecovery::Tally RestartRecovery::CountPeers() const {
-  Tally tally;
+RestartRecovery::PeerCounts RestartRecovery::CountPeers() const {
+  PeerCounts counts;
   for (const Replica& replica : GetNewestMembership()) {
     if (!replica.is_voter) continue;
-    ++tally.voter_count;
+    ++counts.voter_count;
     if (replica.node == self_) continue;
-    ++tally.peer_count;
+    ++counts.peer_count;
     const auto found = peers_.find(replica.node);
     if (found == peers_.end() || found->second.disk != replica.disk) continue;
     const RecoveryResponse& response = found->second.response;
-    tally.undamaged_count += !response.is_damaged;
-    tally.recovered_count += !response.is_recovering;
-    tally.highest = std::max(tally.highest, response.last);
+    counts.undamaged_count += !response.is_damaged;
+    counts.recovered_count += !response.is_recovering;
+    counts.highest = std::max(counts.highest, response.last);
     if (now_ - found->second.receive_time > options_.election_timeout) continue;
-    ++tally.reachable_count;
-    tally.highest_reachable = std::max(tally.highest_reachable, response.last);
+    ++counts.reachable_count;
+    counts.highest_reachable = std::max(counts.highest_reachable, response.last);
   }
   // A majority that excludes this member intersects each quorum, of this membership or the next, in another member.
-  tally.required_count = std::min(tally.voter_count / 2 + 1, tally.peer_count);
-  return tally;
+  counts.required_count = std::min(counts.voter_count / 2 + 1, counts.peer_count);
+  return counts;
 }
 
-bool RestartRecovery::ArePeersSufficient(const Tally& tally) const {
-  if (tally.voter_count == 0) return false;
+bool RestartRecovery::ArePeersSufficient(const PeerCounts& counts) const {
+  if (counts.voter_count == 0) return false;
   const bool is_first_start =
-      is_confirmed_new_ && std::max({log_.last(), lost_position_, tally.highest}) == kBootstrapPosition;
-  if (is_first_start && tally.undamaged_count >= tally.voter_count / 2) return true;
-  if (tally.peer_count > 0 && tally.recovered_count >= tally.required_count) return true;
+      is_confirmed_new_ && std::max({log_.last(), lost_position_, counts.highest}) == kBootstrapPosition;
+  if (is_first_start && counts.undamaged_count >= counts.voter_count / 2) return true;
+  if (counts.peer_count > 0 && counts.recovered_count >= counts.required_count) return true;
   // Peers that have restarted may be rolled back too, so the witnesses are asked first, and the other peers awaited.
   if (!witnesses_) return false;
-  if (tally.undamaged_count == tally.peer_count) {
+  if (counts.undamaged_count == counts.peer_count) {
     // If no member has more than the founding entry, only the witnesses can tell a new group from a lost one.
-    return !is_founding_ || tally.highest > kBootstrapPosition || HasWitnessMajority();
+    return !is_founding_ || counts.highest > kBootstrapPosition || HasWitnessMajority();
   }
   // The silent peers and those that have restarted may be a quorum, whose last commits only the witnesses know.
-  return !is_founding_ && HasTimedOut() && tally.undamaged_count >= tally.required_count && HasWitnessMajority();
+  return !is_founding_ && HasTimedOut() && counts.undamaged_count >= counts.required_count && HasWitnessMajority();
 }
 
-bool RestartRecovery::AreWitnessesSufficient(const Tally& tally) const {
-  const bool is_voter = tally.voter_count > tally.peer_count;
-  return is_voter && !is_founding_ && HasTimedOut() && tally.reachable_count >= tally.voter_count / 2 &&
+bool RestartRecovery::AreWitnessesSufficient(const PeerCounts& counts) const {
+  const bool is_voter = counts.voter_count > counts.peer_count;
+  return is_voter && !is_founding_ && HasTimedOut() && counts.reachable_count >= counts.voter_count / 2 &&
          HasWitnessMajority();
 }
 
 void RestartRecovery::UpdateFloor() {
-  const Tally tally = CountPeers();
+  const PeerCounts counts = CountPeers();
   const auto lower_floor = [&](LogPosition position, bool relies_on_witnesses) {
     position = std::max(position, committed_);
     if (floor_ && *floor_ <= position) return;
     floor_ = position;
     relies_on_witnesses_ = relies_on_witnesses;
   };
-  if (ArePeersSufficient(tally)) lower_floor(tally.peer_count > 0 ? tally.highest : lost_position_, false);
+  if (ArePeersSufficient(counts)) lower_floor(counts.peer_count > 0 ? counts.highest : lost_position_, false);
   // This also applies after the peer with the longest log, whose end need not be committed, has become unreachable.
-  if (AreWitnessesSufficient(tally)) lower_floor(std::max(tally.highest_reachable, lost_position_), true);
+  if (AreWitnessesSufficient(counts)) lower_floor(std::max(counts.highest_reachable, lost_position_), true);
 }
 
 bool RestartRecovery::NeedsWitnesses() const {
-  const Tally tally = CountPeers();
-  if (floor_) return tally.highest_reachable < *floor_;
-  return HasTimedOut() || tally.undamaged_count >= tally.required_count;
+  const PeerCounts counts = CountPeers();
+  if (floor_) return counts.highest_reachable < *floor_;
+  return HasTimedOut() || counts.undamaged_count >= counts.required_count;
 }
 
 std::string RestartRecovery::DescribeWait() const {
-  const Tally tally = CountPeers();
+  const PeerCounts counts = CountPeers();
   if (!floor_) {
     return fmt::format("{}: {} of the {} required peers and {} of {} witnesses have responded",
                        is_founding_ ? "starts with an empty log" : "restarted and may have lost entries",
-                       tally.undamaged_count, is_founding_ ? tally.peer_count : tally.required_count,
+                       counts.undamaged_count, is_founding_ ? counts.peer_count : counts.required_count,
                        witnesses_ ? witnesses_->response_count : 0, witnesses_ ? witnesses_->witness_count : 0);
   }
-  const bool is_reachable = tally.highest_reachable >= *floor_;
+  const bool is_reachable = counts.highest_reachable >= *floor_;
   return fmt::format("the log ends at index {} of term {}, but index {} of term {} may be committed; {}",
                      log_.last().index, log_.last().term, floor_->index, floor_->term,
                      is_reachable ? "catching up" : "waiting for a member that has it");

@@ -57,7 +57,7 @@ class RestartRecovery {
   };
 
   // Counts of the other voters of the newest membership.
-  struct Tally {
+  struct PeerCounts {
     size_t voter_count = 0;  // Includes this member.
     size_t peer_count = 0;
     size_t required_count = 0;
@@ -68,11 +68,11 @@ class RestartRecovery {
     LogPosition highest_reachable;
   };
 
-  Tally CountPeers() const;
+  PeerCounts CountPeers() const;
   bool HasTimedOut() const { return now_ >= options_.peer_recovery_timeout; }
   bool HasWitnessMajority() const { return witnesses_ && witnesses_->response_count > witnesses_->witness_count / 2; }
-  bool ArePeersSufficient(const Tally& tally) const;
-  bool AreWitnessesSufficient(const Tally& tally) const;
+  bool ArePeersSufficient(const PeerCounts& counts) const;
+  bool AreWitnessesSufficient(const PeerCounts& counts) const;
 
   const RaftOptions& options_;
   const MemoryLog& log_;

@@ -10,7 +10,7 @@ constexpr Duration kMinSleep = 50ms;
 
 // Scrubs the objects that follow `cursor`.
 Task<> ScrubObjects(const StoreContext& context, ObjectRepairer& repairer, ObjectId cursor) {
-  Duration owed_sleep{};
+  Duration accumulated_delay{};
   while (true) {
     const Result<std::vector<StoredObject>> objects = context.log.ListObjects(cursor, kPageSize);
     if (!objects.ok()) {
@@ -20,8 +20,8 @@ Task<> ScrubObjects(const StoreContext& context, ObjectRepairer& repairer, Objec
     if (objects->empty()) co_return;
     for (const auto& [object, size] : *objects) {
       std::ignore = co_await repairer.ReadBlocks(object, 0, kMaxObjectBlocks);
-      owed_sleep += Duration(1s) * (kReadOverheadBytes + size) / context.options.scrub_bytes_per_second;
-      if (owed_sleep >= kMinSleep) co_await context.runtime.Sleep(std::exchange(owed_sleep, {}));
+      accumulated_delay += Duration(1s) * (kReadOverheadBytes + size) / context.options.scrub_bytes_per_second;
+      if (accumulated_delay >= kMinSleep) co_await context.runtime.Sleep(std::exchange(accumulated_delay, {}));
     }
     context.runtime.metrics().GetValue("store_scrubbed_objects_total") += objects->size();
     cursor = objects->back().object;

@@ -19,17 +19,17 @@ VolumeExporter::~VolumeExporter() { store_.SetUpdateObserver(nullptr); }
 std::vector<RecordChange> VolumeExporter::ReadPage(size_t max_count) {
   std::vector<RecordChange> changes;
   size_t byte_count = 0;
-  const auto has_room = [&] { return changes.size() < max_count && byte_count < kMaxPageBytes; };
+  const auto has_capacity = [&] { return changes.size() < max_count && byte_count < kMaxPageBytes; };
   if (is_scanning_) {
     store_.Scan(cursor_, prefix_.GetPrefixEnd(), [&](std::string_view key, std::string_view value) {
       changes.push_back({std::string(key), std::string(value)});
       byte_count += key.size() + value.size();
-      return has_room();
+      return has_capacity();
     });
-    is_scanning_ = !has_room();
+    is_scanning_ = !has_capacity();
     if (is_scanning_) cursor_ = changes.back().key + '\0';
   }
-  while (has_room() && !updated_keys_.empty()) {
+  while (has_capacity() && !updated_keys_.empty()) {
     const std::string key = std::move(updated_keys_.extract(updated_keys_.begin()).value());
     changes.push_back({key, store_.Get(key)});
     byte_count += key.size() + changes.back().value.value_or("").size();

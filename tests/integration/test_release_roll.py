@@ -173,9 +173,9 @@ def test_new_host_is_redirected_or_refused_by_a_stale_site_until_it_catches_up(c
     show.hold_site("site-2")
     show.publish()
     assert show.read_current_release(show.mount("--site", "site-2")) == 2
-    confined_client = show.mount("--site", "site-2", "--no-failover", "--io-timeout", 1)
+    no_failover_client = show.mount("--site", "site-2", "--no-failover", "--io-timeout", 1)
     with pytest.raises(OSError) as raised:
-        os.readlink(confined_client.path / "current")
+        os.readlink(no_failover_client.path / "current")
     assert raised.value.errno == errno.EIO
 
     show.hold_site("site-2", is_held=False)

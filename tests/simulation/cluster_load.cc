@@ -188,7 +188,7 @@ Task<> ClusterLoad::VerifyWorkloads() {
     for (const auto& workload : volume.workloads) co_await workload->Verify(verifier);
   }
   if (!releases_) co_return;
-  co_await releases_->EditNextEdition();
+  co_await releases_->EditNextRevision();
   EXPECT_THAT(co_await releases_->Publish(), IsOk());
   if (context_.CheckStatus(*release_verifier_, "mount",
                            co_await release_verifier_->OpenChannel(ReleaseWorkload::kChannel))) {

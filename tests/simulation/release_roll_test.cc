@@ -54,7 +54,7 @@ TEST_F(ReleaseRollTest, HostsThatFailOverDuringASlowRollAcrossFortySitesNeverGoB
     SetLinksBlocked(name, NodeKind::kSite, true);
     SetLinksBlocked(name, NodeKind::kStore, true);
   }
-  for (int count = 0; count < 3; ++count) Complete(releases_->EditNextEdition());
+  for (int count = 0; count < 3; ++count) Complete(releases_->EditNextRevision());
 
   const TimePoint start_time = cluster_->runtime().Now();
   const auto publish = Start(releases_->Publish());
@@ -87,7 +87,7 @@ TEST_F(ReleaseRollTest, PublishCompletesWhicheverLeaderOrSourceSiteDiesAtAnyStep
   ReleaseNumber current(1);
   for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
     for (const bool kills_catalog_leader : {true, false}) {
-      Complete(releases_->EditNextEdition());
+      Complete(releases_->EditNextRevision());
       const std::string victim =
           kills_catalog_leader ? cluster_->FindLeader(kCatalogGroup) : fmt::format("site-{}", delay / 1ms % 4);
       // The publisher dies too: nobody follows the request.
@@ -135,7 +135,7 @@ TEST_F(ReleaseRollTest, PinnedJobOutlivesRetentionCollectionAndTheRemovalOfItsSi
   hosts_.Spawn(releases_->RunJob(host, 5min));
   cluster_->RunFor(1s);
   for (int round = 0; hosts_.size() > 0; ++round) {
-    Complete(releases_->EditNextEdition());
+    Complete(releases_->EditNextRevision());
     ASSERT_THAT(Run(releases_->Publish()), IsOk());
     if (round == 4) {
       ASSERT_THAT(Run(cluster_->RemoveNode("site-1")), IsOk());
@@ -176,7 +176,7 @@ TEST_F(ReleaseRollTest, SiteDoesNotWaitForAnObjectThatOnlyARetiredReleaseNames) 
   SetLinksBlocked("site-0", NodeKind::kStore, true);
   SetLinksBlocked("site-0", NodeKind::kSite, true);
   for (int number = 2; number <= 3; ++number) {
-    for (int count = 0; count < 3; ++count) Complete(releases_->EditNextEdition());
+    for (int count = 0; count < 3; ++count) Complete(releases_->EditNextRevision());
     ASSERT_THAT(Run(releases_->Publish()), IsOk());
     cluster_->RunFor(20s);
     if (number == 2) GetHost("site-0").Pause(/*freezes_clock=*/false);

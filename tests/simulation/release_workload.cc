@@ -21,34 +21,34 @@ ReleaseWorkload::ReleaseWorkload(WorkloadContext& context) : context_(context) {
       inodes_[index][file] = *cluster.Run(editor.CreateFile(std::to_string(file)));
     }
   }
-  while (complete_edition_ < kFileCount) ROWAN_CHECK(cluster.simulator().RunUntilComplete(EditNextEdition()));
+  while (complete_revision_ < kFileCount) ROWAN_CHECK(cluster.simulator().RunUntilComplete(EditNextRevision()));
   EXPECT_THAT(cluster.Run(Publish()), IsOk());
 }
 
-Task<Status> ReleaseWorkload::WriteFile(size_t volume_index, uint64_t edition) {
+Task<Status> ReleaseWorkload::WriteFile(size_t volume_index, uint64_t revision) {
   SimulatedClient& editor = *editors_[volume_index];
-  const InodeId inode = inodes_[volume_index][edition % kFileCount];
-  const uint64_t half_size = GetFileSize(edition % kFileCount) / 2;
+  const InodeId inode = inodes_[volume_index][revision % kFileCount];
+  const uint64_t half_size = GetFileSize(revision % kFileCount) / 2;
   for (const uint64_t offset : {uint64_t{0}, half_size}) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await editor.WritePattern(inode, {offset, half_size}, edition));
+    ROWAN_CO_RETURN_IF_ERROR(co_await editor.WritePattern(inode, {offset, half_size}, revision));
     co_await editor.runtime().Sleep(context_.random().DrawDuration(100us, 100ms));
   }
   co_return (co_await editor.volume().Mutate(CloseFile{inode})).status();
 }
 
-Task<> ReleaseWorkload::EditNextEdition() {
+Task<> ReleaseWorkload::EditNextRevision() {
   for (size_t index = 0; index < kVolumeCount; ++index) {
     SimulatedClient& editor = *editors_[index];
-    while (!context_.CheckStatus(editor, "edit", co_await WriteFile(index, complete_edition_ + 1))) {
+    while (!context_.CheckStatus(editor, "edit", co_await WriteFile(index, complete_revision_ + 1))) {
       co_await editor.runtime().Sleep(100ms);
     }
   }
-  ++complete_edition_;
+  ++complete_revision_;
 }
 
 Task<> ReleaseWorkload::RunEditor() {
   while (!context_.is_stopping) {
-    co_await EditNextEdition();
+    co_await EditNextRevision();
     co_await context_.cluster().runtime().Sleep(context_.random().DrawDuration(10ms, 2s));
   }
 }
@@ -63,7 +63,7 @@ Task<Status> ReleaseWorkload::Publish(bool is_rollback) {
     ROWAN_CO_RETURN_IF_ERROR(
         co_await cluster.CallCatalog(RollBackReleaseRequest{request_id, kChannel, release.rollback_source}));
   } else {
-    release.min_edition = complete_edition_;
+    release.min_revision = complete_revision_;
     ROWAN_CO_RETURN_IF_ERROR(co_await cluster.CallCatalog(
         PublishReleaseRequest{request_id, kChannel, {{volumes_[0].name}, {volumes_[1].name}}, 5s}));
   }
@@ -125,8 +125,8 @@ Task<Result<ReleaseWorkload::Content>> ReleaseWorkload::ReadRelease(SimulatedCli
 
 void ReleaseWorkload::CheckContent(SimulatedClient& client, ReleaseNumber number, const Content& content) {
   const uint64_t lead = std::ranges::max(content[0]) - std::ranges::max(content[1]);
-  const bool has_outdated_file = std::ranges::any_of(content, [](const auto& editions) {
-    return std::ranges::max(editions) - std::ranges::min(editions) != kFileCount - 1;
+  const bool has_outdated_file = std::ranges::any_of(content, [](const auto& revisions) {
+    return std::ranges::max(revisions) - std::ranges::min(revisions) != kFileCount - 1;
   });
   if (lead > 1 || has_outdated_file) {
     context_.ReportViolation(client, fmt::format("release {} is not a consistent cut: {}", number, content));
@@ -139,7 +139,7 @@ void ReleaseWorkload::CheckContent(SimulatedClient& client, ReleaseNumber number
 Task<> ReleaseWorkload::Verify() {
   for (const auto& [number, release] : published_) {
     if (!contents_.contains(number)) continue;
-    EXPECT_GE(std::ranges::max(contents_[number][1]), release.min_edition) << "release " << number.value();
+    EXPECT_GE(std::ranges::max(contents_[number][1]), release.min_revision) << "release " << number.value();
     if (contents_.contains(release.rollback_source)) EXPECT_EQ(contents_[number], contents_[release.rollback_source]);
   }
   for (const auto& editor : editors_) EXPECT_THAT(co_await editor->volume().Close(), IsOk());

@@ -1,7 +1,7 @@
 // An editor, publishers and readers of one channel of two volumes.
 //
-// The editor writes edition N to file N % kFileCount of the first volume and then of the second, each in two halves.
-// So a release that is one consistent cut has no half-written file, and its second volume is at most one edition
+// The editor writes revision N to file N % kFileCount of the first volume and then of the second, each in two halves.
+// So a release that is one consistent cut has no half-written file, and its second volume is at most one revision
 // behind.
 #pragma once
 
@@ -19,7 +19,7 @@ class ReleaseWorkload {
   // Both run until the context is stopping.
   Task<> RunEditor();
   Task<> RunPublisher();
-  Task<> EditNextEdition();
+  Task<> EditNextRevision();
   Task<Status> Publish(bool is_rollback = false);
 
   // Resolves `current`, and reads all of that release over at most `max_duration`.
@@ -32,15 +32,15 @@ class ReleaseWorkload {
  private:
   static constexpr size_t kVolumeCount = 2;
   static constexpr size_t kFileCount = 3;
-  // The edition of each file, by volume.
+  // The revision of each file, by volume.
   using Content = std::array<std::array<uint64_t, kFileCount>, kVolumeCount>;
 
   struct PublishedRelease {
-    uint64_t min_edition = 0;  // Complete before the publish began.
+    uint64_t min_revision = 0;  // Complete before the publish began.
     ReleaseNumber rollback_source;
   };
 
-  Task<Status> WriteFile(size_t volume_index, uint64_t edition);
+  Task<Status> WriteFile(size_t volume_index, uint64_t revision);
   Task<Result<Content>> ReadRelease(SimulatedClient& client, Release release, Duration max_duration);
   void CheckContent(SimulatedClient& client, ReleaseNumber number, const Content& content);
 
@@ -48,7 +48,7 @@ class ReleaseWorkload {
   std::vector<VolumeInfo> volumes_;
   std::vector<std::unique_ptr<SimulatedClient>> editors_;
   std::array<std::array<InodeId, kFileCount>, kVolumeCount> inodes_;
-  uint64_t complete_edition_ = 0;
+  uint64_t complete_revision_ = 0;
   // The highest number that a publish or a resolution has returned.
   ReleaseNumber known_number_;
   std::map<ReleaseNumber, PublishedRelease> published_;

@@ -1,4 +1,4 @@
-// Each edition of the file is written under a temporary name and then renamed. Its user id is its write id.
+// Each revision of the file is written under a temporary name and then renamed. Its user id is its write id.
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
@@ -39,7 +39,7 @@ class ReplacedFileWorkload final : public Workload {
       }
       if (!context_.CheckStatus(client, "read of an open file", write_id.status())) co_return;
       if (*write_id != file->user_id) {
-        context_.ReportViolation(client, fmt::format("edition {} has the bytes of {}", file->user_id, *write_id));
+        context_.ReportViolation(client, fmt::format("revision {} has the bytes of {}", file->user_id, *write_id));
       }
     }
     if (last_renamed_write_id_ > file->user_id) context_.CountEvent(client, "replaced_file_reads");

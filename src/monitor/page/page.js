@@ -118,13 +118,13 @@ function createSiteTile(site) {
 
 function createRelease(channel, release) {
   const stagedCount = release.sites.filter((site) => site.staged).length;
-  const facts = [`on ${stagedCount} of ${formatPlural(release.sites.length, "site")}`,
+  const details = [`on ${stagedCount} of ${formatPlural(release.sites.length, "site")}`,
                  `used by ${formatPlural(release.host_count, "host")}`,
                  `created ${new Date(release.creation_time * 1000).toLocaleString([], {hourCycle: "h23"})}`];
   const element = createElement("div", "release", createElement("div", "release-title",
       createElement("strong", "", `${channel.name} #${release.number}`),
       createElement("span", `badge ${release.state === "current" ? "green" : "blue"}`, release.state),
-      createElement("span", "muted", facts.join(" · "))));
+      createElement("span", "muted", details.join(" · "))));
   if (stagedCount < release.sites.length) {
     element.append(createElement("div", "tiles", ...release.sites.map(createSiteTile)));
   }

@@ -64,7 +64,7 @@ uint64_t LogCompactor::GetLiveBytesLimit(PutKind kind) const {
   return ScaleBytes(GetWritableBytes(), kind == PutKind::kRepair ? kRepairFraction : kNewObjectFraction);
 }
 
-bool LogCompactor::HasRoom(uint64_t size) const {
+bool LogCompactor::HasCapacity(uint64_t size) const {
   const uint64_t queued_put_bytes = SubtractSaturating(writer_.queued_bytes(), relocation_bytes_);
   return segments_.total_bytes() + queued_put_bytes + size <= GetWritableBytes();
 }
@@ -104,7 +104,7 @@ std::vector<SegmentNumber> LogCompactor::ListNearlyEmptySegments() const {
 
 Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   const bool is_busy = recent_put_bytes_ >= GetSegmentBytes();
-  const bool keeps_spares = is_busy && !is_urgent && HasRoom(2 * kMinSpareSegmentLimit * GetSegmentBytes());
+  const bool keeps_spares = is_busy && !is_urgent && HasCapacity(2 * kMinSpareSegmentLimit * GetSegmentBytes());
   ROWAN_CO_ASSIGN_OR_RETURN(const bool has_released, co_await ReleaseEmptySegments(keeps_spares));
   if (has_released) co_return true;
 

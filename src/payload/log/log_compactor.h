@@ -18,7 +18,7 @@ class LogCompactor {
   Task<> RefreshCapacity();
   uint64_t GetLiveBytesLimit(PutKind kind) const;
   // False if a record of `size` bytes must wait for compaction.
-  bool HasRoom(uint64_t size) const;
+  bool HasCapacity(uint64_t size) const;
   void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
 
   // Frees the empty segments, or else compacts some. Returns false if there was nothing to do. With `is_urgent`, all

@@ -11,8 +11,8 @@ namespace rowan::nbd {
 namespace {
 
 constexpr uint64_t kSize = 64 * kMiB;
-constexpr Agreement kSimple{.size = kSize};
-constexpr Agreement kStructured{.size = kSize, .has_structured_replies = true, .has_allocation_context = true};
+constexpr NegotiatedSettings kSimple{.size = kSize};
+constexpr NegotiatedSettings kStructured{.size = kSize, .has_structured_replies = true, .has_allocation_context = true};
 
 std::string DecodeHex(const std::string& text) {
   return absl::HexStringToBytes(absl::StrReplaceAll(text, {{" ", ""}}));
@@ -82,12 +82,12 @@ TEST(NegotiationTest, ContextNeedsStructuredRepliesAndIsReplacedByEachSelection)
             OptionReply::kInvalid);
   EXPECT_EQ(GetFirstReplyType(negotiation, Option::kStructuredReply, ""), OptionReply::kAcknowledge);
   EXPECT_EQ(GetFirstReplyType(negotiation, Option::kListMetaContext, make_query("base:")), OptionReply::kMetaContext);
-  EXPECT_FALSE(negotiation.agreement().has_allocation_context);
+  EXPECT_FALSE(negotiation.settings().has_allocation_context);
   EXPECT_EQ(GetFirstReplyType(negotiation, Option::kSetMetaContext, make_query("base:allocation")),
             OptionReply::kMetaContext);
-  EXPECT_TRUE(negotiation.agreement().has_allocation_context);
+  EXPECT_TRUE(negotiation.settings().has_allocation_context);
   EXPECT_EQ(GetFirstReplyType(negotiation, Option::kSetMetaContext, make_query("base:")), OptionReply::kAcknowledge);
-  EXPECT_FALSE(negotiation.agreement().has_allocation_context);
+  EXPECT_FALSE(negotiation.settings().has_allocation_context);
 }
 
 TEST(NegotiationTest, OversizedOptionClosesTheConnection) {
@@ -107,8 +107,9 @@ TEST(TransmissionTest, ParsesARequest) {
 }
 
 TEST(TransmissionTest, ValidatesRangesFlagsAndAccess) {
-  const auto validate = [](Command command, uint64_t offset, uint32_t length, const Agreement& agreement = kSimple) {
-    return ValidateRequest({.command = command, .offset = offset, .length = length}, agreement).code;
+  const auto validate = [](Command command, uint64_t offset, uint32_t length,
+                           const NegotiatedSettings& settings = kSimple) {
+    return ValidateRequest({.command = command, .offset = offset, .length = length}, settings).code;
   };
   EXPECT_EQ(validate(Command::kRead, kSize - 1, 1), ErrorCode::kOk);
   EXPECT_EQ(validate(Command::kRead, kSize, 1), ErrorCode::kInvalidArgument);
@@ -164,7 +165,7 @@ TEST(FuzzTest, EveryOptionGetsWholeRepliesThatEndInAnAcknowledgementOrError) {
       const auto reply = negotiation.HandleOption(option, MutateBytes(payloads[random() % payloads.size()], random));
       const OptionReply last_type = ParseReplyTypes(option, *reply).back();
       ASSERT_TRUE(last_type == OptionReply::kAcknowledge || last_type >= OptionReply::kUnsupported);
-      context_count += negotiation.agreement().has_allocation_context;
+      context_count += negotiation.settings().has_allocation_context;
     }
   }
   EXPECT_GT(context_count, 0);

@@ -77,9 +77,9 @@ TestGroup::TestGroup(uint64_t seed, size_t voter_count, size_t host_count, RaftO
   for (size_t index = 0; index < host_count; ++index) {
     const std::string name = fmt::format("meta-{}", index);
     members_.push_back({&simulator_.AddHost(name), {NodeId(index + 1), name + ":1"}, index < voter_count});
-    if (index < voter_count) founders_.push_back(members_.back().identity);
+    if (index < voter_count) initial_voters_.push_back(members_.back().identity);
   }
-  desired_ = founders_;
+  desired_ = initial_voters_;
   for (size_t index = 0; index < kWitnessCount; ++index) {
     const std::string name = fmt::format("witness-{}", index);
     witnesses_.push_back(name + ":1");
@@ -109,7 +109,7 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   EXPECT_TRUE(server.Listen(member.identity.address).ok());
   while (member.group == nullptr) {
     const Result<RaftGroup*> group = co_await host.OpenGroup(
-        {kGroup, founders_, member.is_bootstrap,
+        {kGroup, initial_voters_, member.is_bootstrap,
          [&](WriteBehindStore& store) { return std::make_unique<DigestStateMachine>(store, history_, member.group); },
          member.is_bootstrap});
     if (group.ok()) member.group = *group;

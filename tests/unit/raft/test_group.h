@@ -79,7 +79,7 @@ class TestGroup {
   RaftOptions options_;
   History history_;
   std::vector<Member> members_;
-  std::vector<GroupMember> founders_;
+  std::vector<GroupMember> initial_voters_;
   std::vector<GroupMember> desired_;
   std::vector<Address> witnesses_;
   bool is_load_enabled_ = true;
