@@ -51,8 +51,9 @@ BufferList BufferList::Slice(size_t offset, size_t length) const {
   BufferList slice;
   for (const Buffer& buffer : buffers_) {
     if (slice.size() == length) break;
-    if (offset < buffer.size())
+    if (offset < buffer.size()) {
       slice.Append(buffer.Slice(offset, std::min(length - slice.size(), buffer.size() - offset)));
+    }
     offset -= std::min(offset, buffer.size());
   }
   return slice;

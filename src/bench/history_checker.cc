@@ -70,8 +70,9 @@ class FileChecker {
     for (const size_t node : FindCycle(successors_)) {
       if (node < calls_.size() && cycle.size() < 20 * kMaxDescriptionBytes) cycle += " " + Describe(*calls_[node]);
     }
-    if (!cycle.empty())
+    if (!cycle.empty()) {
       violations_.push_back("not linearizable; each call must precede the next, and the last the first:" + cycle);
+    }
   }
 
  private:

@@ -34,8 +34,9 @@ Json DivideCpuUsage(const CpuUsage& usage, uint64_t operation_count, double unit
 
 std::string FormatCpuUsage(const Json& usage, std::string_view unit) {
   std::vector<std::string> parts;
-  for (const auto& [name, value] : usage.items())
+  for (const auto& [name, value] : usage.items()) {
     parts.push_back(fmt::format("{} {:.1f} {}", name, value.get<double>(), unit));
+  }
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
@@ -115,8 +116,9 @@ std::string FormatReport(const RenderReport& report) {
   const uint64_t task_count = report.CountVerifiedTasks();
   std::string text =
       fmt::format("verified tasks  {:.1f} per second ({} in {:.1f} s)\n", task_count / seconds, task_count, seconds);
-  for (const auto& [version, count] : report.task_counts)
+  for (const auto& [version, count] : report.task_counts) {
     text += fmt::format("  {} on asset version {}\n", count, version);
+  }
   return text + fmt::format("cold start      {}\ntask            {}\nCPU per task    {}\n{}",
                             FormatLatencies(report.cold_starts), FormatLatencies(report.task_latencies),
                             FormatCpuUsage(DivideCpuUsage(report.cpu_usage, task_count, 1e3), "ms"),

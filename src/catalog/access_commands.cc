@@ -27,8 +27,9 @@ Status ApplyCommand(ApplyContext& context, const SetGrantRequest& request) {
     return other.client_name == grant.client_name && other.scope == grant.scope &&
            other.target_name == grant.target_name;
   });
-  if (grants.size() >= kMaxGrants)
+  if (grants.size() >= kMaxGrants) {
     return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} grants", kMaxGrants);
+  }
   grants.push_back(grant);
   context.topology_change = {.grants = std::move(grants)};
   return {};

@@ -10,8 +10,9 @@ LeaseKey GetChannelKey(const std::string& channel) { return LeaseKey(ComputeChec
 
 // LeaseKey() unless `command` can change a channel's current release.
 LeaseKey GetChangedKey(const CatalogCommand& command) {
-  if (const auto* activation = std::get_if<ActivateReleaseCommand>(&command))
+  if (const auto* activation = std::get_if<ActivateReleaseCommand>(&command)) {
     return GetChannelKey(activation->release.channel);
+  }
   if (const auto* deletion = std::get_if<DeleteChannelRequest>(&command)) return GetChannelKey(deletion->channel);
   return {};
 }

@@ -23,8 +23,9 @@ void AddNodeStatus(const NodeInfo& node, uint32_t group_count, const NodeMonitor
                           node.name, ConvertToSeconds(entry.report_age)));
     return;
   }
-  if (!heartbeat->topology_version || !node.is_live)
+  if (!heartbeat->topology_version || !node.is_live) {
     status.problems.push_back(fmt::format("{} is starting", node.name));
+  }
   for (const std::string& problem : entry.report.problems) {
     status.problems.push_back(fmt::format("{}: {}", node.name, problem));
   }

@@ -217,8 +217,9 @@ std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology) {
 
 size_t CountDownFailureDomains(const Topology& topology) {
   std::set<NodeId> members;
-  for (const PlacementGroup& group : topology.placement_groups)
+  for (const PlacementGroup& group : topology.placement_groups) {
     members.insert(group.stores.begin(), group.stores.end());
+  }
   std::map<std::string_view, int> live_store_surplus;
   for (const NodeId store : members) {
     const NodeInfo& node = topology.nodes.at(store);

@@ -75,8 +75,9 @@ Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimeP
     co_await backoff.Wait();
     const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
     // It was cancelled, and must not delay the channel's next publish.
-    if (std::ranges::none_of(replica_.state().pending_publishes, is_this_attempt))
+    if (std::ranges::none_of(replica_.state().pending_publishes, is_this_attempt)) {
       co_return AbandonAttemptCommand{publish.attempt};
+    }
     status = co_await cut.HoldVolumes(++last_hold_id_);
   }
   if (status.ok()) {

@@ -55,8 +55,9 @@ void UpdateChannel(ApplyContext& context, const std::string& name) {
 }
 
 Status EnqueuePublish(ApplyContext& context, PendingPublish publish) {
-  for (const SnapshotSource& source : publish.sources)
+  for (const SnapshotSource& source : publish.sources) {
     ROWAN_RETURN_IF_ERROR(CheckNotMoving(context.state, source.volume.id));
+  }
   CatalogState& state = context.state;
   const auto channel = state.channels.find(publish.channel);
   if (channel == state.channels.end() && state.channels.size() >= kMaxChannels) {
@@ -262,8 +263,9 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request) 
   const Status error = MakeError(ErrorCode::kConflict, "{:?} cancelled the publish of channel {:?}",
                                  context.entry.caller_name, request.channel);
   for (const auto& [index, publish] : std::map(context.state.pending_publishes)) {
-    if (publish.channel == request.channel)
+    if (publish.channel == request.channel) {
       std::ignore = ApplyCommand(context, AbandonAttemptCommand{publish.attempt, error});
+    }
   }
   while (HasUnfinishedPublish(context.state, request.channel)) {
     const ReleaseKey key{request.channel, channel->releases.rbegin()->first};

@@ -19,8 +19,9 @@ Task<Status> CallUntilAnswered(CatalogReplica& replica, Request request) {
   Backoff backoff(replica.runtime(), 10ms, 1s);
   while (true) {
     // The volume may have moved since the last try.
-    if (const auto found = replica.state().volumes.find(request.volume); found != replica.state().volumes.end())
+    if (const auto found = replica.state().volumes.find(request.volume); found != replica.state().volumes.end()) {
       request.group = found->second.info.group;
+    }
     const auto result =
         co_await replica.context().cluster.GetGroupClient(request.group).Call(request, kShardCallTimeout);
     if (!IsRetryable(result.code())) co_return result.status();

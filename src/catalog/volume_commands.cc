@@ -22,8 +22,9 @@ GroupId SelectShard(const CatalogState& state) {
 
 Status CheckNameIsFree(const CatalogState& state, const std::string& name) {
   ROWAN_RETURN_IF_ERROR(ValidateName("volume", name));
-  if (state.volume_names.contains(name))
+  if (state.volume_names.contains(name)) {
     return MakeError(ErrorCode::kAlreadyExists, "volume {:?} already exists", name);
+  }
   return {};
 }
 
@@ -170,8 +171,9 @@ Status ApplyCommand(ApplyContext& context, const MoveVolumeRequest& request) {
 
 Status ApplyCommand(ApplyContext& context, const FinishVolumeMoveCommand& command) {
   VolumeRecord* record = FindVolumeInPhase(context.state, command.volume, VolumePhase::kActive);
-  if (record == nullptr || !record->move_target || record->move_id != command.move_id)
+  if (record == nullptr || !record->move_target || record->move_id != command.move_id) {
     return MakeError(ErrorCode::kConflict);
+  }
   record->info.group = std::exchange(record->move_target, GroupId());
   context.topology_change = {.moved_volumes = {command.volume}};
   return {};

@@ -175,8 +175,9 @@ Status CheckHistoryFiles(const GlobalOptions& options, const CheckArguments& arg
     ROWAN_ASSIGN_OR_RETURN(History calls, LoadHistory(path));
     std::ranges::move(calls, std::back_inserter(history));
   }
-  if (history.empty())
+  if (history.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "no calls in {}", fmt::join(arguments.paths, ", "));
+  }
   const std::vector<std::string> violations = CheckHistory(history);
   std::string text = fmt::format("{} calls, {} violations", history.size(), violations.size());
   for (const std::string& violation : violations) text += "\n" + violation;

@@ -17,8 +17,9 @@ constexpr char kLiteralPrefix[] = "\x1f";
 void MarkLiteralArguments(std::vector<std::string>& arguments) {
   auto argument = std::ranges::find(arguments, "--");
   if (argument == arguments.end()) return;
-  for (argument = arguments.erase(argument); argument != arguments.end(); ++argument)
+  for (argument = arguments.erase(argument); argument != arguments.end(); ++argument) {
     argument->insert(0, kLiteralPrefix);
+  }
 }
 
 int ReportError(const std::string& message, int exit_status) {

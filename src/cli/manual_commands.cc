@@ -10,8 +10,9 @@ namespace {
 template <typename Visitor>
 void VisitCommands(const Command& command, const std::string& path, const Visitor& visit) {
   visit(command, path);
-  for (const Command& subcommand : command.subcommands())
+  for (const Command& subcommand : command.subcommands()) {
     VisitCommands(subcommand, path + " " + subcommand.name(), visit);
+  }
 }
 
 // "\&" keeps a leading period or apostrophe from starting a request.

@@ -37,8 +37,9 @@ std::vector<std::string> FormatLoadRow(const std::string& name, const Json& load
                                format_count("metadata_requests_per_second"),
                                format_count("errors_per_second")};
   for (const char* key : {"read_p99_ms", "write_p99_ms"}) {
-    if (load.contains(key))
+    if (load.contains(key)) {
       row.push_back(load[key].is_null() ? "-" : fmt::format("{:.2f} ms", load[key].get<double>()));
+    }
   }
   return row;
 }

@@ -53,8 +53,9 @@ Task<> ObjectChecker::InspectObjects(std::vector<Inspection>& inspections) {
   }
   TaskGroup tasks;
   for (auto& [id, store_inspections] : inspections_by_store) {
-    if (const NodeInfo* store = FindStore(topology, id))
+    if (const NodeInfo* store = FindStore(topology, id)) {
       tasks.Spawn(InspectStore(*store, std::move(store_inspections)));
+    }
   }
   co_await tasks.Join();
 }

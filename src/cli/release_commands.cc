@@ -227,8 +227,9 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
     ROWAN_ASSIGN_OR_RETURN(const auto channels, session->CallCatalog(ListChannelsRequest{arguments.channel}));
     return channels.empty() ? 0 : uint64_t{channels.front().host_count};
   };
-  if (!arguments.is_forced)
+  if (!arguments.is_forced) {
     ROWAN_RETURN_IF_ERROR(session->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
+  }
   ROWAN_RETURN_IF_ERROR(
       ConfirmAction(fmt::format("Delete channel {} and all its releases?", arguments.channel), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(DeleteChannelRequest{session->CreateRequestId(), arguments.channel}));

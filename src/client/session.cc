@@ -78,8 +78,9 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request) 
       if (result.ok()) co_return result;
       error = result.status();
       is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
-      if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved)
+      if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved) {
         generations_.erase(attempts.address());
+      }
       if (error.code == ErrorCode::kVolumeMoved) request.generation = Generation();
       // An immediate refusal means that the stamp was out of date before this mutation began.
       if (error.code == ErrorCode::kFenced && !is_outcome_unknown &&
@@ -89,8 +90,9 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request) 
       }
     }
     // Every attempt had the fenced generation, and the shard has found none of them applied.
-    if (error.code == ErrorCode::kFenced && !allows_failover && (generation.ok() || !is_outcome_unknown))
+    if (error.code == ErrorCode::kFenced && !allows_failover && (generation.ok() || !is_outcome_unknown)) {
       co_return error;
+    }
     if (co_await attempts.PrepareRetry(error)) continue;
 
     if (is_outcome_unknown && BypassesDeduplication(error.code)) {

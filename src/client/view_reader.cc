@@ -138,8 +138,9 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   std::vector<LeaseKey> keys;
   AppendChangedKeys(mutation, find_child, keys);
   // The lease that came with the file's creation has served its purpose, and would delay other hosts' changes.
-  if (const auto* close = std::get_if<CloseFile>(&mutation.operation))
+  if (const auto* close = std::get_if<CloseFile>(&mutation.operation)) {
     keys.push_back(GetContentKey(view_.volume, close->inode));
+  }
   // A grantor also counts the grants that this host has refused, and revoking one would end the writer leases.
   if (!mutation.requests_leases) std::erase_if(keys, [&](LeaseKey key) { return !leased_->leases.Holds(key); });
   request.lease_return = leased_->leases.ReturnKeys(keys);

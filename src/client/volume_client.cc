@@ -30,8 +30,9 @@ class SessionVolumeClient final : public VolumeClient {
       const Result<SavedState> loaded = co_await LoadRecord<SavedState>(pool_.runtime().disk(), options_.state_path);
       if (loaded.ok() && loaded->volume == volume_.id) saved = *loaded;
       // A live read is fresh without a floor, and the predecessor's session expires by itself.
-      if (!loaded.ok() && loaded.code() != ErrorCode::kNotFound)
+      if (!loaded.ok() && loaded.code() != ErrorCode::kNotFound) {
         LogWarning("ignoring client state: {}", loaded.status());
+      }
     }
     reader_.RaiseFloor(saved.floor);
     ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));

@@ -59,8 +59,9 @@ Status CheckMountPoint(const std::string& path) {
   if (!read_status() && (errno != ENOTCONN || !DetachMount(path) || !read_status())) {
     return MakeSystemError(errno, fmt::format("cannot use mount point {:?}", path));
   }
-  if (!S_ISDIR(status.stx_mode))
+  if (!S_ISDIR(status.stx_mode)) {
     return MakeError(ErrorCode::kNotDirectory, "mount point {:?} is not a directory", path);
+  }
   if (access("/dev/fuse", R_OK | W_OK) != 0) return MakeSystemError(errno, "cannot open /dev/fuse");
   return {};
 }

@@ -68,8 +68,9 @@ bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   const std::optional<LeasedAttributes> directory = FindDirectory(lookup);
   Record* record = directory && thread != 0 ? UseRecord(directory->keys.entry) : nullptr;
   if (record == nullptr) return false;
-  if (std::exchange(record->lookup_time, record->use_time) + kMaxLookupInterval < record->use_time)
+  if (std::exchange(record->lookup_time, record->use_time) + kMaxLookupInterval < record->use_time) {
     record->lookup_count = 0;
+  }
   if (++record->lookup_count < kMinLookupCount || expiry_wait_count_ > 0) return false;
   record->has_cached_name = true;
   unconfirmed_names_[thread] = {directory->keys.entry, directory->term_end_time};
@@ -92,8 +93,9 @@ bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
 void KernelCache::RecordRequest(fuse_req_t request) {
   const auto name = unconfirmed_names_.extract(fuse_req_ctx(request)->pid);
   if (name.empty()) return;
-  if (const auto found = records_.find(name.mapped().key); found != records_.end())
+  if (const auto found = records_.find(name.mapped().key); found != records_.end()) {
     found->second.name_expiry = GetNameExpiry();
+  }
 }
 
 void KernelCache::Bypass(InodeId directory) {

@@ -112,8 +112,9 @@ Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file
 
 Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int flags,
                                           std::optional<Attributes> entry_attributes) {
-  if (IsSquashedRoot(request))
+  if (IsSquashedRoot(request)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(inode.value(), GetRequiredBits(flags)));
+  }
   PendingHandle handle(*this, inode, flags);
   if ((flags & O_TRUNC) != 0) {
     ROWAN_CO_RETURN_IF_ERROR(co_await handle.file().Truncate(IsWritable(flags), !IsCallerPrivileged(request)));

@@ -104,8 +104,9 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
 
 Task<Result<Attributes>> LiveFileSystem::MutateInode(fuse_req_t request, Operation operation) {
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await Mutate(request, std::move(operation)));
-  if (!result.attributes)
+  if (!result.attributes) {
     co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
+  }
   co_return *result.attributes;
 }
 
@@ -132,8 +133,9 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   }
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
   // With a cached name, a squashed root would pass the directory unchecked.
-  if (S_ISDIR(attributes.mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup))
+  if (S_ISDIR(attributes.mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
+  }
   // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
   if (uses_write_back_ && FindOpenFile(attributes.inode.value())) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await AskAboutInode(attributes.inode.value(), GetAttributesQuery{}));

@@ -32,8 +32,9 @@ void OpenFile::AddHandle(bool is_writable) {
 Task<> OpenFile::RemoveHandle(uint64_t handle, bool is_writable) {
   while (MaySucceedLater(co_await ReleaseHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
   if (is_writable) --writable_handle_count_;
-  if (is_writable && writable_handle_count_ == 0 && is_unfinished_)
+  if (is_writable && writable_handle_count_ == 0 && is_unfinished_) {
     co_await client_.WaitForNextMutation(kMaxFinishDelay);
+  }
   while (is_writable && writable_handle_count_ == 0 && MaySucceedLater(co_await Finish())) {
     co_await runtime_.Sleep(kRetryInterval);
   }

@@ -62,8 +62,9 @@ Task<Status> ProcessPins::Load() {
 }
 
 Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
-  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount)
+  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount) {
     co_return MakeError(ErrorCode::kBusy);
+  }
   Binding binding{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)};
   // The id is 0 for a process outside this one's PID namespace.
   if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);

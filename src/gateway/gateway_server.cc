@@ -80,8 +80,9 @@ struct GatewayServer::State {
 
   // Checks the peer's grant, and finds the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access) {
-    if (const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id))
+    if (const VolumeInfo* volume = context.cluster.FindCachedVolume(volume_id)) {
       co_return GetRoute(peer, *volume, access);
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(volume_id));
     co_return GetRoute(peer, volume, access);
   }

@@ -86,8 +86,9 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await Ask(query));
   const std::optional<LeaseTicket> ticket = leases_.Accept(response.lease);
-  if (ticket && leases_.Holds(ticket))
+  if (ticket && leases_.Holds(ticket)) {
     cache.Insert(query.view.volume, query.query, {response.answer, response.version, *ticket});
+  }
   response.lease = leases_.PassOn(request.claim, ticket);
   co_return response;
 }
@@ -97,8 +98,9 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
   const ValidateRequest request{group_, std::move(queries), leases_.id()};
   Result<ValidateResponse> response = co_await context_.cluster.GetGroupClient(group_).Call(request, timeout);
   // A query has no effect, so its outcome is never in doubt.
-  if (response.code() == ErrorCode::kOutcomeUnknown)
+  if (response.code() == ErrorCode::kOutcomeUnknown) {
     co_return Status{ErrorCode::kUnavailable, response.status().message};
+  }
   ROWAN_CO_RETURN_IF_ERROR(response);
   context_.cluster.ObserveCommitPoint(group_, response->commit_point);
   queries_.SetMinInterval(response->batch_interval);

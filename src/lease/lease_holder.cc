@@ -17,8 +17,9 @@ LeaseHolder::LeaseHolder(Sender sender, RevocationHandler on_revocation)
 
 std::optional<LeaseTicket> LeaseHolder::Accept(const std::optional<LeaseGrant>& grant) {
   if (!grant) return std::nullopt;
-  if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_ || PrecedesReturn(*grant))
+  if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_ || PrecedesReturn(*grant)) {
     return LeaseTicket{};
+  }
   const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp).first->second : 0; };
   return LeaseTicket{grant->keys, get_stamp(grant->keys.subject), get_stamp(grant->keys.entry)};
 }
@@ -93,8 +94,9 @@ void LeaseHolder::ApplyUpdate(const LeaseUpdate& update) {
   if (update.holder != id_ || update.revocation_count <= received_count_) return;
   const uint64_t new_count = update.revocation_count - std::exchange(received_count_, update.revocation_count);
   std::vector<LeaseKey> keys{kAllLeaseKeys};
-  if (new_count <= update.revoked_keys.size())
+  if (new_count <= update.revoked_keys.size()) {
     keys.assign(update.revoked_keys.end() - static_cast<ptrdiff_t>(new_count), update.revoked_keys.end());
+  }
   for (const LeaseKey key : keys) {
     if (key == kAllLeaseKeys) stamps_.clear();
     stamps_.erase(key);

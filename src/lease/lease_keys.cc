@@ -124,10 +124,12 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
   std::visit(Overloaded{
                  [&](const CreateInode& create) {
                    add_inode(create.directory);
-                   if (result.attributes && (create.is_open_for_writing || S_ISDIR(create.mode)))
+                   if (result.attributes && (create.is_open_for_writing || S_ISDIR(create.mode))) {
                      add_inode(result.attributes->inode);
-                   if (S_ISDIR(create.mode))
+                   }
+                   if (S_ISDIR(create.mode)) {
                      queries.emplace_back(LookupQuery{create.directory, create.name, /*is_for_traversal=*/true});
+                   }
                  },
                  [&](const CreateLink& link) { add_inode(link.directory); },
                  [&](const RemoveEntry& remove) { add_inode(remove.directory); },

@@ -104,8 +104,9 @@ std::string DescribeRequest(const Request& request) {
   if constexpr (requires { request.volume; }) text += fmt::format(", volume id {:016x}", request.volume);
   if constexpr (requires { request.name; }) text += fmt::format(", name {:?}", request.name);
   if constexpr (requires { request.is_deleted; }) text += fmt::format(", deleted {}", request.is_deleted);
-  if constexpr (requires { request.is_fenced; })
+  if constexpr (requires { request.is_fenced; }) {
     text += fmt::format(", node id {}, fenced {}", request.node, request.is_fenced);
+  }
   return text;
 }
 
@@ -181,8 +182,9 @@ Result<ShardService::HostedShard*> ShardService::FindLedShard(GroupId group) {
   const auto found = shards_.find(group);
   if (found == shards_.end()) return MakeError(ErrorCode::kNotLeader);
   HostedShard& hosted = found->second;
-  if (!hosted.leadership || hosted.leadership->term != hosted.shard.group().GetLeaderTerm())
+  if (!hosted.leadership || hosted.leadership->term != hosted.shard.group().GetLeaderTerm()) {
     return hosted.shard.group().MakeNotLeaderError();
+  }
   return &hosted;
 }
 
@@ -200,8 +202,9 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if constexpr (requires { request.request_id; }) {
     bool is_ordered = false;
     if constexpr (requires { request.attempt; }) is_ordered = static_cast<bool>(request.attempt);
-    if (!request.request_id && !is_ordered)
+    if (!request.request_id && !is_ordered) {
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
+    }
   }
   if (peer.role == Role::kAdmin) LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
@@ -226,8 +229,9 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
   const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
-  if (FindLedShard(group).ok())
+  if (FindLedShard(group).ok()) {
     AddLeasedAnswers(shard, *hosted->leadership->leases, lease_return.holder, request, response);
+  }
   response.commit_point = shard.GetCommitPoint();
   response.batch_interval = batch_interval;
   co_return response;

@@ -38,8 +38,9 @@ void MetricSet::AddHistogram(const std::string& name, const Labels& labels, cons
   for (size_t index = 0; index < counts.bucket_counts.size(); ++index) {
     histogram.sample_count += counts.bucket_counts[index];
     // Each bucket is a time series, so only the powers of two are exported.
-    if (index % 2 == 0)
+    if (index % 2 == 0) {
       histogram.bucket.push_back({histogram.sample_count, ConvertToSeconds(GetLatencyBucketBound(index))});
+    }
   }
   histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
 }

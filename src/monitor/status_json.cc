@@ -145,8 +145,9 @@ Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit) {
   }
   std::vector<LoadRow<LoadRates>> clients;
   for (const auto& [name, rates] : sample.load.clients) {
-    if (rates.GetRequestRate() > 0)
+    if (rates.GetRequestRate() > 0) {
       clients.push_back({rates.GetRequestRate(), name.empty() ? kOtherName : name, &rates});
+    }
   }
   return {{"total", ConvertToJson(sample.load.total)},
           {"volumes", ListBusiest(std::move(volumes), row_limit)},

@@ -88,8 +88,9 @@ Task<Status> SocketStream::Write(BufferList data) {
       continue;
     }
     size_t size = result;
-    for (; !unsent.empty() && size >= unsent.front().iov_len; unsent = unsent.subspan(1))
+    for (; !unsent.empty() && size >= unsent.front().iov_len; unsent = unsent.subspan(1)) {
       size -= unsent.front().iov_len;
+    }
     if (size > 0) unsent.front() = {static_cast<char*>(unsent.front().iov_base) + size, unsent.front().iov_len - size};
   }
   co_return Status{};

@@ -136,8 +136,9 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Durat
   }
   context_.cluster.ObserveCommitPoint(group_, response.commit_point);
   current_commits_.SetMinInterval(response.batch_interval);
-  if (request.generation == generation_)
+  if (request.generation == generation_) {
     committed_watermark_ = std::max(committed_watermark_, request.object_watermark);
+  }
   co_return response;
 }
 

@@ -55,8 +55,9 @@ struct ObjectLog::State {
   Task<Status> LoadIndex() {
     ROWAN_CO_RETURN_IF_ERROR(co_await index.Open());
     for (const auto& [number, live_bytes] : index.live_bytes_by_segment()) {
-      if (!segments.segments().contains(number))
+      if (!segments.segments().contains(number)) {
         co_return MakeError(ErrorCode::kCorrupt, "segment {} is missing", number);
+      }
     }
     const ReplayStart start = index.replay_start();
     segments.RaiseNextNumber(start.first_new_segment);

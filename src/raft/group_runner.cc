@@ -67,8 +67,9 @@ Task<> GroupRunner::RunSteps() {
 }
 
 void GroupRunner::RunStep() {
-  for (const OutgoingMessage& outgoing : core_->TakeMessages())
+  for (const OutgoingMessage& outgoing : core_->TakeMessages()) {
     host_.rpc_client.Send(outgoing.address, outgoing.message);
+  }
   if (core_->NeedsWrite()) write_needed_.NotifyAll();
   if (witness_query_.size() == 0 && core_->NeedsWitnesses()) witness_query_.Spawn(QueryWitnesses());
   ApplyCommitted();

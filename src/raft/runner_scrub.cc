@@ -19,8 +19,9 @@ Task<> GroupRunner::RunScrubs() {
     if (!is_pass_complete.ok()) co_return Fail(is_pass_complete.status());
     delay = *is_pass_complete ? host_.options.scrub_interval : kScrubPartInterval;
     if (!*is_pass_complete || !is_running()) continue;
-    if (const Status status = co_await ScrubLog(); !status.ok())
+    if (const Status status = co_await ScrubLog(); !status.ok()) {
       co_return Fail({ErrorCode::kIoError, status.ToString()});
+    }
     CountEvent("raft_scrub_passes_total");
   }
 }

@@ -199,8 +199,9 @@ Task<Status> ClientChannel::WriteFrames(FrameStream& stream) {
     if (std::exchange(should_send_ping_, false)) stream.QueueFrame({.type = FrameType::kPing});
     for (const QueuedFrame& frame : queue_) {
       if (frame.call != nullptr) frame.call->queue_index_.reset();
-      if (frame.call != nullptr || frame.header.type == FrameType::kMessage)
+      if (frame.call != nullptr || frame.header.type == FrameType::kMessage) {
         stream.QueueFrame(frame.header, frame.body);
+      }
     }
     queue_.clear();
     if (queue_.capacity() > kMaxRetainedQueueCapacity) queue_.shrink_to_fit();

@@ -69,8 +69,9 @@ Task<Status> ServerSession::ReadFrames() {
     }
     // On a slow link, the client's ping waits behind its large frames.
     if (stream_->has_unparsed_bytes() &&
-        context_.runtime.Now() >= last_pong_time_ + context_.options.heartbeat_interval)
+        context_.runtime.Now() >= last_pong_time_ + context_.options.heartbeat_interval) {
       QueuePong();
+    }
   }
 }
 

@@ -137,8 +137,9 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
     const Semaphore::Permit permit = co_await store.write_mutex_->Acquire();
     co_await store.disk_.WaitForDevice();
     uint64_t byte_count = 0;
-    for (const KeyValueUpdate& update : updates)
+    for (const KeyValueUpdate& update : updates) {
       byte_count += update.value ? update.key.size() + update.value->size() : 0;
+    }
     ROWAN_CO_RETURN_IF_ERROR(store.disk_.CheckSpace(byte_count));
     ROWAN_CO_RETURN_IF_ERROR(store.disk_.DrawError());
     store.contents_->Write(std::move(updates), store.disk_.scheduler_);
@@ -208,8 +209,9 @@ Task<Status> SimulatedDisk::Rename(std::string source_path, std::string target_p
   const std::string source = NormalizePath(source_path);
   const Entries tree = ExtractTree(source);
   if (tree.empty()) co_return MakeError(ErrorCode::kNotFound, "{:?} does not exist", source_path);
-  for (const auto& [path, contents] : tree)
+  for (const auto& [path, contents] : tree) {
     entries_[NormalizePath(target_path) + path.substr(source.size())] = contents;
+  }
   co_await WaitForDevice();  // A crash may follow the effect and precede the completion.
   co_return Status();
 }

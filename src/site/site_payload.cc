@@ -80,8 +80,9 @@ Task<BlockSet> SitePayload::SelectBlocksToStage(ObjectId object, BlockSet needed
   const uint32_t staged_count = blocks.GetCount();
   blocks.Add(needed_blocks);
   if (blocks.GetCount() == staged_count) co_return BlockSet();
-  if (100 * blocks.GetCount() >= kMinPrefixPercent * blocks.GetEndIndex())
+  if (100 * blocks.GetCount() >= kMinPrefixPercent * blocks.GetEndIndex()) {
     blocks.Add(BlockRun{0, blocks.GetEndIndex()});
+  }
   co_return blocks;
 }
 
@@ -112,8 +113,9 @@ Task<Result<Buffer>> SitePayload::ReadStagedBlocks(ObjectId object, BlockSet blo
 
 Task<Result<Buffer>> SitePayload::ReadStoredBlocks(ObjectId object, BlockSet blocks) {
   std::vector<Task<Result<Buffer>>> reads;
-  for (const BlockRun run : blocks.ListRuns())
+  for (const BlockRun run : blocks.ListRuns()) {
     reads.push_back(stores_.ReadBlocks(object, run.first_block, run.block_count));
+  }
   return ConcatenateReads(std::move(reads));
 }
 

@@ -135,8 +135,9 @@ struct SiteServer::State {
     for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
       ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
       const MapState state = storage.GetMapState(request.view);
-      if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time)
+      if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time) {
         co_return WaitForMapResponse{state, maps->replica_id()};
+      }
     }
   }
 

@@ -267,8 +267,9 @@ Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectId object, BlockSet block
     if (!data.ok() && data.code() != ErrorCode::kNotFound) DropPeer(peer, data.status());
   }
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await context_.payload.ReadStoredBlocks(object, blocks));
-  if (!is_complete(data))
+  if (!is_complete(data)) {
     co_return MakeError(ErrorCode::kOutOfRange, "it has fewer than {} blocks", blocks.GetEndIndex());
+  }
   metrics_.GetValue("site_staged_store_bytes_total") += GetDecodedSize(data.size());
   co_return data;
 }

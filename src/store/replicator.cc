@@ -224,8 +224,9 @@ bool Replicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& group) {
   for (const NodeId peer : ListHolders(group)) {
     const SharedGroup* shared = FindSharedGroup(peer, id);
     if (shared == nullptr || !AreInOneList(group, context_.GetSelf(), peer)) continue;
-    if (!shared->pulled && (catch_up_.IsLost(id) || FindStore(context_.cluster.topology(), peer)->is_live))
+    if (!shared->pulled && (catch_up_.IsLost(id) || FindStore(context_.cluster.topology(), peer)->is_live)) {
       return false;
+    }
     ++(shared->pulled ? pulled_count : skipped_count);
   }
   return pulled_count > 0 || skipped_count == 0;

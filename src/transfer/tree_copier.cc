@@ -160,8 +160,9 @@ class TreeCopier {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
     Result<TreeInode::Pointer> created = co_await destination.directory.Create(name, metadata);
-    if (co_await RemoveLeftover(destination, name, created.status()))
+    if (co_await RemoveLeftover(destination, name, created.status())) {
       created = co_await destination.directory.Create(name, metadata);
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, std::move(created));
     if (const Status status = co_await FillFile(source, *target, metadata); !status.ok()) {
       // An unreachable cluster would only time out again. A rerun replaces the partial file in any case.
@@ -215,8 +216,9 @@ class TreeCopier {
   }
 
   Task<Status> PublishName(const Destination& destination, const std::string& name) {
-    if (name != destination.name)
+    if (name != destination.name) {
       ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory.Rename(name, destination.name));
+    }
     ++progress_.copied_file_count;
     co_return Status();
   }

@@ -135,8 +135,9 @@ class VolumeInode final : public TreeInode {
 
   Task<Status> ReplaceXattrs(const std::map<std::string, std::string>& xattrs) {
     for (const auto& [name, value] : metadata().xattrs) {
-      if (!xattrs.contains(name))
+      if (!xattrs.contains(name)) {
         ROWAN_CO_RETURN_IF_ERROR(co_await Modify(SetXattr{id(), name, "", XattrMode::kRemove}));
+      }
     }
     for (const auto& [name, value] : xattrs) ROWAN_CO_RETURN_IF_ERROR(co_await Modify(SetXattr{id(), name, value}));
     co_return Status();

@@ -69,8 +69,9 @@ Status ValidateXattr(const SetXattr& operation) {
 // As in Linux, an ACL ignores kCreate and kReplace, and removing an absent one succeeds.
 Status SetAcl(LiveVolume& volume, Inode& inode, const SetXattr& operation) {
   uint32_t& mode = inode.attributes.mode;
-  if (S_ISLNK(mode))
+  if (S_ISLNK(mode)) {
     return MakeError(ErrorCode::kNotSupported, "symbolic link inode {} cannot have an ACL", inode.id());
+  }
   const bool is_removal = operation.mode == XattrMode::kRemove;
   ROWAN_ASSIGN_OR_RETURN(const PosixAcl acl, PosixAcl::Parse(is_removal ? std::string_view() : operation.value));
   bool is_stored = !acl.empty();

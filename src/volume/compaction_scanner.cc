@@ -153,8 +153,9 @@ bool CompactionScanner::ShouldEmptyObject(const ObjectId& id, const ObjectRecord
   if (victim_budget_bytes_ == 0 || victims_.size() == kMaxVictimCount || utilization > max_victim_utilization_) {
     return victims_.contains(id);
   }
-  if (victims_.insert(id).second)
+  if (victims_.insert(id).second) {
     victim_budget_bytes_ -= std::min<uint64_t>(victim_budget_bytes_, object.referenced_bytes);
+  }
   return true;
 }
 

@@ -60,8 +60,9 @@ Status CheckRemovable(const Link& link, bool is_directory) {
   if (is_directory && !target.IsDirectory()) {
     return MakeError(ErrorCode::kNotDirectory, "{:?} is not a directory", link.name);
   }
-  if (!is_directory && target.IsDirectory())
+  if (!is_directory && target.IsDirectory()) {
     return MakeError(ErrorCode::kIsDirectory, "{:?} is a directory", link.name);
+  }
   if (target.entry_count == 0) return {};
   return MakeError(ErrorCode::kNotEmpty, "directory {:?} has {} entries", link.name, target.entry_count);
 }

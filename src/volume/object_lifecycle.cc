@@ -11,8 +11,9 @@ constexpr size_t kMaxListedDeadObjects = 65536;
 }  // namespace
 
 Result<Generation> ObjectLifecycle::Attach(NodeId node) {
-  if (state_.fenced_nodes.contains(node))
+  if (state_.fenced_nodes.contains(node)) {
     return MakeError(ErrorCode::kFenced, "an administrator has fenced node {}", node);
+  }
   Detach(node);
   state_.last_generation = std::max(state_.last_generation, Generation(group_.value() << kShardCounterBits)) + 1;
   state_.attachments.try_emplace(state_.last_generation);
@@ -22,8 +23,9 @@ Result<Generation> ObjectLifecycle::Attach(NodeId node) {
 void ObjectLifecycle::Detach(NodeId node) {
   const auto found = state_.generations.find(node);
   if (found == state_.generations.end()) return;
-  for (const auto& [key, size] : state_.attachments[found->second].unreferenced_objects)
+  for (const auto& [key, size] : state_.attachments[found->second].unreferenced_objects) {
     AddDeadObject(key.second, size);
+  }
   state_.attachments.erase(found->second);
   state_.generations.erase(found);
 }

@@ -137,8 +137,9 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   FinishAbandonedCreations(context, session.value, mutation);
   ForgetFinishedResults(volume, session, mutation.lowest_unfinished_sequence);
   ROWAN_RETURN_IF_ERROR(RefuseAbandonedSequences(volume, session, mutation.abandoned_sequences));
-  if (const auto found = session->results.find(mutation.sequence); found != session->results.end())
+  if (const auto found = session->results.find(mutation.sequence); found != session->results.end()) {
     return found->second;
+  }
   ROWAN_RETURN_IF_ERROR(CheckSequence(session.value, mutation));
   ROWAN_RETURN_IF_ERROR(admission);
   ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));

@@ -40,8 +40,9 @@ Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty
 
 Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
-  if (const auto* list = std::get_if<ListSnapshotsQuery>(&query))
+  if (const auto* list = std::get_if<ListSnapshotsQuery>(&query)) {
     return Answer(ListNamedSnapshots(volume, list->lists_deleted));
+  }
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
     return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,
@@ -224,8 +225,9 @@ class StoredShardState final : public ShardState {
 
   Result<LiveVolume*> FindVolume(VolumeId id) {
     if (const auto found = volumes_.find(id); found != volumes_.end()) return &found->second;
-    if (store_.Get(Key(Table::kDeletedVolumes, id)))
+    if (store_.Get(Key(Table::kDeletedVolumes, id))) {
       return MakeError(ErrorCode::kStale, "volume {} has been deleted", id);
+    }
     return MakeError(ErrorCode::kVolumeMoved, "volume {} is not on shard {}", id, group_);
   }
 
@@ -327,8 +329,9 @@ class StoredShardState final : public ShardState {
     const VolumeId id = request.volume;
     if (!id) return MakeError(ErrorCode::kInvalidArgument, "volume id is 0");
     ROWAN_RETURN_IF_ERROR(ValidateRange({0, request.block_size_bytes}));
-    if (const auto found = FindVolume(id); found.code() != ErrorCode::kVolumeMoved)
+    if (const auto found = FindVolume(id); found.code() != ErrorCode::kVolumeMoved) {
       return ConvertToResult(found.status());
+    }
     if (store_.Get(Key(Table::kMovedVolumes, id))) return Empty();
     VolumeHeader header{.is_block = request.block_size_bytes > 0, .usage = {.quota_bytes = request.quota_bytes}};
     LiveVolume& volume = volumes_.try_emplace(id, cache_, id, std::move(header), lifecycle_).first->second;
@@ -386,8 +389,9 @@ class StoredShardState final : public ShardState {
   Status ApplyArrivingPage(const ReceiveVolumeRequest& request) {
     const Key prefix(Table::kVolumeData, request.volume);
     for (const auto& [key, value] : request.changes) {
-      if (!key.starts_with(prefix.view()))
+      if (!key.starts_with(prefix.view())) {
         return MakeError(ErrorCode::kInvalidArgument, "a record is of another volume");
+      }
       value ? store_.Put(key, *value) : store_.Delete(key);
     }
     if (!request.is_last) return {};

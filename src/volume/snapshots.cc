@@ -157,8 +157,9 @@ OperationResult ApplyOperation(const OperationContext& context, const CreatePin&
   if (const Version snapshot = operation.snapshot) {
     RecordHistory& history = context.volume.map.history();
     if (!history.HasSnapshot(snapshot)) return MakeStaleSnapshotError({context.volume.map.volume(), snapshot});
-    if (LoadSession(context.volume, context.session)->pins.insert(snapshot).second)
+    if (LoadSession(context.volume, context.session)->pins.insert(snapshot).second) {
       history.AddSnapshotReference(snapshot);
+    }
     return MutationResult();
   }
   ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(context.volume));

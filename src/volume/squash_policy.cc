@@ -11,8 +11,9 @@ class SquashPolicy {
 
   Status Restrict(CreateInode& create) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(create.directory, kChangeEntryBits));
-    if (S_ISCHR(create.mode) || S_ISBLK(create.mode))
+    if (S_ISCHR(create.mode) || S_ISBLK(create.mode)) {
       return MakeSquashError(ErrorCode::kNotPermitted, create.directory);
+    }
     if (create.user_id == 0) create.user_id = kNobodyId;
     if (create.group_id == 0) create.group_id = kNobodyId;
     const auto parent = FindAttributes(create.directory);

@@ -165,8 +165,9 @@ class Farm {
       }
     }
     for (const auto& [label, rates] : totals_and_maximums) {
-      if (rates.first >= kMinReportedRate)
+      if (rates.first >= kMinReportedRate) {
         fmt::print("  {:<64}{:>12.0f}/s in all{:>12.1f}/s at most\n", label, rates.first, rates.second);
+      }
     }
     std::fflush(stdout);
   }

@@ -82,8 +82,9 @@ void ClusterLoad::AddVolume(size_t index) {
   SimulatedHost& host = cluster_.AddClientHost(fmt::format("verifier-{}", index));
   SimulatedClient creator(cluster_, host);
   EXPECT_THAT(cluster_.Run(creator.OpenVolume(volume.info.name)), IsOk());
-  for (const auto& workload : volume.workloads)
+  for (const auto& workload : volume.workloads) {
     EXPECT_TRUE(cluster_.simulator().RunUntilComplete(workload->SetUp(creator)));
+  }
   EXPECT_THAT(cluster_.Run(creator.volume().Close()), IsOk());
   volume.verifier = std::make_unique<SimulatedClient>(cluster_, host);
 }

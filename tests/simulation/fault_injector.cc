@@ -51,8 +51,9 @@ Task<> FaultInjector::Run(Duration duration) {
   for (const TimePoint end_time = runtime.Now() + duration; runtime.Now() < end_time;) {
     co_await runtime.Sleep(random_.DrawDuration(max_interval / 50, max_interval));
     // Just after an acknowledgement, a change has the fewest copies.
-    if (random_.DrawBoolean(0.3))
+    if (random_.DrawBoolean(0.3)) {
       co_await WaitUntil(runtime, load_.context().change_acknowledged, runtime.Now() + 300ms);
+    }
     const Fault fault = random_.Choose(faults_);
     if (fault == &FaultInjector::RollBackMetaServer) {
       co_await RollBackMetaServer();
@@ -148,8 +149,9 @@ Task<> FaultInjector::PauseHost() {
 }
 
 Task<> FaultInjector::ChangeClockRate() {
-  for (const std::string& name : cluster_.host_names())
+  for (const std::string& name : cluster_.host_names()) {
     cluster_.GetHost(name).SetClockRate(random_.DrawReal(0.92, 1.09));
+  }
   LogInfo("fault: new clock rates");
   co_return;
 }
@@ -157,8 +159,9 @@ Task<> FaultInjector::ChangeClockRate() {
 Task<> FaultInjector::PartitionHosts() {
   const std::vector<std::string> names = ListHosts(/*includes_clients=*/true);
   std::set<std::string> side;
-  for (size_t count = random_.DrawLogUniform(1, names.size() / 2); count > 0; --count)
+  for (size_t count = random_.DrawLogUniform(1, names.size() / 2); count > 0; --count) {
     side.insert(random_.Choose(names));
+  }
   LogInfo("fault: partition {}", side);
   cluster_.SetPartitioned(side, true);
   co_await WaitForFaultDuration();

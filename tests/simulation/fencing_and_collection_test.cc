@@ -146,8 +146,9 @@ TEST_F(CollectionTest, LeaderThatDiesAtAnyStepOfACollectionDeletesNothingLive) {
     std::vector<InodeId> files;
     while (files.size() < kFileCount) {
       files.push_back(CreateWrittenFile(client, std::to_string(files.size())));
-      for (const uint64_t id : {2, 3})
+      for (const uint64_t id : {2, 3}) {
         ASSERT_THAT(Run(client.WritePattern(files.back(), kOverwrittenRange, id)), IsOk());
+      }
     }
     const std::string leader = cluster_->FindLeader(volume_.group);
     const auto collection = Start(cluster_->CallShard(CollectGarbageRequest{volume_.group}));

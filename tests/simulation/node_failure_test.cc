@@ -26,8 +26,9 @@ class NodeFailureTest : public ScenarioTest {
     CutPowerAndRestart(cluster_->ListNodes(NodeKind::kGateway));
     cluster_->RunFor(1s);
     SimulatedClient& reader = MountVolume();
-    for (size_t index = 0; index < files.size(); ++index)
+    for (size_t index = 0; index < files.size(); ++index) {
       ASSERT_THAT(Read(reader, files[index]), IsOkAndHolds(index + 1));
+    }
   }
   ClusterStatus GetClusterStatus() { return *Run(cluster_->CallCatalog(GetClusterStatusRequest{})); }
   uint32_t CountPlacementGroups(const std::string& store_name) {

@@ -303,8 +303,9 @@ TEST_F(SiteTest, WipedRolledBackAndNewSitesCatchUpUnaided) {
   cluster().StartNode("site-1");
   const std::string new_site = Run(cluster().AddNode(NodeKind::kSite));
   ASSERT_THAT(cluster().WaitUntilHealthy(), IsOk());
-  for (const std::string site : {"site-0", "site-1", new_site.c_str()})
+  for (const std::string site : {"site-0", "site-1", new_site.c_str()}) {
     EXPECT_EQ(ExpectCurrentRelease(site, number), 0);
+  }
 }
 
 TEST_F(SiteTest, DamagedMapsAreStagedAgainWithoutFetchingThePayload) {

@@ -18,8 +18,9 @@ constexpr size_t kMaxRecordListSize = 512;
 std::string MakeKey(char table, std::initializer_list<uint64_t> fields = {}) {
   std::string key(1 + fields.size() * sizeof(uint64_t), table);
   auto* cursor = reinterpret_cast<unsigned char*>(key.data()) + 1;
-  for (const uint64_t field : fields)
+  for (const uint64_t field : fields) {
     boost::endian::store_big_u64(std::exchange(cursor, cursor + sizeof(field)), field);
+  }
   return key;
 }
 

@@ -39,8 +39,9 @@ Status CreateDirectories(const Path& path) {
   const std::lock_guard lock(mutex);
   if (access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return {};
   ROWAN_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
-  if (mkdir(path.c_str(), kDirectoryMode) != 0 && errno != EEXIST)
+  if (mkdir(path.c_str(), kDirectoryMode) != 0 && errno != EEXIST) {
     return DescribeError(errno, "create directory", path);
+  }
   return SyncDirectory(path.parent_path());
 }
 

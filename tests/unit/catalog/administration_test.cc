@@ -167,8 +167,9 @@ TEST(MetaServers, NewCellGetsShardsAndNewVolumes) {
   TestCluster cluster;
   for (const char* name : {"a", "b", "c"}) cluster.CreateVolume(name);
   std::vector<NodeInfo> nodes;
-  for (const char* name : {"meta-3", "meta-4", "meta-5"})
+  for (const char* name : {"meta-3", "meta-4", "meta-5"}) {
     nodes.emplace_back(MakeNode(0, name, NodeKind::kMeta)).cell = 1;
+  }
   EXPECT_THAT(cluster.Call(AddNodesRequest{.nodes = {nodes[0]}}), IsError(ErrorCode::kInvalidArgument, "3 or 5"));
   AddAndStartNodes(cluster, nodes);
   ASSERT_THAT(cluster.WaitUntilHealthy(), IsOk());

@@ -161,8 +161,9 @@ TEST(Placement, FullStoreOrMissingSpareDomainReceivesNothing) {
 
 TEST(ClusterLayout, InvalidNodesAreRefusedWithTheCause) {
   std::vector<NodeInfo> valid_nodes = MakeStores(3, 3);
-  for (const char* name : {"a", "b", "c"})
+  for (const char* name : {"a", "b", "c"}) {
     valid_nodes.push_back(MakeNode(valid_nodes.size() + 1, name, NodeKind::kMeta));
+  }
   const auto validate_changed = [&](const std::function<void(std::vector<NodeInfo>&)>& change_nodes) {
     std::vector<NodeInfo> nodes = valid_nodes;
     change_nodes(nodes);

@@ -145,8 +145,9 @@ TEST_F(ReleaseTest, RacingPublishersGetDistinctNumbers) {
   }
   EXPECT_THAT(cluster.simulator().Run(RunAll(std::move(calls))), testing::Each(IsOk()));
   std::vector<uint64_t> numbers;
-  for (const PublishReleaseRequest& request : requests)
+  for (const PublishReleaseRequest& request : requests) {
     numbers.push_back(WaitForPublish(request.request_id).number.value());
+  }
   EXPECT_THAT(numbers, ElementsAre(1, 1, 2, 2, 3, 3));
   ExpectConsistentCuts();
 }
@@ -259,8 +260,9 @@ TEST_F(ReleaseTest, DeadSiteIsNotWaitedForButOneSiteIsNeeded) {
 TEST_F(ReleaseTest, DeposedLeaderAnswersNoResolution) {
   Publish();
   const std::string leader = cluster.FindLeader(kCatalogGroup);
-  for (const char* name : {"meta-0", "meta-1", "meta-2"})
+  for (const char* name : {"meta-0", "meta-1", "meta-2"}) {
     cluster.simulator().SetLinkBlocked(name, leader, name != leader);
+  }
   RpcClient client(cluster.runtime());
   EXPECT_FALSE(cluster.simulator().Run(client.Call(leader + ":1", ReadChannelsRequest{{kChannel}}, 10s)).ok());
 }

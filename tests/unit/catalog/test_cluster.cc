@@ -24,8 +24,9 @@ TestCluster::TestCluster(TestClusterOptions options)
                         .run_stub = std::bind_front(&TestCluster::RunStub, static_cast<StubNodes*>(this))}) {}
 
 Task<> StubNodes::RunStub(Runtime& runtime, NodeConfig config) {
-  for (const GroupMember& member : config.catalog_members)
+  for (const GroupMember& member : config.catalog_members) {
     config.cluster_view.catalog_addresses.push_back(member.address);
+  }
   RpcClient rpc_client(runtime);
   RpcServer rpc_server(runtime);
   ClusterView view(runtime, rpc_client, rpc_server, config.self, config.cluster_view);
@@ -33,8 +34,9 @@ Task<> StubNodes::RunStub(Runtime& runtime, NodeConfig config) {
   views_[config.self.name] = &view;
   ROWAN_CHECK(rpc_server.Listen(config.self.address).ok());
   ROWAN_CHECK((co_await view.Start()).ok());
-  if (config.self.kind == NodeKind::kStore)
+  if (config.self.kind == NodeKind::kStore) {
     view.SetReportFiller([&](NodeReport& report) { FillStoreReport(view, report); });
+  }
   if (config.self.kind == NodeKind::kSite) co_await RunSite(runtime, view);
   co_await Future<Empty>().Get();
 }

@@ -145,8 +145,9 @@ TEST(TransmissionTest, BlockStatusAlternatesHolesAndData) {
 }
 
 std::string MutateBytes(std::string bytes, std::mt19937& random) {
-  for (int count = random() % 4; count > 0 && !bytes.empty(); --count)
+  for (int count = random() % 4; count > 0 && !bytes.empty(); --count) {
     bytes[random() % bytes.size()] = random() % 3 - 1;
+  }
   if (random() % 4 == 0) bytes.resize(random() % (bytes.size() + 8));
   return bytes;
 }

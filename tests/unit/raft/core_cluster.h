@@ -25,8 +25,9 @@ class CoreCluster {
   // Starts with node 1 as the leader, and its no-op at index 2 committed everywhere.
   explicit CoreCluster(size_t node_count, RaftOptions options = {}) : options_(options), nodes_(node_count) {
     SetLogLevel(LogLevel::kOff);
-    for (size_t number = 1; number <= node_count; ++number)
+    for (size_t number = 1; number <= node_count; ++number) {
       members_.push_back({NodeId(number), std::to_string(number)});
+    }
     for (size_t number = 1; number <= node_count; ++number) Restart(number, /*is_bootstrap=*/true);
     Deliver();
     Tick({1}, options_.heartbeat_interval);

@@ -190,8 +190,9 @@ void TestGroup::SetIsolated(size_t index, bool is_isolated) {
 
 bool TestGroup::WaitUntil(const std::function<bool()>& condition, Duration timeout) {
   constexpr Duration kPollInterval = 10ms;
-  for (Duration elapsed{}; elapsed < timeout && !condition(); elapsed += kPollInterval)
+  for (Duration elapsed{}; elapsed < timeout && !condition(); elapsed += kPollInterval) {
     simulator_.RunFor(kPollInterval);
+  }
   return condition();
 }
 

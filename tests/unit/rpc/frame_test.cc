@@ -53,8 +53,9 @@ TEST(FrameParserTest, ReturnsOnlyAPrefixOfDamagedInput) {
   for (uint64_t seed = 0; seed < 5000; ++seed) {
     std::mt19937_64 random(seed);
     std::string bytes = EncodeFrames(CreateFrames(random, 7));
-    for (int count = 1 << random() % 12; count > 0; --count)
+    for (int count = 1 << random() % 12; count > 0; --count) {
       bytes[random() % bytes.size()] = static_cast<char>(random());
+    }
     FrameParser parser;
     ASSERT_TRUE(bytes.starts_with(EncodeFrames(ParseAll(parser, bytes, random)))) << "seed " << seed;
     failure_count += parser.status().ok() ? 0 : 1;

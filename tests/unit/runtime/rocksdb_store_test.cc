@@ -133,8 +133,9 @@ TEST_F(RocksDbStoreTest, FlippedBitIsHarmlessOrReportedAsCorruption) {
       std::filesystem::create_directory(GetPath("store"));
       std::string damaged = original;
       damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
-      for (const auto& [name, content] : files)
+      for (const auto& [name, content] : files) {
         WriteHostFile("store/" + name, name == damaged_name ? damaged : content);
+      }
       const Result<std::unique_ptr<KeyValueStore>> store = OpenStore();
       const Result<std::optional<std::string>> value = store.ok() ? (*store)->Get("key") : store.status();
       SCOPED_TRACE(fmt::format("bit {} of {}: {}", bit, damaged_name, value.status()));

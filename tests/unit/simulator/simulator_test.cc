@@ -24,8 +24,9 @@ TEST_F(SimulatorTest, FiresTimersInDeadlineOrderUnlessCancelled) {
   const Timer first(runtime_, runtime_.Now() + 1s, [&] { order.push_back(1); });
   const Timer second(runtime_, runtime_.Now() + 1s, [&] { order.push_back(2); });
   const Timer never(runtime_, TimePoint::max(), [&] { order.push_back(4); });
-  for (int index = 0; index < 100; ++index)
+  for (int index = 0; index < 100; ++index) {
     const Timer cancelled(runtime_, runtime_.Now(), [&] { order.push_back(0); });
+  }
   simulator_.RunFor(2000h);
   EXPECT_THAT(order, ElementsAre(1, 2, 3));
 }

@@ -57,8 +57,9 @@ TEST_P(PayloadClientTest, ConcurrentMissesShareOneFetch) {
   PutObjects(1, kMiB);
   simulator_.RunFor(1s);  // A store that lacks its third copy would be a second fetch.
   std::vector<Task<Result<BufferList>>> reads;
-  for (uint32_t index = 0; index < 10; ++index)
+  for (uint32_t index = 0; index < 10; ++index) {
     reads.push_back(client_->ReadRange({sizes_.begin()->first, index, 900000}));
+  }
   for (const Result<BufferList>& data : simulator_.Run(RunAll(std::move(reads)))) EXPECT_EQ(data->size(), 900000);
   EXPECT_EQ(CountStoreReads(), 1);
 }

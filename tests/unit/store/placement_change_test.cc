@@ -162,8 +162,9 @@ TEST_P(PlacementChangeTest, KeepsEveryAcknowledgedObjectThroughChangesAndFaults)
   for (int change = 0; change < 4; ++change) {
     const std::vector<NodeId> stores = topology_.placement_groups.front().stores;
     uint64_t new_store = 0;
-    while (new_store == 0 || std::ranges::count(stores, NodeId(new_store)) > 0)
+    while (new_store == 0 || std::ranges::count(stores, NodeId(new_store)) > 0) {
       new_store = random_() % (kStoreCount + 1);
+    }
     ReplaceStore(stores[random_() % 3].value(), new_store);
     if (random_() % 2 == 0) WipeStore(stores[random_() % 3].value());
     for (int count = 0; count < 3; ++count) InjectRandomFault(1 + random_() % kStoreCount);

@@ -153,8 +153,9 @@ Task<Status> StoreCluster::PutNext(size_t size) {
 }
 
 void StoreCluster::PutObjects(size_t count, size_t size) {
-  for (size_t index = 0; index < count; ++index)
+  for (size_t index = 0; index < count; ++index) {
     ASSERT_EQ(simulator_.Run(PutNext(size)).ToString(), Status().ToString());
+  }
 }
 
 Task<> StoreCluster::PutForever() {

@@ -44,8 +44,9 @@ TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIs
 
 TEST_F(DelayedDuplicateTest, SenderWithAFastClockDoesNotBlockTheOthers) {
   ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, {UINT64_MAX}}).ok());
-  for (int count = 0; count < 2000; ++count)
+  for (int count = 0; count < 2000; ++count) {
     ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, MakeId()}).ok());
+  }
 }
 
 TEST_F(DelayedDuplicateTest, SnapshotOfAnAttemptCannotFollowItsCleanup) {

@@ -76,8 +76,9 @@ std::map<ObjectId, uint64_t> RecountReferences(MemoryStore& disk) {
     volume::ScanPrefix(*disk.store, volume::MakeVolumeKey(kVolume, table, volume::RecordKind::kChunk),
                        [&](std::string_view, std::string_view value) {
                          const auto chunk = *Decode<volume::Chunk>(volume::SplitStamp(*disk.store, value).payload);
-                         for (const auto& extent : chunk.extents)
+                         for (const auto& extent : chunk.extents) {
                            references[extent.GetSource(kVolume).object] += extent.length;
+                         }
                          return true;
                        });
   }
@@ -116,8 +117,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
       const bool is_directory = DrawBelow(3) == 0;
       const auto result = shard_.Mutate(CreateInode{directory, name, is_directory ? 0040755u : 0100644u});
       ASSERT_EQ(result.ok(), !existing);
-      if (result.ok())
+      if (result.ok()) {
         ASSERT_TRUE(model_.inodes.emplace(entries[name] = result->attributes->inode, ModelInode{is_directory}).second);
+      }
     } else if (const InodeId file = DrawInode(false); choice == 2 && file) {
       const bool is_valid = !existing && model_.CountLinks(file) > 0;
       ASSERT_EQ(shard_.Mutate(CreateLink{file, directory, name}).ok(), is_valid);
@@ -248,14 +250,16 @@ class RandomModelTest : public testing::TestWithParam<int> {
       }
       const std::map<ObjectId, uint64_t> references = RecountReferences(site->disk);
       for (const auto& [object, count] : references) ASSERT_TRUE(site->replica->IsObjectReferenced(object));
-      for (const ObjectId& object : site->replica->ListUnreferencedObjects(SIZE_MAX))
+      for (const ObjectId& object : site->replica->ListUnreferencedObjects(SIZE_MAX)) {
         ASSERT_FALSE(references.contains(object));
+      }
     }
     std::map<ObjectId, uint64_t> references;
     for (const ObjectUsage& usage : shard_.ListObjects()) references[usage.object] = usage.referenced_bytes;
     ASSERT_EQ(references, RecountReferences(shard_.disk));
-    for (const DeadObject& dead : shard_.state->ListDeadObjects(SIZE_MAX))
+    for (const DeadObject& dead : shard_.state->ListDeadObjects(SIZE_MAX)) {
       ASSERT_FALSE(references.contains(dead.object));
+    }
   }
 
   void RunStep() {
@@ -264,8 +268,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
     if (choice < 65) return ChangeFile();
     if (choice < 72) return ChangeSnapshots();
     if (choice < 78) return ChangeReplica(site_, shard_.GetDifferenceSource(), {pins_.begin(), pins_.end()});
-    if (choice < 82)
+    if (choice < 82) {
       return ChangeReplica(peer_site_, site_.GetDifferenceSource(), site_.replica->ListSnapshots(kVolume));
+    }
     if (choice < 85) return (DrawBelow(2) ? site_ : peer_site_).replica->ReclaimRecords();
     if (choice < 87) return ReleaseInodes();
     if (choice < 89) return static_cast<void>(shard_.Apply(ReclaimRecords()));
@@ -289,8 +294,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
     }
     EXPECT_LE(CountKeys(shard_.disk, VolumeTable::kCreations), CountKeys(shard_.disk, VolumeTable::kLive));
     uint64_t expected_bytes = 0;
-    for (const auto& [id, inode] : model_.inodes)
+    for (const auto& [id, inode] : model_.inodes) {
       expected_bytes += model_.CountLinks(id) > 0 ? inode.file.CountMappedBytes() : 0;
+    }
     uint64_t referenced_bytes = 0;
     for (const ObjectUsage& usage : shard_.ListObjects()) referenced_bytes += usage.referenced_bytes;
     EXPECT_EQ(referenced_bytes, expected_bytes);
@@ -301,8 +307,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
 
   static void CheckReplicaLeaksNothing(TestReplica& site) {
     site.replica->AbortSnapshot(kVolume);
-    for (const Version snapshot : site.replica->ListSnapshots(kVolume))
+    for (const Version snapshot : site.replica->ListSnapshots(kVolume)) {
       site.replica->DeleteSnapshot({kVolume, snapshot});
+    }
     site.ReclaimAll();
     site.Reopen();
     EXPECT_EQ(site.disk.CountKeys("v"), CountKeys(site.disk, VolumeTable::kHeader));
