@@ -130,7 +130,10 @@ struct GatewayServer::State {
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
-    co_return co_await route.link->attachment.GetGeneration();
+    Result<Generation> generation = co_await route.link->attachment.GetGeneration();
+    // A client that fails here leaves without a metered request, so the gateway would look idle and healthy.
+    if (!generation.ok()) balancer.RecordFailure();
+    co_return generation;
   }
 
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {

@@ -66,9 +66,11 @@ Task<> SessionBalancer::MeasureLoad() {
     // Little's law, averaged with the previous estimate.
     load_ =
         (load_ + ConvertToSeconds(meter.GetTotalLatency() - start_latency) / ConvertToSeconds(now - start_time)) / 2;
-    if (meter.error_count() != start_error_count) unhealthy_until_ = now + kFailurePenalty;
+    if (meter.error_count() != start_error_count) RecordFailure();
   }
 }
+
+void SessionBalancer::RecordFailure() { unhealthy_until_ = context_.runtime.Now() + kFailurePenalty; }
 
 std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const ChooseGatewayRequest& request) {
   const Topology& topology = context_.cluster.topology();

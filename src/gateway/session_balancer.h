@@ -21,6 +21,8 @@ class SessionBalancer {
 
   // The gateway to which a session on `shard` should move, if any.
   std::optional<Endpoint> ChooseGateway(GroupId shard, const ChooseGatewayRequest& request);
+  // Keeps the other gateways from sending sessions to this one for a while.
+  void RecordFailure();
 
  private:
   Task<> MeasureLoad();

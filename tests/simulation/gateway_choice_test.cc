@@ -63,6 +63,25 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 
+TEST_F(GatewayChoiceTest, GatewayThatCannotAttachIsNotRecommended) {
+  StartFarm();
+  const Address home_address = MountVolume().pool().current_address();
+  const std::vector<Endpoint> gateways = cluster_->ListEndpoints(NodeKind::kGateway);
+  const std::string fenced_name = std::ranges::find(gateways, home_address, &Endpoint::address)->name;
+  ASSERT_THAT(Run(cluster_->SetFence(fenced_name, true)), IsOk());
+  cluster_->RunFor(30s);
+  MountVolume({.preferred_server = fenced_name});
+  cluster_->RunFor(3s);
+
+  size_t moved_count = 0;
+  for (SimulatedClient* client : MountVolumes(30)) {
+    if (cluster_->GetMetric("client_gateway_moves_total", client->host().name()) == 0) continue;
+    ++moved_count;
+    EXPECT_EQ(cluster_->GetMetric("client_failovers_total", client->host().name()), 0);
+  }
+  EXPECT_GT(moved_count, 10);
+}
+
 TEST_F(GatewayChoiceTest, FailoverSkipsUnreachableGatewaysAtOnce) {
   StartFarm();
   const InodeId file = CreateWrittenFile(MountVolume(), "frame");
