@@ -67,7 +67,7 @@ class EpollEventLoop final : public EventLoop {
     while (!is_complete) RunTurn();
   }
 
-  void EnablePolling() override { poll_policy_.Enable(); }
+  void EnablePolling() override { poll_policy_.Enable(CountUsableCores()); }
 
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));
@@ -275,7 +275,7 @@ class EpollEventLoop final : public EventLoop {
   std::array<epoll_event, kMaxEventsPerTurn> events_{};
   std::span<epoll_event> unhandled_events_;
   size_t inline_byte_count_ = 0;
-  PollPolicy poll_policy_;
+  PollPolicy poll_policy_{Now};
 
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "runtime/posix/event_loop.h"
-
 namespace rowan {
 namespace {
 
@@ -25,11 +23,13 @@ constexpr Duration kMaxSuspension = 1s;
 
 }  // namespace
 
-void PollPolicy::Enable() {
+int CountUsableCores() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) >= kMinCoreCount) {
-    max_duration_ = kMaxPollDuration;
-  }
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+void PollPolicy::Enable(int core_count) {
+  if (core_count >= kMinCoreCount) max_duration_ = kMaxPollDuration;
 }
 
 bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event) {
@@ -40,7 +40,7 @@ bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> h
     if (has_event(now)) return true;
     // The kernel often wakes a peer or a disk worker on the core of its waker.
     sched_yield();
-    const TimePoint previous_time = std::exchange(now, EventLoop::Now());
+    const TimePoint previous_time = std::exchange(now, read_clock_());
     if (now - previous_time > kMaxPreemption) {
       Suspend(now);
       break;
@@ -51,7 +51,7 @@ bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> h
 
 void PollPolicy::RecordWait(TimePoint start_time) {
   if (max_duration_ == Duration::zero()) return;
-  wait_end_time_ = EventLoop::Now();
+  wait_end_time_ = read_clock_();
   const bool is_short = wait_end_time_ - start_time < max_duration_;
   credit_ = std::clamp(credit_ + (is_short ? 1 : -kLongWaitPenalty), 0, kMaxCredit);
 }

@@ -7,14 +7,22 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
+#include <utility>
+
 #include "base/units.h"
 
 namespace rowan {
 
+// The cores on which the calling thread may run.
+int CountUsableCores();
+
 class PollPolicy {
  public:
-  // Has no effect in a process that may use only a few cores.
-  void Enable();
+  explicit PollPolicy(std::function<TimePoint()> read_clock) : read_clock_(std::move(read_clock)) {}
+
+  // Has no effect with only a few cores.
+  void Enable(int core_count);
 
   // Calls `has_event` with the current time until it returns true. Returns false if the loop should sleep instead.
   bool Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event);
@@ -24,6 +32,7 @@ class PollPolicy {
  private:
   void Suspend(TimePoint now);
 
+  std::function<TimePoint()> read_clock_;
   Duration max_duration_{};
   // A short wait adds one, and a long one takes more.
   int credit_ = 0;
