@@ -73,6 +73,24 @@ TEST_F(DiskTest, AnAppenderContinuesALogAtAnyOffset) {
   }
 }
 
+// A reader may cache the old content of a page while a direct write adds a record to it.
+TEST_F(DiskTest, AConcurrentReaderLeavesNoStalePageAfterAnUncachedAppend) {
+  const std::shared_ptr<File> file = CreateFile("log");
+  const FileDescriptor descriptor(open(GetPath("log").c_str(), O_RDONLY));
+  const std::jthread reader([&](const std::stop_token& stop) {
+    std::string bytes(64 * kKiB, '\0');
+    while (!stop.stop_requested()) std::ignore = pread(descriptor.get(), bytes.data(), bytes.size(), 0);
+  });
+  LogAppender appender(file, CachePolicy::kUncached);
+  std::string expected;
+  for (uint32_t seed = 1; seed <= 100; ++seed) {
+    const std::string record = GenerateBytes(500, seed);
+    ASSERT_EQ(RunTask(appender.Append(Buffer::Copy(record), 20000)), Status());
+    expected += record;
+    ASSERT_TRUE(RunTask(file->Read(0, expected.size()))->view() == expected) << "after record " << seed;
+  }
+}
+
 TEST_F(DiskTest, ManyUncachedReadsCompleteOrAreCancelled) {
   constexpr size_t kReadSize = 8 * kKiB;
   const Buffer content = Buffer::Copy(GenerateBytes(2000 * kReadSize));
