@@ -1,3 +1,4 @@
+#include "runtime/disk.h"
 #include "unit/store/store_cluster.h"
 
 namespace rowan {
@@ -77,8 +78,10 @@ TEST_P(RepairTest, NeverReturnsTheLastCopyIfItIsCorrupt) {
 }
 
 TEST_P(RepairTest, SweepDeletesOnlyWhatIsProvenDead) {
+  // One dead object of this size is worth a compaction, whichever stream's segment has it.
+  constexpr size_t kObjectBytes = 20000;
   StartCluster();
-  PutObjects(30);
+  PutObjects(30, kObjectBytes);
   simulator_.RunFor(1s);
   for (int count = 0; count < 10; ++count) dead_objects_.insert(sizes_.extract(sizes_.begin()).key());
   is_shard_available_ = false;
@@ -87,8 +90,8 @@ TEST_P(RepairTest, SweepDeletesOnlyWhatIsProvenDead) {
   is_shard_available_ = true;
   const StoreGarbageReport report = *CallStore(1, CollectStoreGarbageRequest{});
   EXPECT_EQ(report.deleted_object_count, 10);
-  // Each of the two streams has a segment, in which one dead object is not worth a compaction.
-  EXPECT_GT(report.reclaimed_bytes, 8 * 6000);
+  // The segment of each stream ends on a page boundary.
+  EXPECT_GT(report.reclaimed_bytes, 10 * kObjectBytes - 2 * kPageBytes);
   EXPECT_EQ(CountCopies(1), 20);
 
   // A deleted volume can be restored.
