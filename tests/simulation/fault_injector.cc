@@ -383,9 +383,13 @@ Task<> FaultInjector::ReplaceNode() {
 
 Task<> FaultInjector::DrainAndRemoveNode(std::string name) {
   LogInfo("fault: drain {}", name);
-  const DrainNodeRequest request{cluster_.MakeRequestId(), name};
+  // kBusy means that too many other nodes are down for now. It is the final result of its request id.
   Result<Empty> drained;
-  while (IsRetryable(drained.code())) drained = co_await cluster_.CallCatalog(request);
+  do {
+    const DrainNodeRequest request{cluster_.MakeRequestId(), name};
+    for (drained = {}; IsRetryable(drained.code());) drained = co_await cluster_.CallCatalog(request);
+    if (drained.code() == ErrorCode::kBusy) co_await cluster_.runtime().Sleep(500ms);
+  } while (drained.code() == ErrorCode::kBusy);
   EXPECT_THAT(drained, IsOk());
   while (!co_await IsDrained(name)) co_await cluster_.runtime().Sleep(500ms);
   EXPECT_THAT(co_await cluster_.RemoveNode(name), IsOk());
