@@ -33,7 +33,8 @@ def return_early(path: str, function_head: str, statement: str) -> Edit:
 
 SAFEGUARDS = {
     "generation-check": [
-        Edit("src/volume/shard_state.cc", "request.generation, attachment_status)", "request.generation, Status())"),
+        Edit("src/volume/shard_execution.cc", "request.generation, attachment_status)",
+             "request.generation, Status())"),
         return_early("src/volume/object_lifecycle.cc",
                      "CheckCommittable(Generation generation, const ObjectId& object) const {",
                      "return generation && object.generation == generation ? Status() : MakeError(ErrorCode::kFenced)"),
@@ -63,7 +64,7 @@ SAFEGUARDS = {
         Edit("src/runtime/log_appender.cc", "Durability::kSynced", "Durability::kBuffered"),
     ],
     "request-history": [
-        Edit("src/volume/shard_state.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
+        Edit("src/volume/shard_execution.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
     ],
     "witness-propagation": [
         Edit("src/catalog/node_monitor.cc", "RecordCommitPoint(status);", "RecordCommitPoint({status.group});"),
