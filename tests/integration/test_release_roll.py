@@ -397,6 +397,21 @@ def test_publish_waits_for_an_unfinished_file_and_then_names_it(create_cluster, 
     assert (host / "current/assets/stone.tx").read_bytes() == b"whole"
 
 
+@pytest.mark.parametrize("is_unmounted", [True, False], ids=["umount", "sigterm"])
+def test_file_that_is_closed_just_before_its_mount_ends_is_finished(cluster, fuse, is_unmounted):
+    cluster.run("volume", "create", "assets")
+    for index in range(10):
+        writer = cluster.mount("assets")
+        pid = writer.get_pid()
+        (writer.path / f"{index}.tx").write_bytes(b"whole")
+        if is_unmounted:
+            subprocess.run(["fusermount3", "-u", writer.path], check=True)
+        else:
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: cluster.run_json("volume", "show", "assets")["session_count"] == 0, "the session has ended")
+    cluster.run("release", "publish", "assets", "--file-timeout", 0.5)
+
+
 def test_cancel_ends_publishes_that_stage_or_wait_for_a_file(create_cluster, fuse):
     cluster = create_cluster(*THROTTLE)
     show = Show(cluster)
