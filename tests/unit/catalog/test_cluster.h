@@ -45,6 +45,11 @@ class TestCluster : public StubNodes, public SimulatedCluster {
     return Run(CallCatalog(std::move(request)));
   }
 
+  // Stubs copy no data, so they get less time than the nodes of a SimulatedCluster.
+  Status WaitUntilHealthy() {
+    return WaitUntilOk([this] { return CheckHealth(); }, 2min);
+  }
+
   ClusterStatus GetStatus() { return *Call(GetClusterStatusRequest()); }
   Topology GetTopology() { return *Call(GetTopologyRequest()); }
   Result<Answer> Query(const VolumeInfo& volume, Version snapshot, rowan::Query query);
