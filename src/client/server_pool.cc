@@ -23,6 +23,7 @@ constexpr Duration kAvoidanceDuration = 60s;
 // costs one silence timeout instead of one for each.
 constexpr size_t kMaxProbeCount = 12;
 constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kMinHealthyDuration = 10s;
 
 std::string_view GetKindName(NodeKind kind) { return kind == NodeKind::kSite ? "site" : "gateway"; }
 
@@ -38,7 +39,7 @@ ServerPool::Attempts::Attempts(ServerPool& pool)
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
-  pool_.ReportFailure(address_);
+  pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= pool_.options_.silence_timeout);
   const Duration io_timeout = pool_.options_.io_timeout;
   if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
   if (failure_count_++ > 0) co_await backoff_.Wait();
@@ -144,7 +145,7 @@ Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
   }
 }
 
-void ServerPool::ReportFailure(const Address& address) {
+void ServerPool::ReportFailure(const Address& address, bool was_slow) {
   if (!options_.allows_failover || address != current_address_) return;
   avoided_until_[address] = runtime().Now() + kAvoidanceDuration;
   const auto failed = std::ranges::find(servers_, address, &Endpoint::address);
@@ -153,6 +154,11 @@ void ServerPool::ReportFailure(const Address& address) {
   ++runtime().metrics().GetValue("client_failovers_total");
   current_address_ = servers_[next_index].address;
 
+  // Only for a server that falls silent after a healthy period. When many clients reconnect at once, handshakes are
+  // slow everywhere, and probes would multiply them.
+  const TimePoint now = runtime().Now();
+  const bool was_healthy = std::exchange(last_failover_time_, now) < now - kMinHealthyDuration;
+  if (!was_slow || !was_healthy) return;
   std::vector<Address> candidates;
   while (candidates.size() < std::min(servers_.size() - 1, kMaxProbeCount)) {
     candidates.push_back(servers_[(next_index + candidates.size()) % servers_.size()].address);

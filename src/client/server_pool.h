@@ -85,7 +85,7 @@ class ServerPool {
   Task<> ReturnToPreferredServer();
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
-  void ReportFailure(const Address& address);
+  void ReportFailure(const Address& address, bool was_slow);
   Task<> FindResponsiveServer(std::vector<Address> candidates);
   Task<> ProbeServer(Address address, Duration delay, Future<Address> first_responsive);
 
@@ -98,6 +98,7 @@ class ServerPool {
   size_t operation_count_ = 0;
   // Servers that this client could not use. Advice to move there is ignored until the given time.
   std::map<Address, TimePoint> avoided_until_;
+  TimePoint last_failover_time_ = TimePoint::min();
   TaskGroup failover_search_;
   TaskGroup balancing_;
   TaskGroup tasks_;
