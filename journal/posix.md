@@ -40,7 +40,8 @@ Each has a test. The first four were also run against the code before the fix, a
 ## Mappings that programs take for shared memory
 
 With default options, a second host could open a SQLite database in WAL mode and commit beside the first, each with its own
-copy of the WAL index. Only the last option was built.
+copy of the WAL index. Only the last option solves this; the second came later, for programs without locks
+([mapping-write-back.md](mapping-write-back.md)).
 
 | Option | Problem |
 |---|---|

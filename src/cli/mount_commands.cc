@@ -33,6 +33,7 @@ VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, boo
 struct MountArguments {
   VolumeReference volume;
   LiveMountOptions mount;
+  std::optional<ByteSize> mapping_memory;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
@@ -40,6 +41,8 @@ struct MountArguments {
     command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--write-back", mount.uses_write_back, "Acknowledge writes at fsync and close, not at write");
+    command.AddParameter("--mapping-memory SIZE", mapping_memory,
+                         "Bounds the mapped pages of files that are open for writing (default: 1/8 of the memory)");
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
     command.AddFlag(
@@ -54,6 +57,9 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   LiveMountOptions mount = arguments.mount;
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   mount.source_name = arguments.volume.ToString();
+  if (arguments.mapping_memory) {
+    mount.mapping_memory_bytes = arguments.mapping_memory->bytes;
+  }
   const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
     return ServeClient<VolumeClient>(
         pool, GetVolumeClientOptions(arguments.volume, mount.is_read_only),

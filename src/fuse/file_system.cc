@@ -19,7 +19,7 @@ Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
   co_return Status{};
 }
 
-Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info) {
+Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, size_t size, off_t offset) {
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
   BufferList data;
   // The kernel takes a short reply for the end of the file, and may ask for more than kMaxIoBytes.
@@ -29,6 +29,11 @@ Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, 
     data.Append(part);
     is_complete = part.size() < range.length || data.size() >= size;
   }
+  co_return data;
+}
+
+Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, size, offset));
   co_return ReplyData(request, data);
 }
 

@@ -34,6 +34,8 @@ class FileSystem {
   virtual Task<Result<BufferList>> ReadRange(fuse_ino_t /*node*/, const InodeLocation& location, ByteRange range) {
     return location.reader->Read(location.inode, range);
   }
+  // Of any length. It is short only at the end of the file.
+  Task<Result<BufferList>> ReadFully(fuse_ino_t node, size_t size, off_t offset);
   virtual Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
   virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);

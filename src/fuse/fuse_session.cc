@@ -302,8 +302,10 @@ Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {
   });
 }
 
-Task<> FuseSession::InvalidateContent(fuse_ino_t node) {
-  return SendNotification([node](fuse_session* session) { fuse_lowlevel_notify_inval_inode(session, node, 0, 0); });
+Task<> FuseSession::InvalidateContent(fuse_ino_t node, ByteRange range) {
+  return SendNotification([node, range](fuse_session* session) {
+    fuse_lowlevel_notify_inval_inode(session, node, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+  });
 }
 
 Task<> FuseSession::SendNotification(std::function<void(fuse_session*)> notify) {

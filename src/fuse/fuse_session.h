@@ -13,6 +13,7 @@
 #include "fuse/interrupt_policy.h"
 #include "fuse/reply_deadline.h"
 #include "fuse/reply_writer.h"
+#include "rpc/schema/file_types.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
@@ -58,7 +59,8 @@ class FuseSession {
   void InvalidateAttributes(fuse_ino_t node);
   // These wait for kernel locks that a request may hold, so they run on a worker thread.
   Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
-  Task<> InvalidateContent(fuse_ino_t node);
+  // It first writes back the dirty pages. An empty `range` extends to the end of the file.
+  Task<> InvalidateContent(fuse_ino_t node, ByteRange range = {});
   // Makes the kernel's size include `byte`, which is the file's content at `offset`. It leaves no page behind.
   Task<> ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte);
   // Makes the kernel look up `path`, which is relative to the mount point.

@@ -5,6 +5,7 @@
 
 #include "fuse/caller.h"
 #include "fuse/live_file_system.h"
+#include "fuse/masked_write.h"
 #include "fuse/replies.h"
 #include "fuse/shared_mappings.h"
 
@@ -125,20 +126,45 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int
 
 Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
   // Only a direct read has a lock owner.
-  if (file.lock_owner == 0) return ReadPages(request, node, size, offset, file);
+  if (file.lock_owner == 0) return ReadPages(request, node, size, offset);
   return FileSystem::Read(request, node, size, offset, file);
 }
 
-Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
-                                       fuse_file_info file) {
-  if (const auto open_file = FindOpenFile(node)) {
+Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset) {
+  const InodeId inode(node);
+  const ByteRange range{static_cast<uint64_t>(offset), size};
+  const auto open_file = FindOpenFile(node);
+  if (open_file) {
     open_file->MarkPageCached();
     if (open_file->needs_mapping_lock() &&
-        co_await MayHaveSharedWritableMapping(session().runtime(), fuse_req_ctx(request)->pid, InodeId(node))) {
+        co_await MayHaveSharedWritableMapping(session().runtime(), fuse_req_ctx(request)->pid, inode)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
     }
+    if (open_file->has_writable_handles()) {
+      co_await baselines_.PrepareRead(inode, range);
+    }
   }
-  co_return co_await FileSystem::Read(request, node, size, offset, file);
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, size, offset));
+  // Each open empties the page cache, so no page that precedes the first writable handle can become dirty.
+  if (open_file && open_file->has_writable_handles()) {
+    baselines_.RecordRead(inode, range, data);
+  }
+  co_return ReplyData(request, data);
+}
+
+Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
+  const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
+  co_await file.BeginChange();
+  Status status = co_await file.Flush();
+  if (status.ok()) {
+    status = co_await WriteMaskedBytes(client_, write, data, mask);
+  }
+  if (status.ok()) {
+    baselines_.RecordWrite(write.inode, write.offset, data.view());
+  } else {
+    baselines_.RecordFailedWrite(write.inode, write.offset, mask);
+  }
+  co_return status;
 }
 
 Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
@@ -149,9 +175,13 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
                         .offset = static_cast<uint64_t>(offset),
                         .is_append = !file.writepage && (file.flags & O_APPEND) != 0,
                         .clears_privilege_bits = !IsCallerPrivileged(request)};
-  const bool is_deferred = uses_write_back_ && !file.writepage && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
+  const bool is_deferred = uses_write_back_ && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
   const auto open_file = FindOpenFile(node);
-  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), is_deferred));
+  if (file.writepage) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
+  } else {
+    ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), is_deferred));
+  }
   fuse_reply_write(request, size);
   co_return Status{};
 }
@@ -163,12 +193,17 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   const auto open_file = FindOpenFile(node);
   co_await open_file->DrainWrites();
   co_await open_file->BeginChange();
-  co_return co_await MutateAndReply(
-      request, AllocateRange{.inode = InodeId(node),
-                             .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
-                             .punches_hole = (mode & kZeroingModes) != 0,
-                             .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0,
-                             .clears_privilege_bits = !IsCallerPrivileged(request)});
+  const AllocateRange allocation{.inode = InodeId(node),
+                                 .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
+                                 .punches_hole = (mode & kZeroingModes) != 0,
+                                 .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0,
+                                 .clears_privilege_bits = !IsCallerPrivileged(request)};
+  ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
+  // The kernel would zero a part of a page in place, which would then differ from its baseline.
+  if (allocation.punches_hole && open_file->is_page_cached()) {
+    co_await session().InvalidateContent(node, allocation.range);
+  }
+  co_return ReplySuccess(request);
 }
 
 Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info,
@@ -223,6 +258,9 @@ Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_f
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle, bool is_writable) {
   const auto file = FindOpenFile(inode.value());
   co_await file->RemoveHandle(handle, is_writable);
+  if (is_writable && !file->has_writable_handles()) {
+    baselines_.ForgetFile(inode);
+  }
   if (!file->has_handles()) open_files_.erase(inode);
 }
 

@@ -1,6 +1,7 @@
 #include "fuse/live_file_system.h"
 
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -16,6 +17,8 @@ static_assert(kRootInode.value() == FUSE_ROOT_ID);
 constexpr size_t kMaxWriteBackBytes = 64 * kMiB;
 constexpr auto kMutation = RequestKind::kMutation;
 
+uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
+
 }  // namespace
 
 LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options)
@@ -23,7 +26,10 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
       client_(client),
       uses_write_back_(options.uses_write_back),
       write_back_memory_(kMaxWriteBackBytes),
-      kernel_cache_(session, client.reader(), options.uses_kernel_cache) {
+      kernel_cache_(session, client.reader(), options.uses_kernel_cache),
+      baselines_(
+          session.runtime(), getpagesize(), options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
+          [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }) {
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.reader().EnableWriterLeases();
 }

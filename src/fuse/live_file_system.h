@@ -8,6 +8,7 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
 #include "fuse/open_file.h"
+#include "fuse/page_baselines.h"
 #include "fuse/rename_race_detector.h"
 
 namespace rowan {
@@ -61,8 +62,9 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> OpenExisting(fuse_req_t request, InodeId inode, int flags, std::optional<Attributes> entry_attributes);
   Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
-  Task<Status> ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset);
   Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
+  Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
   Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
                              fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
@@ -81,6 +83,7 @@ class LiveFileSystem final : public FileSystem {
   bool uses_write_back_;
   Semaphore write_back_memory_;
   KernelCache kernel_cache_;
+  PageBaselines baselines_;  // Of the files that are open for writing.
   RenameRaceDetector rename_races_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   uint64_t last_handle_ = 0;

@@ -10,6 +10,8 @@ namespace rowan {
 namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+// With less, the pages of one read could be evicted before their first use.
+constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
 
 // Below this limit the kernel splits a 1 MiB call whose buffers are unaligned, which breaks I2 and I6.
 Status RaisePageLimit() {
@@ -47,6 +49,10 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   if (client.volume().is_block) {
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a block volume: use `rowan nbd`",
                         client.volume().name);
+  }
+  if (options.mapping_memory_bytes && *options.mapping_memory_bytes < kMinMappingMemoryBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "--mapping-memory of {} bytes is below the minimum of {} MiB",
+                        *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
   }
   const FuseOptions fuse_options{.mount_point = options.mount_point,
                                  .source_name = options.source_name,

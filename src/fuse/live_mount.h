@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "client/volume_client.h"
@@ -28,6 +29,8 @@ struct LiveMountOptions {
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
   // programs use deep paths (journal/kernel-cache.md).
   bool uses_kernel_cache = false;
+  // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
+  std::optional<uint64_t> mapping_memory_bytes;
 };
 
 // Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller

@@ -18,6 +18,7 @@ class OpenFile {
   // It outlasts an outage, because nothing else would end those locks or that mark while the session lives.
   Task<> RemoveHandle(uint64_t handle, bool is_writable);
   bool has_handles() const { return handle_count_ > 0; }
+  bool has_writable_handles() const { return writable_handle_count_ > 0; }
 
   // Call it before each change through a handle: the volume then counts the file as unfinished until Finish.
   Task<> BeginChange();

@@ -1,6 +1,7 @@
 // Operations that change a file's extents.
 #include <algorithm>
 
+#include "rpc/schema/extents_checksum.h"
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
 
@@ -103,8 +104,17 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   const StoredRange& payload = operation.payload;
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
   const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
-  return WriteExtents(context, *file, {extent.file_offset, payload.range.length}, {&extent, 1}, payload.object_size,
-                      operation.clears_privilege_bits, operation.final_times);
+  const ByteRange range{extent.file_offset, payload.range.length};
+  if (operation.expected_extents_checksum) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+    const std::vector<Extent> replaced = context.volume.GetReader().ListExtents(file->value, range);
+    if (ComputeExtentsChecksum(replaced) != *operation.expected_extents_checksum) {
+      return MakeError(ErrorCode::kConflict, "the {} bytes at offset {} of inode {} have changed", range.length,
+                       range.offset, operation.inode);
+    }
+  }
+  return WriteExtents(context, *file, range, {&extent, 1}, payload.object_size, operation.clears_privilege_bits,
+                      operation.final_times);
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {

@@ -92,6 +92,8 @@ struct WriteData {
   bool clears_privilege_bits = false;
   // If set, the write is the whole content of a new file, which gets these times and does not become unfinished.
   std::optional<FileTimes> final_times;
+  // If set, the write is kConflict unless this is the ComputeExtentsChecksum of the extents that it would replace.
+  std::optional<uint64_t> expected_extents_checksum;
 };
 
 // fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the

@@ -2,6 +2,7 @@
 #include <rapidcheck.h>
 #include <rapidcheck/gtest.h>
 
+#include "rpc/schema/extents_checksum.h"
 #include "unit/volume/file_model.h"
 #include "unit/volume/test_shard.h"
 #include "volume/chunk.h"
@@ -146,6 +147,32 @@ TEST(ExtentMapTest, OffsetsAtTheFileSizeLimitDoNotOverflow) {
             (std::vector<ByteRange>{{kMaxFileBytes - 10, 10}}));
   ASSERT_TRUE(shard.Mutate(SetAttributes{.inode = file, .size = 1}).ok());
   EXPECT_TRUE(shard.ListObjects().empty());
+}
+
+TEST(ExtentMapTest, ConditionalWriteConflictsOnlyWithChangesOfItsRange) {
+  TestShard shard;
+  const InodeId file = shard.Create("file");
+  shard.Write(file, 0, 105);
+  const auto prepare_write = [&] {
+    return WriteData{
+        .inode = file,
+        .offset = 100,
+        .expected_extents_checksum = ComputeExtentsChecksum(shard.Ask(GetExtentsQuery{file, {100, 10}})->extents)};
+  };
+  const auto commit_write = [&](WriteData write) {
+    write.payload = shard.MakePayload(10);
+    return shard.Mutate(write).code();
+  };
+  WriteData write = prepare_write();
+  shard.Write(file, 99, 1);
+  shard.Write(file, 110, 1);
+  EXPECT_EQ(commit_write(write), ErrorCode::kOk);
+
+  write = prepare_write();
+  shard.Write(file, 109, 1);
+  const std::vector<Extent> expected_extents = shard.GetView().ListExtents(file);
+  EXPECT_EQ(commit_write(write), ErrorCode::kConflict);
+  EXPECT_EQ(shard.GetView().ListExtents(file), expected_extents);
 }
 
 TEST(ExtentMapTest, InvalidPayloadIsRefused) {
