@@ -45,7 +45,7 @@ Task<Status> ServeNode(PosixRuntime& runtime, const ServerConfig& config) {
   LogInfo("{} {} serves on {} (version " ROWAN_VERSION ")", GetNodeKindName(self.kind), self.name, self.address);
   const int signal_number = co_await runtime.WaitForTerminationSignal();
   LogInfo("stopping on signal {}", signal_number);
-  if (const Status status = co_await node.HandOver(); !status.ok()) LogInfo("no successor took over: {}", status);
+  if (const Status status = co_await node.HandOver(); !status.ok()) LogInfo("the handover is incomplete: {}", status);
   co_return {};
 }
 

@@ -271,6 +271,12 @@ GatewayServer::GatewayServer(NodeContext context, GatewayOptions options)
 
 GatewayServer::~GatewayServer() = default;
 
+Task<> GatewayServer::ReturnLeases() {
+  TaskGroup returns;
+  for (auto& [group, link] : state_->links) returns.Spawn(link.validator.leases().Close());
+  co_await returns.Join();
+}
+
 Task<Status> GatewayServer::Start() {
   RpcServer& server = state_->context.rpc_server;
   LoadMeter& load_meter = state_->context.cluster.load_meter();

@@ -25,6 +25,8 @@ class GatewayServer {
   ~GatewayServer();
 
   Task<Status> Start();
+  // For a planned stop: see LeaseRelay::Close.
+  Task<> ReturnLeases();
 
  private:
   struct State;

@@ -143,6 +143,10 @@ LeaseUpdate LeaseGrantor::MakeUpdate(LeaseHolderId id, Holder& holder, uint64_t 
   return {id, holder.revocation_count, {holder.undelivered_keys.begin(), holder.undelivered_keys.end()}};
 }
 
+void LeaseGrantor::RemoveAllHolders() {
+  while (!holders_.empty()) RemoveHolder(holders_.begin()->first);
+}
+
 void LeaseGrantor::RemoveHolder(LeaseHolderId id) {
   const auto found = holders_.find(id);
   DropKeys(found->second);

@@ -34,6 +34,8 @@ class LeaseGrantor {
   bool IsRevoking(std::span<const LeaseKey> keys);
   // Completes after some revocation has, or when the earliest must have.
   Task<> WaitForProgress();
+  // Ends their watches. Call it only when no holder can be using any key.
+  void RemoveAllHolders();
 
   // The caller has proven, since a kRenew arrived, that it may still grant.
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);

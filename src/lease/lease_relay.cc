@@ -20,7 +20,7 @@ bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& t
 }
 
 std::optional<LeaseGrant> LeaseRelay::PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {
-  if (!ticket) return std::nullopt;
+  if (!ticket || is_closed_) return std::nullopt;
   return claim.accepts_grants && holder_.Holds(*ticket) ? grantor_.Grant(claim.holder, ticket->keys) : LeaseGrant{};
 }
 
@@ -32,8 +32,18 @@ void LeaseRelay::HandleReturn(const LeaseReturn& lease_return) {
 }
 
 Task<Result<LeaseUpdate>> LeaseRelay::HandleSync(LeaseSync sync) {
-  if (sync.kind == LeaseSyncKind::kRenew) ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
+  if (sync.kind == LeaseSyncKind::kRenew) {
+    if (!is_closed_) ROWAN_CO_RETURN_IF_ERROR(co_await renewals_.Submit({}));
+    if (is_closed_) co_return MakeError(ErrorCode::kUnavailable, "lease relay is closed");
+  }
   co_return co_await grantor_.HandleSync(sync);
+}
+
+Task<> LeaseRelay::Close() {
+  is_closed_ = true;
+  co_await StartRevocation(std::vector(1, kAllLeaseKeys));
+  grantor_.RemoveAllHolders();
+  co_await holder_.Close();
 }
 
 Task<Result<std::vector<Status>>> LeaseRelay::RenewFromLeader(std::vector<Empty> waiters, Duration /*timeout*/) {

@@ -29,11 +29,16 @@ class LeaseRelay {
 
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
 
+  // Revokes the clients' leases and then returns its own, so that no writer has to wait for their term. From then on
+  // it grants and renews nothing. HandleSync must stay reachable meanwhile, for the clients' acknowledgements.
+  Task<> Close();
+
  private:
   Task<Result<std::vector<Status>>> RenewFromLeader(std::vector<Empty> waiters, Duration timeout);
   Task<> StartRevocation(std::vector<LeaseKey> keys);
   Task<> WaitUntilRevoked(std::vector<LeaseKey> keys);
 
+  bool is_closed_ = false;
   LeaseGrantor grantor_;
   LeaseHolder holder_;
   Batcher<Empty, Status> renewals_;

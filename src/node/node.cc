@@ -8,6 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kHandOverTimeout = 1s;
+constexpr Duration kDrainTimeout = 2s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
 constexpr size_t kReservedGatewayRequestCount = 16;
 constexpr size_t kMaxGatewayRequestsPerTurn = 32;
@@ -28,6 +29,14 @@ RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
   options.request_overhead_bytes = options.request_budget_bytes / config.gateway.max_request_count;
   options.reserved_bytes_per_connection = kReservedGatewayRequestCount * options.request_overhead_bytes;
   return options;
+}
+
+template <typename Server>
+Task<Status> DrainServer(RpcServer& rpc_server, Server& server) {
+  rpc_server.RefuseRequests(/*exempt_method=*/SyncClientLeasesRequest::kMethod);
+  co_await server.ReturnLeases();
+  co_await rpc_server.WaitUntilIdle();
+  co_return Status{};
 }
 
 }  // namespace
@@ -62,6 +71,12 @@ Task<Status> Node::Start() {
 }
 
 Task<Status> Node::HandOver() {
+  if (auto* gateway = std::get_if<GatewayServer>(&server_)) {
+    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(rpc_server_, *gateway));
+  }
+  if (auto* site = std::get_if<SiteServer>(&server_)) {
+    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(rpc_server_, *site));
+  }
   auto* meta_server = std::get_if<MetaServer>(&server_);
   if (meta_server == nullptr) co_return {};
   co_return co_await RunWithTimeout(runtime_, kHandOverTimeout, meta_server->TransferLeaderships());

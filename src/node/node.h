@@ -42,8 +42,8 @@ class Node {
   // cluster or node, or that has an unknown format version.
   Task<Status> Start();
 
-  // Call it before a planned stop. Only a meta server has something to pass on: the clients of a gateway or site fail
-  // over as soon as their connection closes.
+  // Call it before a planned stop; it takes at most 2 s. A meta server passes on the groups that it leads. A gateway or
+  // site refuses new requests, so that its clients fail over, returns its leases and finishes the requests in progress.
   Task<Status> HandOver();
 
   NodeContext context() { return {runtime_, rpc_client_, rpc_server_, cluster_view_}; }

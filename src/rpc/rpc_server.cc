@@ -1,5 +1,6 @@
 #include "rpc/rpc_server.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/log.h"
@@ -10,6 +11,7 @@ namespace {
 
 // Accept fails while the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kIdlePollInterval = 1ms;
 
 struct PendingHandshake : internal::ListHook {
   Semaphore::Permit permit;
@@ -120,6 +122,16 @@ Status RpcServer::Listen(const Address& address) {
 }
 
 void RpcServer::Stop() { state_->tasks.Cancel(); }
+
+void RpcServer::RefuseRequests(Method exempt_method) { state_->context.only_admitted_method_id = exempt_method.id; }
+
+// Polling keeps notifications off the path of each request.
+Task<> RpcServer::WaitUntilIdle() {
+  const auto is_idle = [](const ServerSession& session) { return session.IsIdle(); };
+  while (!std::all_of(state_->sessions.begin(), state_->sessions.end(), is_idle)) {
+    co_await state_->context.runtime.Sleep(kIdlePollInterval);
+  }
+}
 
 void RpcServer::SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate) {
   state_->rejection_predicate = std::move(predicate);

@@ -28,6 +28,10 @@ class RpcServer {
   Status Listen(const Address& address);
   // Closes all connections and cancels all handlers. Call it before destroying what the handlers use.
   void Stop();
+  // From now on, a new request gets kUnavailable unless it is for `exempt_method`.
+  void RefuseRequests(Method exempt_method);
+  // Completes when no request is in progress, and every response has been sent.
+  Task<> WaitUntilIdle();
   // Closes the connections whose peer satisfies `predicate`, and from now on refuses such peers.
   void SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate);
 

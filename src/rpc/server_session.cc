@@ -80,7 +80,9 @@ Task<Status> ServerSession::WriteFrames() {
     while (stream_->GetQueuedBytes() == 0) co_await frame_queued_.Wait();
     co_await context_.runtime.WaitForEndOfTurn();
     backlog_taken_.NotifyAll();
+    is_flushing_ = true;
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Flush());
+    is_flushing_ = false;
     if (!backlog_taken_.empty()) silence_ = {};
   }
 }
@@ -116,6 +118,9 @@ Task<> ServerSession::WaitForBudget() {
 
 void ServerSession::StartRequest(Frame request) {
   const FrameHeader& header = request.header;
+  if (context_.only_admitted_method_id && header.method_id != *context_.only_admitted_method_id) {
+    return QueueResponse(header, MakeError(ErrorCode::kUnavailable, "server is stopping"));
+  }
   is_shedding_ = !HasBudget();
   if (is_shedding_) {
     ++context_.runtime.metrics().GetValue("rpc_requests_shed_total");

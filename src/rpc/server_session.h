@@ -26,6 +26,8 @@ struct ServerContext {
   // The used parts of the two request budgets.
   size_t client_request_bytes = 0;
   size_t server_request_bytes = 0;
+  // Set while the server is stopping.
+  std::optional<uint16_t> only_admitted_method_id;
 };
 
 class ServerSession : public internal::ListHook {
@@ -37,6 +39,7 @@ class ServerSession : public internal::ListHook {
   Task<> Run();
   void Close(Status reason) { close_reason_.Set(std::move(reason)); }
   const PeerIdentity& peer() const { return target_->peer; }
+  bool IsIdle() const { return request_count_ == 0 && (!stream_ || (stream_->GetQueuedBytes() == 0 && !is_flushing_)); }
   // Answers a request that StartRequest has admitted.
   void FinishRequest(const FrameHeader& request, const Result<BufferList>& result);
 
@@ -63,6 +66,7 @@ class ServerSession : public internal::ListHook {
   Future<Status> close_reason_;
   WaitQueue frame_queued_;
   WaitQueue backlog_taken_;
+  bool is_flushing_ = false;
 
   size_t request_count_ = 0;
   // The cost of the requests in progress: of this session, and of all that share its budget.

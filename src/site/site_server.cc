@@ -190,6 +190,8 @@ SiteServer::SiteServer(NodeContext context, SiteOptions options) : state_(std::m
 
 SiteServer::~SiteServer() = default;
 
+Task<> SiteServer::ReturnLeases() { return state_->channels.leases().Close(); }
+
 Task<Status> SiteServer::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->storage.Start());
   RpcServer& server = state_->context.rpc_server;

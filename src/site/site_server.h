@@ -14,6 +14,8 @@ class SiteServer {
   ~SiteServer();
 
   Task<Status> Start();
+  // For a planned stop: see LeaseRelay::Close.
+  Task<> ReturnLeases();
 
  private:
   struct State;

@@ -104,9 +104,22 @@ Task<> SimulatedCluster::RunNode(Runtime& runtime, std::string name) {
     Node node(runtime, std::move(config));
     const Status status = co_await node.Start();
     start_statuses_[name] = status;
-    if (status.ok()) co_await Future<Empty>().Get();
+    if (status.ok()) {
+      const auto [stop_request, stop_result] = stops_[name] = {};
+      co_await stop_request.Get();
+      stop_result.Set(co_await node.HandOver());
+      co_return;
+    }
     LogError("cannot start: {}", status);
   }
+}
+
+Task<Status> SimulatedCluster::StopNode(std::string name) {
+  const auto [stop_request, stop_result] = stops_.at(name);
+  stop_request.Set({});
+  Status status = co_await stop_result.Get();
+  GetHost(name).Kill();
+  co_return status;
 }
 
 Task<std::string> SimulatedCluster::AddNode(NodeKind kind, uint32_t cell) {

@@ -56,6 +56,8 @@ class SimulatedCluster {
 
   // A node whose start fails tries again every second, as under a service manager.
   void StartNode(const std::string& name);
+  // As at SIGTERM. Completes with the result of Node::HandOver.
+  Task<Status> StopNode(std::string name);
   // The outcome of the node's last start.
   Status GetStartStatus(const std::string& name) { return start_statuses_[name]; }
   // Registers a node with the catalog and starts it. Completes with its name.
@@ -143,6 +145,8 @@ class SimulatedCluster {
   std::vector<std::string> host_names_;
   std::set<std::string> unformatted_meta_names_;
   std::map<std::string, Status> start_statuses_;
+  // Of each node's current process: the request to stop, and its result.
+  std::map<std::string, std::pair<Future<Empty>, Future<Status>>> stops_;
   std::vector<GroupId> shard_ids_;
   uint64_t request_count_ = 0;
   Simulator simulator_;

@@ -119,6 +119,29 @@ TEST_F(LeaseTest, ClosedHolderDelaysNothing) {
   EXPECT_LT(MeasureChangeDelay(kKey), 10ms);
 }
 
+TEST_F(LeaseTest, ClosedRelayHasRevokedAndReturnedItsLeases) {
+  const LeaseTicket ticket = AcquireLease(kKey);
+  ASSERT_TRUE(client_.Holds(ticket));
+  ASSERT_TRUE(simulator_.RunUntilComplete(relay_.Close()));
+  EXPECT_FALSE(client_.Holds(ticket));
+  EXPECT_EQ(simulator_.Run(client_.Renew()).code, ErrorCode::kUnavailable);
+  const uint64_t& revocation_count = runtime_.metrics().GetValue("lease_revocations_total");
+  const uint64_t expected_count = revocation_count;
+  EXPECT_TRUE(simulator_.Run(ChangeKey(kKey)).ok());
+  EXPECT_EQ(revocation_count, expected_count);
+}
+
+TEST_F(LeaseTest, ClosingRelayGrantsNothingAndWaitsOutTheTermOfAnUnreachableClient) {
+  ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
+  is_client_cut_off_ = true;
+  TaskGroup close;
+  close.Spawn(relay_.Close());
+  simulator_.RunFor(10ms);
+  const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {kOtherKey}));
+  EXPECT_FALSE(relay_.PassOn({client_.id(), true, true}, relay_ticket));
+  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseTerm);
+}
+
 TEST_F(LeaseTest, QuietPeriodDoublesWhileRevocationsRepeat) {
   ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
   const auto expect_quiet_period = [&](Duration period) {

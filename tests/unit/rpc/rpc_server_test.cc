@@ -31,6 +31,23 @@ TEST_F(RpcTest, AnswersUnknownMethodsAndUndecodableRequests) {
             ErrorCode::kCorrupt);
 }
 
+TEST_F(RpcTest, RefusesNewRequestsAndIsIdleOnlyAfterTheLastResponse) {
+  StartServer();
+  const auto& result = StartCall({.delay = 10s, .response_size = 8 * kMiB});
+  simulator_.RunFor(1s);
+  server_->RefuseRequests(PrivilegedRequest<Role::kServer>::kMethod);
+  EXPECT_EQ(Call().code(), ErrorCode::kUnavailable);
+  RpcClient admin(simulator_.runtime());
+  EXPECT_TRUE(simulator_.Run(admin.Call(kServerAddress, PrivilegedRequest<Role::kServer>{}, 1s)).ok());
+
+  ASSERT_TRUE(simulator_.RunUntilComplete(server_->WaitUntilIdle()));
+  server_->Stop();
+  simulator_.RunFor(1s);
+  EXPECT_EQ(CountResults(ErrorCode::kOk), 1);
+  EXPECT_TRUE(result.has_value());
+  EXPECT_EQ(received_.size(), 1);
+}
+
 TEST_F(RpcTest, ClosesOnlyTheConnectionWithABadFrame) {
   StartServer();
   const auto& result = StartCall({.delay = 10s});
