@@ -39,5 +39,6 @@ In the last row nearly every evicted page is dirty.
   invalidates the range first.
 - A write-back may zero the last page after the kernel's size, where another host may have appended. The write's length
   shows that size, so later zeros after it count as unchanged.
-- An extending `ftruncate` or `fallocate` does the same, without showing the old size. A test lost the appended bytes. It
-  is not fixed: the mount would need an upper bound of the kernel's size, from every reply that carries a size.
+- An extending `ftruncate` or `fallocate` does the same before its request, which does not show the old size. A test lost
+  the appended bytes. Deriving that size from the replies was rejected, because the kernel ignores some of them. The mount
+  asks with `FUSE_NOTIFY_RETRIEVE`, whose reply ends at the kernel's size.

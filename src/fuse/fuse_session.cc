@@ -143,6 +143,11 @@ Status FuseSession::Mount() {
   operations.init = [](void* self, fuse_conn_info* connection) {
     static_cast<FuseSession*>(self)->Negotiate(*connection);
   };
+  operations.retrieve_reply = [](fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse_bufvec* data) {
+    static_cast<Future<size_t>*>(cookie)->Set(fuse_buf_size(data));
+    FromRequest(request).retrievals_.remove_if([](const Future<size_t>& result) { return result.is_set(); });
+    fuse_reply_none(request);
+  };
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "rowan");
   fuse_opt_add_arg(&arguments, FormatMountOptions(options_).c_str());
@@ -290,6 +295,15 @@ Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte
     fuse_lowlevel_notify_store(session, node, offset, &data, {});
     fuse_lowlevel_notify_inval_inode(session, node, offset, 1);
   });
+}
+
+Task<size_t> FuseSession::CountCachedBytes(fuse_ino_t node, ByteRange page) {
+  Future<size_t>& result = retrievals_.emplace_back();
+  if (fuse_lowlevel_notify_retrieve(session_.get(), node, page.length, static_cast<off_t>(page.offset), &result) != 0) {
+    retrievals_.pop_back();
+    co_return 0;
+  }
+  co_return co_await result.Get();
 }
 
 void FuseSession::InvalidateAttributes(fuse_ino_t node) {

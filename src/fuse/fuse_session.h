@@ -7,6 +7,7 @@
 #include <fuse_lowlevel.h>
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 
@@ -15,6 +16,7 @@
 #include "fuse/reply_writer.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/posix_runtime.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -63,6 +65,8 @@ class FuseSession {
   Task<> InvalidateContent(fuse_ino_t node, ByteRange range = {});
   // Makes the kernel's size include `byte`, which is the file's content at `offset`. It leaves no page behind.
   Task<> ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte);
+  // How many bytes of the page lie within the kernel's file size; 0 if it is not cached. It waits for no kernel lock.
+  Task<size_t> CountCachedBytes(fuse_ino_t node, ByteRange page);
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 
@@ -88,6 +92,8 @@ class FuseSession {
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
   ReplyDeadline reply_deadline_;
+  // The results of the CountCachedBytes calls in progress. libfuse refers to them by address until the kernel replies.
+  std::list<Future<size_t>> retrievals_;
   TaskGroup handlers_;
 };
 

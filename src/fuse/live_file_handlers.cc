@@ -82,6 +82,10 @@ Task<> LiveFileSystem::DrainWrites(fuse_ino_t node) {
   if (const auto file = FindOpenFile(node)) co_await file->DrainWrites();
 }
 
+Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
+  return baselines_.RecordExtension(InodeId(node), std::bind_front(&FuseSession::CountCachedBytes, &session(), node));
+}
+
 Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
                                     fuse_file_info file) {
   CreateInode creation = MakeCreation(request, directory, name, mode);
@@ -190,6 +194,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
                                       fuse_file_info) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(ErrorCode::kNotSupported);
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) co_await RecordExtension(node);
   const auto open_file = FindOpenFile(node);
   co_await open_file->DrainWrites();
   co_await open_file->BeginChange();

@@ -176,6 +176,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
   if (const auto open_file = FindOpenFile(node)) {
+    if (change.size) co_await RecordExtension(node);
     co_await open_file->DrainWrites();
     if (change.is_open_for_writing) co_await open_file->BeginChange();
   }

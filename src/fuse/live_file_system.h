@@ -33,6 +33,7 @@ class LiveFileSystem final : public FileSystem {
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Task<> DrainWrites(fuse_ino_t node);
+  Task<> RecordExtension(fuse_ino_t node);
   // The kernel lets root do anything, so the mount itself checks a squashed root's permissions.
   bool IsSquashedRoot(fuse_req_t request) const;
   Task<Status> CheckNobodyAccess(fuse_ino_t node, uint32_t bits);

@@ -82,7 +82,7 @@ std::string PageBaselines::ComputeChangeMask(InodeId inode, uint64_t offset, std
     char* const part_mask = &mask[part.offset_in_write];
     std::transform(written.begin(), written.end(), &baseline.content[part.offset_in_page], part_mask,
                    std::bit_xor<char>());
-    const size_t remainder_index = std::max(baseline.written_bytes, part.offset_in_page) - part.offset_in_page;
+    const size_t remainder_index = std::max(baseline.end_of_file_offset, part.offset_in_page) - part.offset_in_page;
     for (size_t index = remainder_index; index < part.length; ++index) {
       part_mask[index] = written[index] != 0 ? part_mask[index] : '\0';
     }
@@ -98,7 +98,7 @@ void PageBaselines::RecordWrite(InodeId inode, uint64_t offset, std::string_view
     if (const auto found = baselines_.find({inode, part.page_offset}); found != baselines_.end()) {
       Baseline& baseline = found->second;
       data.copy(&baseline.content[part.offset_in_page], part.length, part.offset_in_write);
-      baseline.written_bytes = part.offset_in_page + part.length;
+      baseline.end_of_file_offset = part.offset_in_page + part.length;
       std::string().swap(baseline.unconfirmed_mask);
     }
   }
@@ -108,10 +108,29 @@ void PageBaselines::RecordFailedWrite(InodeId inode, uint64_t offset, std::strin
   for (const PagePart& part : SplitIntoPages(offset, change_mask.size(), page_bytes_)) {
     if (const auto found = baselines_.find({inode, part.page_offset}); found != baselines_.end()) {
       Baseline& baseline = found->second;
-      baseline.written_bytes = part.offset_in_page + part.length;
+      baseline.end_of_file_offset = part.offset_in_page + part.length;
       baseline.unconfirmed_mask.resize(page_bytes_);
       MergeMask(change_mask.substr(part.offset_in_write, part.length), &baseline.unconfirmed_mask[part.offset_in_page]);
     }
+  }
+}
+
+// Baselines may remain from a larger size. The kernel dropped all pages when the size shrank, so it has read its last
+// page later than any of those.
+Task<> PageBaselines::RecordExtension(InodeId inode, std::function<Task<size_t>(ByteRange)> count_cached_bytes) {
+  uint64_t read_sequence = 0;
+  auto page = baselines_.upper_bound({inode, kMaxFileBytes});
+  while (page != baselines_.begin() && (--page)->first.first == inode) {
+    if (page->second.read_sequence <= read_sequence) continue;
+    read_sequence = page->second.read_sequence;
+    const PageKey key = page->first;
+    const size_t cached_bytes = co_await count_cached_bytes({key.second, page_bytes_});
+    page = baselines_.lower_bound(key);
+    if (cached_bytes == 0) continue;
+    if (page != baselines_.end() && page->first == key) {
+      page->second.end_of_file_offset = std::min(page->second.end_of_file_offset, cached_bytes);
+    }
+    break;
   }
 }
 

@@ -34,6 +34,10 @@ class PageBaselines {
   // The changed bytes may or may not have been stored, so the next write stores them whatever their values are.
   void RecordFailedWrite(InodeId inode, uint64_t offset, std::string_view change_mask);
 
+  // Before it extends a file, the kernel zeroes its last page after the old size, where another host may have appended.
+  // Call it while the kernel still has that size. `count_cached_bytes` is as FuseSession::CountCachedBytes.
+  Task<> RecordExtension(InodeId inode, std::function<Task<size_t>(ByteRange)> count_cached_bytes);
+
   // Call it when no mapping can change the file's pages any more.
   void ForgetFile(InodeId inode);
 
@@ -43,9 +47,8 @@ class PageBaselines {
   struct Baseline {
     uint64_t read_sequence = 0;
     std::string content;
-    // Of the last write. If it is below the page size, the kernel's file size ended there, and the kernel may have
-    // zeroed the remainder, where another host may have appended.
-    size_t written_bytes = SIZE_MAX;
+    // The kernel's file size has ended at this offset in the page, so the kernel may have zeroed the remainder.
+    size_t end_of_file_offset = SIZE_MAX;
     // Empty, or the change mask of the writes that failed since the last success.
     std::string unconfirmed_mask;
   };

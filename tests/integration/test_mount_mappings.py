@@ -71,16 +71,22 @@ def test_page_that_was_read_before_the_file_was_opened_for_writing(mounts):
     assert (mounts[1] / "file").read_bytes() == b"mw.."
 
 
-@pytest.mark.parametrize("call", ["msync", "write", "copy"])
+@pytest.mark.parametrize("call", ["msync", "write", "copy", "ftruncate", "fallocate"])
 def test_write_back_keeps_bytes_that_were_appended_past_the_cached_size(mounts, call):
-    (mounts[0] / "file").write_bytes(b"....")
+    (mounts[0] / "file").write_bytes(b"." * 3 * PAGE_SIZE)
     with map_file(mounts[0] / "file") as (descriptor, mapping):
+        assert mapping[-1:] == b"."
+        os.ftruncate(descriptor, 4)
         write_at(mounts[1] / "file", 4, b"tail")
         mapping[0:1] = b"m"
         if call == "msync":
             mapping.flush()
         elif call == "write":
             os.pwrite(descriptor, b"w", 2 * PAGE_SIZE)
+        elif call == "ftruncate":
+            os.ftruncate(descriptor, 2 * PAGE_SIZE)
+        elif call == "fallocate":
+            os.posix_fallocate(descriptor, 2 * PAGE_SIZE, 1)
         else:
             os.copy_file_range(descriptor, descriptor, 1, 0, 2 * PAGE_SIZE)
         write_at(mounts[1] / "file", 4, b"T")
