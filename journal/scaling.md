@@ -4,7 +4,7 @@
 
 Carry 1.5 million reads and 150,000 writes per second from 6,400 sessions through 120 gateways. `docs/scaling.md` has the
 machines, the method and the results. All figures here are single runs, and the machines vary by up to a factor of two, so
-differences under 10% mean nothing. No run had a wrong answer or an error.
+differences under 10% mean nothing. No run had a wrong answer; the one run with errors is marked.
 
 ## Message counts, in the simulator
 
@@ -25,7 +25,7 @@ Reasoned, not measured: `GarbageCollector::ReleaseInodes` asked the map about ev
 queries. It now intersects them with the list of unlinked inodes first; it still copies and probes all of them. The session
 scan of `ExpiryMonitor` is 12,800 map entries per second, and was left alone. Reports still carry all held inodes (2.3 MB/s).
 
-## Runs on separate machines, in order
+## Runs on separate machines before home gateways, in order
 
 | Gateways | Change | Load | Reads/s | Read p50 / p99, ms |
 |---|---|---|---|---|
@@ -44,9 +44,9 @@ scan of `ExpiryMonitor` is 12,800 map entries per second, and was left alone. Re
 | 120 | Sessions spread evenly; later suspicion of stores | 1,100,000/s, 8 s | 995,381 | 120 / 570 |
 | 120 | | Depth 140,000, 300 s | 878,563 | 130 / 361 |
 | 120 | Hedge budget | Depth 140,000, 30 s | 900,426 | 94 / 1,644 |
-| 15 | Final code; from the gateways' counters | Depth 17,505, 30 s | 181,800 | 50 / 990 |
-| 30 | Final code | Depth 35,010, 30 s | 332,790 | 65 / 1,023 |
-| 60 | Final code | Depth 70,020, 30 s | 597,527 | 82 / 822 |
+| 15 | Hedge budget; from the gateways' counters | Depth 17,505, 30 s | 181,800 | 50 / 990 |
+| 30 | Hedge budget | Depth 35,010, 30 s | 332,790 | 65 / 1,023 |
+| 60 | Hedge budget | Depth 70,020, 30 s | 597,527 | 82 / 822 |
 
 The 15-gateway runs at the top had 4 vCPUs, 8 stores and larger caches. Short runs flatter: deletion starts after 5 s and
 compaction later, and the 300 s run fell from 1,087,000 to about 965,000 operations per second once they had.
@@ -74,6 +74,40 @@ The smaller clusters, which hardly hedge, have such tails too.
 
 **Priority.** Event loops wait for a core 20 to 28% of the time, behind the tunnel. Nice -12 did not change that, and was dropped.
 
+## Runs with home gateways, in order
+
+`gateway-choice.md` describes that change. The 120-gateway runs also have the cheaper event loop and write path, so their
+gain is not that change's alone.
+
+| Gateways | Change | Load | Reads/s | Read p50 / p99, ms |
+|---|---|---|---|---|
+| 15 | Gateways of 2, 3 and 4 vCPUs | 206,250/s | 183,376 | 66 / 4,966 |
+| 15 | The same | 50,000/s | 45,275 | 21 / 86 |
+| 15 | The same, twice | 150,000/s | 136,257; 136,973 | 38 / 122; 37 / 436 |
+| 15 | Event loops pinned to a core | 150,000/s | 138,798 | 38 / 1,023 |
+| 15 | `SCHED_BATCH` | 150,000/s | 136,500 | 33 / 1,711 |
+| 15 | `SCHED_FIFO` | 150,000/s | 136,551 | 34 / 94 |
+| 15 | Advice from another gateway, 4,096 requests, smaller compaction bursts | 206,250/s | 188,112 | 44 / 132 |
+| 15 | 48 stores | 206,250/s | 187,222 | 47 / 126 |
+| 15 | The same with six validations in flight instead of two | 206,250/s | 187,217 | 49 / 138 |
+| 120 | 56 load machines | Depth 140,040, 20 s | 1,684,075 | 71 / 164 |
+| 120 | The same; **35,618 errors** | 1,655,000/s, 300 s | 1,495,431 | 120 / 22,549 |
+| 120 | 80 load machines, on another set of machines | 1,655,000/s, 300 s | 1,504,540 | 39 / 96 |
+
+**The load machines were the limit (the run with errors).** Each of 56 sent 29,600 unbatched requests per second, which is all
+that its tunnel carries. The tail was per load machine, not per gateway: the best had a p99 of 222 ms and the worst 39 s, and
+the best of one run was among the worst of the next. On 14 of them, some operations reached the 60 s I/O
+timeout. Packet loss and TCP's backoff are the likely mechanism; retransmissions were not recorded in that run. The fault run on that
+cluster had the same tail before any fault (longest operation 64 s, no failed load operation), and one overloaded host
+could not read its release mount at all. With 80 load machines all of this disappeared.
+
+**Wrong guesses.** The machines default to BBR, but Rowan's sockets already use Reno. Pinning and scheduling classes removed
+the wait for a core only with `SCHED_FIFO`, for 4 ms of the median, and were dropped. More validations in flight gained nothing.
+Gateways of 2 vCPUs carried nearly as much as those of 4.
+
+**Compaction bursts.** A periodic step could send 24 MiB from a leader at once, and a leader sent 46 MB/s at a quarter of the
+target load, with a read p99 of 86 ms. Steps now keep 512 KiB in flight. The gain was not measured by itself.
+
 ## Snapshot transfers that never end
 
 A leader keeps 128 MiB of log for a follower. A transfer ended at the checkpoint at which it began, so a large busy shard would
@@ -91,10 +125,10 @@ files had not been rebuilt after 60 s on a busier machine, when that run was sto
 
 ## Not done
 
-- Clients do not leave a slow gateway, and reads do not prefer the faster replica.
 - A gateway could ask a follower for its term in parallel with the leader, which would save one of a read's four round trips.
-- In the partition the majority's longest stall was 4.5 s. A client tries gateways one at a time, 0.7 s each, and a fifth of them were cut off,
-  which would explain it. One of the 8 load machines on the minority side had not reported when the results were collected.
-- The 300 s run predates the hedge budget, and the fault run was at 80% of the measured capacity, not at the target.
-- Adding cells, stores and sites was not tried at this size, nor a render wave on 1,000 machines, nor overload at twice the target.
-- Bytes per extent and per object were not measured apart from the file's.
+- Reads do not prefer the faster replica, and compacted objects have no home store.
+- The closed loop at 120 gateways was not run on the same machines as the smaller clusters, so the 66% may include their difference.
+- In the partition the majority's longest stall was 3.7 s. That run, and the one at twice the load, had 56 load machines and the
+  first version of the failover probes.
+- The default of `meta.max_batch_rate` is still a guess. With home gateways no run came near it.
+- The render wave was not run on 1,000 machines, and growth only with 15 gateways.
