@@ -23,6 +23,9 @@ Result<std::string> GetStateRoot() {
     return fmt::format("{}/rowan", state_home);
   }
   if (geteuid() == 0) return std::string("/var/lib/rowan/clients");
+  if (const char* home = std::getenv("HOME"); home != nullptr && *home == '/') {
+    return fmt::format("{}/.local/state/rowan", home);
+  }
   if (const passwd* user = getpwuid(geteuid())) return fmt::format("{}/.local/state/rowan", user->pw_dir);
   return MakeError(ErrorCode::kNotFound, "user id {} has no home directory; pass --state-directory", geteuid());
 }

@@ -24,9 +24,6 @@ bool RenameRaceDetector::RecordLookup(pid_t thread, const LookupQuery& lookup, c
   return false;
 }
 
-void RenameRaceDetector::RecordGetAttributes(pid_t thread) {
-  const LastLookup* last = last_lookups_.Find(thread);
-  if (last != nullptr && last->refusal_count > 0) last_lookups_.Erase(thread);
-}
+void RenameRaceDetector::RecordGetAttributes(pid_t thread) { last_lookups_.Erase(thread); }
 
 }  // namespace rowan

@@ -17,6 +17,7 @@ class RenameRaceDetector {
   // True if the lookup must fail with ESTALE. The caller then makes sure that the next path walk through the directory
   // sends a GETATTR, which tells the repeated call from a second lookup of the first.
   bool RecordLookup(pid_t thread, const LookupQuery& lookup, const Result<Attributes>& result);
+  // A new call begins with a GETATTR of a directory. None comes between the two lookups of one rename.
   void RecordGetAttributes(pid_t thread);
   void RecordMutation(pid_t thread) { last_lookups_.Erase(thread); }
 

@@ -39,3 +39,13 @@ def test_thread_follows_a_file_that_another_host_has_renamed(mounts):
         assert (second / old_name).read_text() == "content"
         (first / old_name).rename(first / new_name)
         assert (second / new_name).read_text() == "content"
+
+
+@pytest.mark.parametrize("create_function", [os.mkdir, os.mknod, lambda path: os.symlink("target", path)])
+def test_creating_a_name_that_another_host_has_just_renamed_to_reports_that_it_exists(mounts, create_function):
+    first, second = mounts
+    (first / "temporary").mkdir()
+    (second / "temporary").stat()
+    (first / "temporary").rename(first / "final")
+    with pytest.raises(FileExistsError):
+        create_function(second / "final")
