@@ -15,6 +15,8 @@ from soak.workloads.takeovers import CLIENT_PREFIX
 
 # How long an isolated client may answer reads under its leases.
 LEASE_DURATION = 0.64
+# Seconds at each end of a command that cover its start and exit, and the leases from before an outage.
+COMMAND_MARGIN = 1.0
 MAX_PRINTED_VIOLATION_COUNT = 3
 PROCESS_COUNT = 4
 
@@ -35,12 +37,19 @@ class Report:
         return "\n".join(lines)
 
 
-def is_error_expected(call: Call, windows: list[Window]) -> bool:
+def is_during_gateway_outage(command: Call, calls: list[Call]) -> bool:
+    """Whether no call of the same machine succeeded while `command` was trying to connect."""
+    start, end = command.start + COMMAND_MARGIN, command.end - COMMAND_MARGIN
+    return start < end and not any(
+        call.machine == command.machine and not call.error and start < call.start and call.end < end for call in calls)
+
+
+def is_error_expected(call: Call, calls: list[Call], windows: list[Window]) -> bool:
     if call.client == ADMINISTRATOR or call.client.startswith(CLIENT_PREFIX):
         return call.machine != FINAL_MACHINE
     if call.client == "export" and "no gateway answers" in call.error:
         # Like every command, an export does not start while the cluster is down.
-        return True
+        return is_during_gateway_outage(call, calls)
     if call.client in (NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT) and call.error == "EIO":
         return True
     return any(window.kind == "outage" and window.machine == call.machine and call.client in window.clients
@@ -51,7 +60,7 @@ def is_error_expected(call: Call, windows: list[Window]) -> bool:
 def find_unexpected_errors(calls: list[Call], windows: list[Window]) -> list[Violation]:
     """No fault shorter than --io-timeout may reach an application as an error, unless it kills that client."""
     return [Violation("availability", call.error, [call]) for call in calls
-            if call.error and not is_error_expected(call, windows)]
+            if call.error and not is_error_expected(call, calls, windows)]
 
 
 def find_missing_refusals(calls: list[Call], windows: list[Window]) -> list[Violation]:

@@ -203,6 +203,16 @@ def test_outage_excuses_only_the_errors_of_its_clients_and_period(client, start,
     assert list_violated_promises("counters", history, windows) == expected_promises
 
 
+@pytest.mark.parametrize("start, end, expected_promises", [
+    (50, 53, set()), (0, 10, {"availability"}), (50, 51, {"availability"}),
+], ids=["outage", "other calls succeed", "immediate failure"])
+def test_export_may_fail_to_start_only_during_an_outage(start, end, expected_promises):
+    history = create_histories()["ranges"]
+    history["export"] = create_call("export", start, None, [0, 200], client="export", end=end,
+                                    error="no gateway answers")
+    assert list_violated_promises("ranges", history, []) == expected_promises
+
+
 def test_torn_or_short_content_is_invalid():
     old, new = encode_content(1, 8192), encode_content(2, 8192)
     assert decode_content(new, 8192) == 2
