@@ -86,8 +86,9 @@ Task<Status> ServerPool::Connect() {
 Task<Status> ServerPool::RefreshServers(Address address) {
   ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout));
   std::vector<Endpoint>& servers = options_.kind == NodeKind::kSite ? list.sites : list.gateways;
-  if (servers.empty())
+  if (servers.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "{} knows no {}", address, GetKindName(options_.kind));
+  }
   servers_ = std::move(servers);
   // Each client has its own order, so that a failed server's clients spread over all others.
   for (size_t count = servers_.size(); count > 1; --count) {
