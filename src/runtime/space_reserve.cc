@@ -1,6 +1,7 @@
 #include "runtime/space_reserve.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/log.h"
 
@@ -32,9 +33,12 @@ Task<Status> SpaceReserve::Refresh() {
 Task<Status> SpaceReserve::Allocate() {
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
                             co_await runtime_.disk().OpenFile(path_, Disk::OpenMode::kCreateIfMissing));
-  const Buffer zeros = Buffer::AllocateZeroed(std::min(kWriteBytes, reserve_bytes_));
-  for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += zeros.size()) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, zeros, Durability::kBuffered));
+  // Zeros would take no space on a file system that compresses, or after a sparse copy of the directory.
+  Buffer filler = Buffer::Allocate(std::min(kWriteBytes, reserve_bytes_));
+  std::ranges::generate(filler.mutable_span(),
+                        [generator = std::minstd_rand()]() mutable { return static_cast<char>(generator()); });
+  for (uint64_t offset = file->GetSize(); offset < reserve_bytes_; offset += filler.size()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await file->Write(offset, filler, Durability::kBuffered));
   }
   co_return co_await file->Sync();
 }

@@ -1,4 +1,4 @@
-// A file of zeros that is deleted when the disk fills, so that the node can still start, and record deletions.
+// A file that is deleted when the disk fills, so that the node can still start, and record deletions.
 #pragma once
 
 #include "runtime/disk.h"
@@ -15,7 +15,7 @@ class SpaceReserve {
         release_count_(runtime.metrics().GetValue(directory + "_full_disk_errors_total")),
         reserve_bytes_(reserve_bytes) {}
 
-  // Never completes. Watches the free space, and creates the file whenever there is room for it.
+  // Never completes. Watches the free space, and creates the file whenever there is space for it.
   Task<> Maintain();
   // Call it after kNoSpace.
   Task<> Release();
