@@ -64,10 +64,12 @@ Task<> FaultInjector::Run(Duration duration) {
   }
   co_await active_faults_.Join();
   LogInfo("fault: all have ended");
+  // A start that an injected I/O error has ended finds corruption only in its next attempt.
+  const auto has_started = [&](const std::string& name) { return cluster_.GetStartStatus(name).ok(); };
   do {
     co_await runtime.Sleep(500ms);
     WipeNodesThatCannotStart();
-  } while (reconfigurations_.size() > 0);
+  } while (reconfigurations_.size() > 0 || !std::ranges::all_of(cluster_.ListNodes(), has_started));
   if (std::ranges::count(faults_, &FaultInjector::DuplicateRequests) > 0) co_await DuplicateRequests();
 }
 
