@@ -132,3 +132,6 @@ files had not been rebuilt after 60 s on a busier machine, when that run was sto
   first version of the failover probes.
 - The default of `meta.max_batch_rate` is still a guess. With home gateways no run came near it.
 - The render wave was not run on 1,000 machines, and growth only with 15 gateways.
+- With 50 million files, the first of three restarts took 17 s to become healthy, 30 s after the fill's clients were killed and
+  with a cold page cache. It was not investigated. The fill ran at 4,000 to 13,000 files per second, limited by the replicas' event loops.
+- The stores' index bytes per object were not measured.
