@@ -83,3 +83,11 @@ disk. Quorum confirmation is the weak spot of the random test. A fault that free
 gateway and clients did not change that in 60 seeds, probably because those clients fail over during the freeze. The
 tool also showed that the first versions of two scenarios passed without their safeguards: those of the new
 leader's wait and of the full log. Their present versions were checked by applying the same edits directly.
+
+## A refusal that was not in the log
+
+In seed 11975, a write that had failed with ENOSPC became visible. A leader with a nearly full disk dropped such mutations
+before it appended the batch, so nothing recorded the refusal, and the fault that replays old requests applied the batch once
+there was space. TCP delivers no request twice, and a gateway that has lost an attempt reports an unknown outcome, so no real
+cluster was shown to be affected (*reasoned*). The refusal is now decided when the entry applies, and kept with the session's
+results. That is also less code, and a retry of a write that had committed gets its real result while the disk is full.

@@ -57,37 +57,6 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
   }
 }
 
-bool NeedsSpace(const Mutation& mutation) {
-  const Operation& operation = mutation.operation;
-  return std::holds_alternative<WriteData>(operation) || std::holds_alternative<CreateInode>(operation) ||
-         std::holds_alternative<CreateLink>(operation) || std::holds_alternative<CopyRange>(operation) ||
-         std::holds_alternative<SetXattr>(operation);
-}
-
-// While the disk is nearly full, only the mutations that do not grow the map are proposed, so that deletion still
-// works.
-Task<Result<CommitResponse>> ProposeWithoutGrowth(Shard& shard, Term term, CommitRequest request) {
-  const std::vector<Mutation> mutations = request.mutations;
-  std::erase_if(request.mutations, NeedsSpace);
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard.ProposeInTerm(term, std::move(request)));
-  std::vector<Result<MutationResult>> results = std::exchange(response.mutation_results, {});
-  auto next_result = results.begin();
-  for (const Mutation& mutation : mutations) {
-    response.mutation_results.push_back(NeedsSpace(mutation)
-                                            ? MakeError(ErrorCode::kNoSpace, "a meta server's disk is full")
-                                            : std::move(*next_result++));
-  }
-  co_return response;
-}
-
-template <typename Request>
-Task<Result<typename Request::Response>> ProposeIfSpaceAllows(Shard& shard, Term term, const Request& request) {
-  if constexpr (std::is_same_v<Request, CommitRequest>) {
-    if (shard.group().IsSpaceLow()) return ProposeWithoutGrowth(shard, term, request);
-  }
-  return shard.ProposeInTerm(term, request);
-}
-
 Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor,
                                               GarbageCollector& collector) {
   ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
@@ -193,7 +162,7 @@ Task<Result<typename Request::Response>> ShardService::ProposeChange(HostedShard
                                                                      LeaseAuthority::KeyLister list_keys) {
   const std::shared_ptr<LeaseAuthority> leases = hosted.leadership->leases;
   co_return co_await leases->RunChange(std::move(list_keys),
-                                       ProposeIfSpaceAllows(hosted.shard, hosted.leadership->term, request));
+                                       hosted.shard.ProposeInTerm(hosted.leadership->term, request));
 }
 
 template <typename Request>
@@ -226,6 +195,7 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
     ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   }
   ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
+  request.is_space_low = shard.group().IsSpaceLow();
   const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
   const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));

@@ -22,6 +22,7 @@ struct OperationContext {
   LiveVolume& volume;
   SessionId session;
   WallTime time;
+  bool is_space_low = false;  // As in CommitRequest.
 };
 
 using OperationResult = Result<MutationResult>;

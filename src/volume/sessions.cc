@@ -18,7 +18,15 @@ Status CheckMayChangeFiles(const VolumeHeader& header, SessionId id, const Cache
   return {};
 }
 
+bool GrowsMap(const Operation& operation) {
+  return std::holds_alternative<WriteData>(operation) || std::holds_alternative<CreateInode>(operation) ||
+         std::holds_alternative<CreateLink>(operation) || std::holds_alternative<CopyRange>(operation) ||
+         std::holds_alternative<SetXattr>(operation);
+}
+
 OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
+  if (context.is_space_low && GrowsMap(operation))
+    return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   Version& version = context.volume.header.version;
   ++version;
   OperationResult result = std::visit([&](const auto& typed) { return ApplyOperation(context, typed); }, operation);

@@ -51,7 +51,7 @@ Result<CommitResponse> StoredShardState::Execute(const CommitRequest& request) {
   }
   prefetcher_.Prefetch(/*includes_objects=*/true);
   for (const Mutation& mutation : request.mutations) {
-    response.mutation_results.push_back(ExecuteMutation(mutation, request.generation, attachment_status));
+    response.mutation_results.push_back(ExecuteMutation(mutation, request, attachment_status));
     cache_.Trim();
   }
   for (const Relocation& relocation : request.relocations) {
@@ -63,17 +63,18 @@ Result<CommitResponse> StoredShardState::Execute(const CommitRequest& request) {
   return response;
 }
 
-OperationResult StoredShardState::ExecuteMutation(const Mutation& mutation, Generation generation, Status admission) {
+OperationResult StoredShardState::ExecuteMutation(const Mutation& mutation, const CommitRequest& request,
+                                                  Status admission) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(mutation.volume));
   const auto* write = std::get_if<WriteData>(&mutation.operation);
   // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
   if (admission.ok() && write != nullptr) {
-    admission = lifecycle_.CheckCommittable(generation, write->payload.range.object);
+    admission = lifecycle_.CheckCommittable(request.generation, write->payload.range.object);
   }
   const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
                                 ? SessionId(group_.value() << kShardCounterBits) + ++header_.session_counter
                                 : mutation.session;
-  return ApplyMutation({*volume, session, time_}, mutation, admission);
+  return ApplyMutation({*volume, session, time_, request.is_space_low}, mutation, admission);
 }
 
 Status StoredShardState::ExecuteRelocation(const Relocation& relocation, Generation generation) {

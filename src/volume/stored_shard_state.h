@@ -62,7 +62,7 @@ class StoredShardState final : public ShardState {
   template <typename T>
   Result<typename T::Response> ExecuteOnce(const T& operation);
   Result<CommitResponse> Execute(const CommitRequest& request);
-  OperationResult ExecuteMutation(const Mutation& mutation, Generation generation, Status admission);
+  OperationResult ExecuteMutation(const Mutation& mutation, const CommitRequest& request, Status admission);
   Status ExecuteRelocation(const Relocation& relocation, Generation generation);
   Result<AttachResponse> Execute(const AttachRequest& request);
   Empty Execute(const SetFenceRequest& request);

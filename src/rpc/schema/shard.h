@@ -54,6 +54,8 @@ struct CommitRequest {
   std::vector<Mutation> mutations;
   std::vector<Relocation> relocations;
   LeaseReturn lease_return;  // The leader takes it out before it appends the entry.
+  // Set by a leader whose disk is nearly full. Mutations that grow the map then fail, so that deletion still works.
+  bool is_space_low = false;
 };
 
 struct ValidateResponse {

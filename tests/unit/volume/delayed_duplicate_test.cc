@@ -22,6 +22,21 @@ TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
   EXPECT_TRUE(Ask(ListSnapshotsQuery())->empty());
 }
 
+TEST_F(DelayedDuplicateTest, MutationThatWasRefusedForSpaceDoesNotApplyLater) {
+  Create("old");
+  CommitRequest commit = MakeCommit();
+  commit.mutations = {MakeMutation(CreateInode{kRootInode, "new", S_IFREG | 0644}),
+                      MakeMutation(RemoveEntry{kRootInode, "old"})};
+  commit.mutations[1].lowest_unfinished_sequence = commit.mutations[0].sequence;
+  for (const bool is_space_low : {true, false}) {
+    commit.is_space_low = is_space_low;
+    const std::vector<Result<MutationResult>> results = Apply(commit)->mutation_results;
+    EXPECT_EQ(results[0].code(), ErrorCode::kNoSpace);
+    EXPECT_TRUE(results[1].ok());
+    EXPECT_EQ(Ask(LookupQuery{kRootInode, "new"}).code(), ErrorCode::kNotFound);
+  }
+}
+
 TEST_F(DelayedDuplicateTest, DeletionSparesALaterSnapshotOfTheSameName) {
   CreateSnapshot("daily");
   const DeleteSnapshotRequest deletion{kGroup, kVolume, "daily", MakeId()};
