@@ -35,6 +35,9 @@ class DiskImage:
             os.close(descriptor)
         wait_until(lambda: subprocess.run(["umount", self._mount_point], capture_output=True).returncode == 0,
                    "the kernel has closed the files of the killed processes")
+        # Otherwise `mount` would reuse the loop device, whose file system is still shut down.
+        wait_until(lambda: not subprocess.check_output(["losetup", "--associated", self._image_path]),
+                   "no other mount namespace has the image mounted")
         self._mount()
 
     def unmount(self) -> None:
