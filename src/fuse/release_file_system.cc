@@ -119,8 +119,10 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
   if (!IsKnownToKernel(number)) {
     const bool is_pinned = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number;
     Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
-    // A job whose release ended during a remount must not take its files for absent.
-    if (release.code() == ErrorCode::kNotFound && is_pinned) co_return MakeError(ErrorCode::kStale);
+    // Neither a job whose release ended during a remount, nor a path walk whose release ended after it had resolved
+    // `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
+    const bool was_current = FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr;
+    if (release.code() == ErrorCode::kNotFound && (is_pinned || was_current)) co_return MakeError(ErrorCode::kStale);
     ROWAN_CO_ASSIGN_OR_RETURN(releases_[number].release, std::move(release));
     releases_[number].last_lookup_time = runtime().Now();
   }

@@ -412,6 +412,32 @@ def test_file_that_is_closed_just_before_its_mount_ends_is_finished(cluster, fus
     cluster.run("release", "publish", "assets", "--file-timeout", 0.5)
 
 
+def test_open_through_current_continues_if_its_release_retires_meanwhile(create_cluster, fuse):
+    cluster = create_cluster("--set", "meta.straggler_timeout=100ms")
+    show = Show(cluster, file_count=1)
+    show.publish()
+    cluster.run("release", "retain", "show", 1)
+    host = show.mount("--site", "site-0", "--no-failover").path
+    name = show.names[0]
+    for _ in range(3):
+        show.publish()
+        first_number = show.published_number
+        # Under the lease that these calls obtain, the next walk resolves `current` and then waits for the site.
+        for _ in range(30):
+            assert os.readlink(host / "current") == f"releases/{first_number}"
+            time.sleep(0.05)
+        with ThreadPoolExecutor() as executor:
+            cluster.pause_node("site-0")
+            try:
+                content = executor.submit((host / "current" / name).read_bytes)
+                show.publish()
+                show.publish()
+                time.sleep(1)
+            finally:
+                cluster.resume_node("site-0")
+        assert content.result() in [show.make_content(first_number + index, name) for index in range(3)]
+
+
 def test_cancel_ends_publishes_that_stage_or_wait_for_a_file(create_cluster, fuse):
     cluster = create_cluster(*THROTTLE)
     show = Show(cluster)
