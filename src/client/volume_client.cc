@@ -10,7 +10,6 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kOpenTimeout = 10s;
 constexpr Duration kCloseTimeout = 3s;
 
 struct SavedState {
@@ -224,7 +223,9 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
 
 Task<Result<std::unique_ptr<VolumeClient>>> VolumeClient::Open(ServerPool& pool, VolumeClientOptions options) {
   const std::string name = options.volume_name;
-  auto client = co_await RunWithTimeout(pool.runtime(), kOpenTimeout, OpenClient(pool, std::move(options)));
+  const std::optional<Duration> timeout = options.open_timeout;
+  auto opening = OpenClient(pool, std::move(options));
+  auto client = co_await (timeout ? RunWithTimeout(pool.runtime(), *timeout, std::move(opening)) : std::move(opening));
   if (!IsRetryable(client.code())) co_return client;
   co_return MakeError(ErrorCode::kUnavailable, "cannot open volume {:?}: {}", name, client.status());
 }

@@ -8,6 +8,7 @@ import shutil
 import socket
 import stat
 import subprocess
+import time
 
 import pytest
 
@@ -258,6 +259,20 @@ def test_block_volume_round_trip(cluster):
     assert output.stat().st_blocks * 512 < 4 * MIB
     os.truncate(image, 33 * MIB)
     assert "rowan volume resize" in cluster.run("import", image, "disk", check=False).stderr
+
+
+def test_export_that_starts_without_a_quorum_waits_for_its_io_timeout(create_cluster):
+    cluster = create_cluster("--sites", 0)
+    cluster.run("volume", "create", "assets")
+    for name in cluster.list_nodes("meta"):
+        cluster.pause_node(name)
+    export = cluster.spawn("export", "assets", cluster.root / "output")
+    result = cluster.run("export", "assets", cluster.root / "output", "--io-timeout", 1, check=False)
+    assert result.returncode == 1 and "cannot open volume" in result.stderr
+    time.sleep(11)  # Longer than the timeout with which a mount opens its volume.
+    for name in cluster.list_nodes("meta"):
+        cluster.resume_node(name)
+    assert export.communicate(timeout=120)[1] == b"" and export.returncode == 0
 
 
 def test_errors_name_their_cause(cluster, source):
