@@ -26,7 +26,10 @@ VolumeTransfer::VolumeTransfer(StagingContext& context, View view, const std::ve
       progress_(progress) {
   const auto& nodes = context.node.cluster.topology().nodes;
   for (const NodeId source : sources) {
-    if (const auto found = nodes.find(source); found != nodes.end()) peers_.push_back(found->second.address);
+    const auto found = nodes.find(source);
+    if (found == nodes.end()) continue;
+    peers_.push_back(found->second.address);
+    if (source < context.node.cluster.self().id) awaitable_peers_.insert(peers_.back());
   }
 }
 
@@ -56,7 +59,7 @@ Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
       co_return CursorSource{.replica_id = response->replica_id};
     } else if (response->state == MapState::kMissing) {
       DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is not staging the map"));
-    } else if (context_.node.runtime.Now() >= deadline) {
+    } else if (context_.node.runtime.Now() >= deadline || !awaitable_peers_.contains(peer)) {
       DropPeer(peer, MakeError(ErrorCode::kUnavailable, "it is still staging the map"));
     }
   }

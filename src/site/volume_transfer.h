@@ -63,6 +63,9 @@ class VolumeTransfer {
   const View view_;
   StagingProgress& progress_;
   std::deque<Address> peers_;  // Those that have not failed, best first.
+  // The peers with a lower node id. Any other is a source because it had reported the release as staged; if it has lost
+  // its disk since, it may be waiting for this site.
+  std::set<Address> awaitable_peers_;
   Semaphore::Permit volume_lock_;
   Status object_error_;
 };

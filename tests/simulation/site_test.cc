@@ -285,6 +285,25 @@ TEST_F(SiteTest, SiteWithoutTheCatalogServesItsReleasesButResolvesNothing) {
   EXPECT_EQ(ExpectCurrentRelease("site-2", number), 0);
 }
 
+TEST_F(SiteTest, SitesThatAreWipedTogetherDoNotWaitForEachOther) {
+  StartCluster(3, [](SiteOptions& options) { options.peer_map_timeout = 24h; });
+  WriteFiles(2);
+  const ReleaseNumber number = Publish();
+  // The catalog may name a wiped site as a source until that site has reported, which depends on the order of events.
+  for (int round = 0; round < 10; ++round) {
+    for (const std::string& site : cluster().ListNodes(NodeKind::kSite)) {
+      cluster().GetHost(site).Kill();
+      cluster().GetHost(site).WipeDisk();
+      cluster().StartNode(site);
+    }
+    for (const std::string& site : cluster().ListNodes(NodeKind::kSite)) {
+      ASSERT_TRUE(cluster().WaitUntil([&] { return ResolveAt(site).ok(); })) << site << " in round " << round;
+    }
+    cluster().RunFor(2s);
+  }
+  EXPECT_EQ(ExpectCurrentRelease("site-0", number), 0);
+}
+
 TEST_F(SiteTest, WipedRolledBackAndNewSitesCatchUpUnaided) {
   StartCluster(3);
   WriteFiles(10);
