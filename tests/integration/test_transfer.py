@@ -171,7 +171,9 @@ def test_export_flushes_each_file_before_it_sets_its_time(cluster, source):
         (source / str(index)).write_bytes(b"x" * 10_000 * (index + 1))
     cluster.run("import", source, "assets")
     trace_path = cluster.root / "trace"
-    cluster.command_prefix = ["strace", "-fy", "-o", trace_path, "-e", "trace=pwrite64,syncfs,utimensat"]
+    # LeakSanitizer cannot run under ptrace.
+    cluster.command_prefix = ["strace", "-fy", "-o", trace_path, "-e", "trace=pwrite64,syncfs,utimensat",
+                              "-E", "LSAN_OPTIONS=detect_leaks=0"]
     cluster.run("export", "assets", cluster.root / "copy")
     unflushed_names, finished_names = set(), set()
     for line in trace_path.read_text().splitlines():

@@ -199,7 +199,7 @@ Result<std::unique_ptr<KeyValueStore>> OpenRocksDbStore(EventLoop& loop, const s
 #ifdef __has_feature
 #if __has_feature(thread_sanitizer)
 // The library is not instrumented, so ThreadSanitizer sees its allocations but not the atomic reference counts that
-// order them.
-extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+// order them. It also takes all threads to share one descriptor table, which RunWithPrivateDescriptors unshares.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\nrace:RunWithPrivateDescriptors\n"; }
 #endif
 #endif
