@@ -25,8 +25,9 @@ bool GrowsMap(const Operation& operation) {
 }
 
 OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
-  if (context.is_space_low && GrowsMap(operation))
+  if (context.is_space_low && GrowsMap(operation)) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
+  }
   Version& version = context.volume.header.version;
   ++version;
   OperationResult result = std::visit([&](const auto& typed) { return ApplyOperation(context, typed); }, operation);
