@@ -91,3 +91,8 @@ before it appended the batch, so nothing recorded the refusal, and the fault tha
 there was space. TCP delivers no request twice, and a gateway that has lost an attempt reports an unknown outcome, so no real
 cluster was shown to be affected (*reasoned*). The refusal is now decided when the entry applies, and kept with the session's
 results. That is also less code, and a retry of a write that had committed gets its real result while the disk is full.
+
+Seed 13954 then showed that the fault itself was wrong for commits. Every attempt of a write had been answered "not the
+leader", the client had reported a definite failure, and the replay applied it 1.9 s later. No system that reports definite
+failures can survive the replay of a refused request, so commits are no longer replayed. Lost attempts, whose duplicates are
+real, still come from the network and pause faults.

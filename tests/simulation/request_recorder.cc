@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "rpc/schema/shard.h"
+
 namespace rowan {
 namespace {
 
@@ -31,7 +33,7 @@ void RequestRecorder::Observe(Simulator& simulator) {
 
 // Reservoir sampling.
 void RequestRecorder::RecordRequest(const Frame& frame) {
-  if (frame.header.type != FrameType::kRequest) return;
+  if (frame.header.type != FrameType::kRequest || frame.header.method_id == CommitRequest::kMethod.id) return;
   Sample& sample = samples_[frame.header.method_id];
   const uint64_t index =
       sample.request_count < kSampleSize ? sample.request_count : random_.DrawInteger(0, sample.request_count);

@@ -1,5 +1,8 @@
 // Keeps a sample of the requests that meta servers receive, so that a fault can deliver them again much later, as a
 // retransmission on an abandoned connection does.
+//
+// Commits are left out. A gateway reports a definite failure once every attempt has been refused (I3), so a replay
+// would be an attempt that no network can make. Their late duplicates come from the gateways' own retries instead.
 #pragma once
 
 #include <map>
