@@ -145,7 +145,7 @@ Task<Status> LoadGenerator::WriteBlock(LoadSession& session, uint64_t block_inde
   co_return {};
 }
 
-void LoadGenerator::AddToReport(LoadReport& report) const {
+void LoadGenerator::AddToReport(PeakLoadReport& report) const {
   report.timeline.resize(timeline_.size());
   for (size_t index = 0; index < timeline_.size(); ++index) report.timeline[index].Merge(timeline_[index]);
   report.late_operations.Merge(late_operations_);

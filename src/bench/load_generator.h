@@ -29,7 +29,7 @@ class LoadGenerator {
   // Runs the warm-up and the measurement, and waits for the last operation.
   Task<> Run(TimePoint start_time);
   Task<> CloseSessions();
-  void AddToReport(LoadReport& report) const;
+  void AddToReport(PeakLoadReport& report) const;
 
  private:
   struct LoadSession {

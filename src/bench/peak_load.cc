@@ -53,7 +53,7 @@ class PeakLoad {
   PeakLoad(Runtime& runtime, LoadContext& context)
       : runtime_(runtime), context_(context), options_(context.options), opened_(options_.thread_count) {}
 
-  Result<LoadReport> Run(CpuMeter& cpu_meter) {
+  Result<PeakLoadReport> Run(CpuMeter& cpu_meter) {
     std::vector<std::jthread> threads;
     for (size_t index = 0; index < options_.thread_count; ++index) {
       threads.emplace_back([this, index] { RunThread(index); });
@@ -114,7 +114,7 @@ class PeakLoad {
   const std::shared_future<Result<TimePoint>> start_time_ = start_time_promise_.get_future();
   std::mutex mutex_;
   Status open_status_;
-  LoadReport report_;
+  PeakLoadReport report_;
 };
 
 template <typename T>
@@ -144,7 +144,7 @@ Status ValidateLoadOptions(const LoadOptions& options) {
   return CheckRange("--duration", ConvertToSeconds(options.duration), 0, ConvertToSeconds(kMaxDuration));
 }
 
-Result<LoadReport> RunPeakLoad(const LoadOptions& options) {
+Result<PeakLoadReport> RunPeakLoad(const LoadOptions& options) {
   ROWAN_RETURN_IF_ERROR(ValidateLoadOptions(options));
   ROWAN_ASSIGN_OR_RETURN(CpuMeter cpu_meter, CpuMeter::Create(options.cluster_directory));
   ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<PosixRuntime> runtime, PosixRuntime::Create({.tls = options.tls}));

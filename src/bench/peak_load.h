@@ -49,7 +49,7 @@ struct LoadInterval {
   uint64_t failure_count = 0;
 };
 
-struct LoadReport {
+struct PeakLoadReport {
   LoadOptions options;
   size_t gateway_count = 0;
   // The operations that finished in each second after the warm-up.
@@ -64,6 +64,6 @@ struct LoadReport {
 
 Status ValidateLoadOptions(const LoadOptions& options);
 // Prefills the volumes unless an earlier run has. Fails only if the load cannot start.
-Result<LoadReport> RunPeakLoad(const LoadOptions& options);
+Result<PeakLoadReport> RunPeakLoad(const LoadOptions& options);
 
 }  // namespace rowan

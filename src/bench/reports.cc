@@ -63,7 +63,7 @@ Json ConvertBucketsToJson(const LatencyHistogram& latencies) {
 }
 
 struct LoadSummary {
-  explicit LoadSummary(const LoadReport& report) {
+  explicit LoadSummary(const PeakLoadReport& report) {
     for (const LoadInterval& interval : report.timeline) total.Merge(interval);
     const double frequency = report.timeline.empty() ? 0 : 1 / ConvertToSeconds(report.options.duration);
     read_rate = total.reads.count() * frequency;
@@ -125,7 +125,7 @@ std::string FormatReport(const RenderReport& report) {
                             FormatFailures(report.failures));
 }
 
-Json ConvertToJson(const LoadReport& report) {
+Json ConvertToJson(const PeakLoadReport& report) {
   const LoadSummary summary(report);
   Json json = {{"offered_per_second", report.options.arrival_rate},
                {"reads_per_second", summary.read_rate},
@@ -155,7 +155,7 @@ Json ConvertToJson(const LoadReport& report) {
   return json;
 }
 
-std::string FormatReport(const LoadReport& report) {
+std::string FormatReport(const PeakLoadReport& report) {
   const LoadSummary summary(report);
   const LoadOptions& options = report.options;
   const std::string arrivals = options.arrival_rate == 0 ? fmt::format("closed loop, depth {}", options.depth)

@@ -12,8 +12,8 @@ namespace rowan {
 
 nlohmann::ordered_json ConvertToJson(const RenderReport& report);
 std::string FormatReport(const RenderReport& report);
-nlohmann::ordered_json ConvertToJson(const LoadReport& report);
-std::string FormatReport(const LoadReport& report);
+nlohmann::ordered_json ConvertToJson(const PeakLoadReport& report);
+std::string FormatReport(const PeakLoadReport& report);
 nlohmann::ordered_json ConvertToJson(const RecorderReport& report);
 std::string FormatReport(const RecorderReport& report);
 

@@ -14,7 +14,7 @@ ClusterSampler::ClusterSampler(RpcClient& rpc_client, std::vector<Address> catal
 
 Task<> ClusterSampler::Update() {
   sample_.catalog_error = co_await ReadCatalog();
-  ClusterLoad load;
+  ClusterRates load;
   TaskGroup tasks;
   for (const NodeStatus& node : sample_.status.nodes) {
     const bool serves_clients = node.info.kind == NodeKind::kGateway || node.info.kind == NodeKind::kSite;
@@ -42,7 +42,7 @@ Task<Status> ClusterSampler::ReadCatalog() {
   co_return Status();
 }
 
-Task<> ClusterSampler::ReadLoad(NodeInfo node, ClusterLoad& load) {
+Task<> ClusterSampler::ReadLoad(NodeInfo node, ClusterRates& load) {
   Result<LoadReport> report = co_await rpc_client_.Call(node.address, GetLoadRequest{}, kLoadTimeout);
   if (!report.ok()) co_return;
   if (const auto previous = previous_reports_.find(node.id); previous != previous_reports_.end()) {

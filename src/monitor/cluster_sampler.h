@@ -20,7 +20,7 @@ struct ClusterSample {
   std::vector<ChannelOverview> channels;
   std::map<VolumeId, std::string> volume_names;
   // Since the previous sample. It lacks the servers that have not answered twice, or not this time.
-  ClusterLoad load;
+  ClusterRates load;
 };
 
 class ClusterSampler {
@@ -33,7 +33,7 @@ class ClusterSampler {
 
  private:
   Task<Status> ReadCatalog();
-  Task<> ReadLoad(NodeInfo node, ClusterLoad& load);
+  Task<> ReadLoad(NodeInfo node, ClusterRates& load);
 
   RpcClient& rpc_client_;
   GroupClient catalog_;

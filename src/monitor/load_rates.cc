@@ -48,7 +48,7 @@ std::optional<Duration> ServerLoad::GetPercentile(LoadKind kind, double percent)
   return std::nullopt;
 }
 
-void ClusterLoad::AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current) {
+void ClusterRates::AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current) {
   const LoadReport initial{.time = current.start_time};
   const LoadReport& base = previous.start_time == current.start_time ? previous : initial;
   const double seconds = ConvertToSeconds(current.time - base.time);

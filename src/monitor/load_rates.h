@@ -30,7 +30,7 @@ struct ServerLoad {
   std::optional<Duration> GetPercentile(LoadKind kind, double percent) const;
 };
 
-struct ClusterLoad {
+struct ClusterRates {
   ServerLoad total;
   std::map<std::string, ServerLoad> servers;
   std::map<VolumeId, LoadRates> volumes;

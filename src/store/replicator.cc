@@ -20,13 +20,13 @@ bool AreInOneList(const PlacementGroup& group, NodeId left, NodeId right) {
 
 }  // namespace
 
-Task<Status> Replicator::Start() {
+Task<Status> GroupReplicator::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await catch_up_.Load());
   tasks_.Spawn(WatchTopology());
   co_return Status();
 }
 
-Task<> Replicator::WatchTopology() {
+Task<> GroupReplicator::WatchTopology() {
   while (true) {
     // The log may be the reason of a failure, and it notifies nobody when it recovers.
     const Duration timeout = Refresh().ok() ? context_.options.idle_anti_entropy_interval : 100ms;
@@ -34,7 +34,7 @@ Task<> Replicator::WatchTopology() {
   }
 }
 
-Status Replicator::Refresh() {
+Status GroupReplicator::Refresh() {
   if (!context_.cluster.is_topology_confirmed()) {
     return MakeError(ErrorCode::kUnavailable, "{} has not reached the catalog yet", context_.cluster.self().name);
   }
@@ -50,7 +50,7 @@ Status Replicator::Refresh() {
   return {};
 }
 
-void Replicator::RefreshPeers() {
+void GroupReplicator::RefreshPeers() {
   std::map<NodeId, std::map<PlacementGroupId, SharedGroup>> groups_by_peer;
   for (PlacementGroupId id(1); const PlacementGroup* group = context_.FindGroup(id); ++id) {
     if (!context_.HoldsGroup(id)) continue;
@@ -69,14 +69,14 @@ void Replicator::RefreshPeers() {
   peers_refreshed_.NotifyAll();
 }
 
-Replicator::SharedGroup* Replicator::FindSharedGroup(NodeId peer, PlacementGroupId group) {
+GroupReplicator::SharedGroup* GroupReplicator::FindSharedGroup(NodeId peer, PlacementGroupId group) {
   const auto found_peer = peers_.find(peer);
   if (found_peer == peers_.end()) return nullptr;
   const auto found = found_peer->second.groups.find(group);
   return found == found_peer->second.groups.end() ? nullptr : &found->second;
 }
 
-std::vector<ReplicaState> Replicator::ListLocalStates(NodeId peer) const {
+std::vector<ReplicaState> GroupReplicator::ListLocalStates(NodeId peer) const {
   std::vector<ReplicaState> states;
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     for (const auto& [id, shared] : found->second.groups) {
@@ -86,7 +86,7 @@ std::vector<ReplicaState> Replicator::ListLocalStates(NodeId peer) const {
   return states;
 }
 
-Result<ReplicaStates> Replicator::GetReplicaStates(const GetReplicaStatesRequest& request) {
+Result<ReplicaStates> GroupReplicator::GetReplicaStates(const GetReplicaStatesRequest& request) {
   if (request.topology_version > context_.cluster.topology().version) context_.cluster.RequestHeartbeat();
   ROWAN_RETURN_IF_ERROR(Refresh());
   std::vector<ReplicaState> states = ListLocalStates(request.caller);
@@ -95,13 +95,13 @@ Result<ReplicaStates> Replicator::GetReplicaStates(const GetReplicaStatesRequest
   return ReplicaStates{incarnation_, std::move(states)};
 }
 
-Status Replicator::CheckIncarnation(uint64_t incarnation) {
+Status GroupReplicator::CheckIncarnation(uint64_t incarnation) {
   ROWAN_RETURN_IF_ERROR(Refresh());
   if (incarnation == incarnation_) return {};
   return MakeError(ErrorCode::kStale, "incarnation {} of {} has ended", incarnation, context_.cluster.self().name);
 }
 
-Task<> Replicator::FollowPeer(NodeId peer) {
+Task<> GroupReplicator::FollowPeer(NodeId peer) {
   Duration delay = kFirstRetryDelay;
   while (!peers_.at(peer).groups.empty()) {
     const LogIndex version = topology_version_;
@@ -116,7 +116,7 @@ Task<> Replicator::FollowPeer(NodeId peer) {
   peers_.erase(peer);
 }
 
-Task<Result<Replicator::Exchange>> Replicator::ExchangeStates(NodeId peer) {
+Task<Result<GroupReplicator::Exchange>> GroupReplicator::ExchangeStates(NodeId peer) {
   ROWAN_CO_RETURN_IF_ERROR(Refresh());
   const std::vector<ReplicaState> local_states = ListLocalStates(peer);
   const GetReplicaStatesRequest request{context_.GetSelf(), topology_version_, HashStates(local_states)};
@@ -134,7 +134,7 @@ Task<Result<Replicator::Exchange>> Replicator::ExchangeStates(NodeId peer) {
   co_return exchange;
 }
 
-Task<> Replicator::SynchronizeWithPeer(NodeId peer) {
+Task<> GroupReplicator::SynchronizeWithPeer(NodeId peer) {
   if (!Refresh().ok()) co_return;
   Peer& state = peers_.at(peer);
   // A peer whose own states change calls this store, which clears `agreed_hash`.
@@ -162,7 +162,7 @@ Task<> Replicator::SynchronizeWithPeer(NodeId peer) {
   co_await workers.Join();
 }
 
-bool Replicator::ShouldPull(NodeId peer, const Comparison& comparison) {
+bool GroupReplicator::ShouldPull(NodeId peer, const Comparison& comparison) {
   const PlacementGroupId id = comparison.local.placement_group;
   SharedGroup* shared = FindSharedGroup(peer, id);
   if (shared == nullptr || shared->pulled == comparison) return false;
@@ -175,7 +175,7 @@ bool Replicator::ShouldPull(NodeId peer, const Comparison& comparison) {
   return IsUrgent(id) || is_steady || ++shared->mismatch_count >= kMaxMismatchRounds;
 }
 
-Task<> Replicator::PullGroups(NodeId peer, const Exchange& exchange, std::vector<Comparison>& queue) {
+Task<> GroupReplicator::PullGroups(NodeId peer, const Exchange& exchange, std::vector<Comparison>& queue) {
   while (!queue.empty()) {
     // In random order, so that the pulls from different peers seldom wait for the same group.
     std::swap(queue[context_.runtime.GetRandomBelow(queue.size())], queue.back());
@@ -188,7 +188,7 @@ Task<> Replicator::PullGroups(NodeId peer, const Exchange& exchange, std::vector
   }
 }
 
-void Replicator::RecordPull(NodeId peer, const Exchange& exchange, Comparison comparison) {
+void GroupReplicator::RecordPull(NodeId peer, const Exchange& exchange, Comparison comparison) {
   const PlacementGroupId id = comparison.local.placement_group;
   SharedGroup* shared = FindSharedGroup(peer, id);
   // In another epoch this store may have left the group and dropped what it pulled.
@@ -200,7 +200,7 @@ void Replicator::RecordPull(NodeId peer, const Exchange& exchange, Comparison co
   if (IsUrgent(id)) EvaluateGroup(id);
 }
 
-void Replicator::EvaluateGroup(PlacementGroupId id) {
+void GroupReplicator::EvaluateGroup(PlacementGroupId id) {
   const PlacementGroup& group = *context_.FindGroup(id);
   if (!catch_up_.IsComplete(id) && HasCaughtUp(id, group)) catch_up_.MarkComplete(id);
   const bool must_fill = !group.previous_stores.empty() && ContainsStore(group.stores, context_.GetSelf());
@@ -218,7 +218,7 @@ void Replicator::EvaluateGroup(PlacementGroupId id) {
 }
 
 // An object that this store acknowledged is also on another member of the same epoch.
-bool Replicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& group) {
+bool GroupReplicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& group) {
   size_t pulled_count = 0;
   size_t skipped_count = 0;
   for (const NodeId peer : ListHolders(group)) {
@@ -232,7 +232,7 @@ bool Replicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& group) {
   return pulled_count > 0 || skipped_count == 0;
 }
 
-bool Replicator::HasPulledSealedMembers(PlacementGroupId id, const PlacementGroup& group) {
+bool GroupReplicator::HasPulledSealedMembers(PlacementGroupId id, const PlacementGroup& group) {
   size_t complete_count = 0;
   bool has_pulled_all = true;
   for (const NodeId member : group.previous_stores) {
@@ -249,7 +249,7 @@ bool Replicator::HasPulledSealedMembers(PlacementGroupId id, const PlacementGrou
   return has_pulled_all || complete_count + kWriteQuorum > group.previous_stores.size();
 }
 
-void Replicator::FillReport(NodeReport& report) {
+void GroupReplicator::FillReport(NodeReport& report) {
   if (!Refresh().ok()) return;
   for (const auto& [id, epoch] : filled_epochs_) {
     if (epoch == context_.FindGroup(id)->epoch) report.filled_epochs.push_back({id, epoch});
@@ -262,7 +262,7 @@ void Replicator::FillReport(NodeReport& report) {
   }
 }
 
-Task<Status> Replicator::MeasureReplication(StoreStatus& status) {
+Task<Status> GroupReplicator::MeasureReplication(StoreStatus& status) {
   ROWAN_CO_RETURN_IF_ERROR(Refresh());
   std::vector<NodeId> peers;
   std::vector<Task<Result<Exchange>>> calls;

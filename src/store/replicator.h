@@ -11,9 +11,9 @@
 
 namespace rowan {
 
-class Replicator {
+class GroupReplicator {
  public:
-  Replicator(const StoreContext& context, ObjectRepairer& repairer)
+  GroupReplicator(const StoreContext& context, ObjectRepairer& repairer)
       : context_(context), repairer_(repairer), catch_up_(context) {}
 
   Task<Status> Start();

@@ -170,7 +170,7 @@ class StoreService {
   uint64_t& put_count_ = context_.runtime.metrics().GetValue("store_puts_total");
   uint64_t& read_count_ = context_.runtime.metrics().GetValue("store_reads_total");
   ObjectRepairer repairer_{context_};
-  Replicator replicator_{context_, repairer_};
+  GroupReplicator replicator_{context_, repairer_};
   GarbageSweeper sweeper_{context_};
   TaskGroup tasks_;
 };

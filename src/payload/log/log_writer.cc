@@ -75,7 +75,7 @@ std::vector<LogWriter::PendingRecord> LogWriter::TakeBatch(Stream& stream) const
 }
 
 // Also sets the locations of `records`, back to back from `position`.
-BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, LogPosition position) const {
+BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, SegmentPosition position) const {
   const uint64_t salt = segments_.segments().at(position.segment).salt;
   const Buffer headers = Buffer::Allocate(records.size() * kRecordHeaderBytes);
   BufferList data;

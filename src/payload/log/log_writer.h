@@ -45,7 +45,7 @@ class LogWriter {
     CachePolicy policy;
     std::optional<LogAppender> appender;  // Unset if no segment is active.
     // The end of the records that are in the index.
-    LogPosition position;
+    SegmentPosition position;
     std::deque<PendingRecord> queue;
     WaitQueue record_queued;
   };
@@ -54,7 +54,7 @@ class LogWriter {
   Task<Status> OpenSegment(Stream& stream);
   static void CloseSegment(Stream& stream);
   std::vector<PendingRecord> TakeBatch(Stream& stream) const;
-  BufferList EncodeRecords(std::span<PendingRecord> records, LogPosition position) const;
+  BufferList EncodeRecords(std::span<PendingRecord> records, SegmentPosition position) const;
   size_t GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t offset, size_t size) const;
   Task<Status> WriteBatch(Stream& stream, std::span<PendingRecord> batch);
   void CompleteBatch(std::span<const PendingRecord> batch, Status status);

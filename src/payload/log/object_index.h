@@ -15,7 +15,7 @@
 
 namespace rowan {
 
-struct LogPosition {
+struct SegmentPosition {
   SegmentNumber segment = 0;
   uint64_t offset = 0;
 };
@@ -25,7 +25,7 @@ struct ReplayStart {
   // This segment and all later ones.
   SegmentNumber first_new_segment = 0;
   // The rest of each earlier segment that was active.
-  std::vector<LogPosition> active_positions;
+  std::vector<SegmentPosition> active_positions;
 };
 
 class ObjectIndex {

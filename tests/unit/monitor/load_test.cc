@@ -28,7 +28,7 @@ TEST(LoadTest, EachLatencyBucketEndsAtItsBound) {
 }
 
 TEST(LoadTest, RatesSumOverServersAndSurviveRestart) {
-  ClusterLoad load;
+  ClusterRates load;
   load.AddInterval("running", CreateReport(1s, 10s, 1000), CreateReport(1s, 12s, 1200));
   load.AddInterval("restarted", CreateReport(1s, 10s, 1000), CreateReport(11s, 12s, 30));
   EXPECT_EQ(load.servers["running"].rates.reads, 100);
