@@ -62,7 +62,11 @@ Task<> FaultInjector::Run(Duration duration) {
       (is_reconfiguration ? reconfigurations_ : active_faults_).Spawn((this->*fault)());
     }
   }
-  co_await active_faults_.Join();
+  // A fault may need a leader in order to end, and a leader may need witnesses that cannot start.
+  while (active_faults_.size() > 0) {
+    co_await runtime.Sleep(500ms);
+    WipeNodesThatCannotStart();
+  }
   LogInfo("fault: all have ended");
   // A start that an injected I/O error has ended finds corruption only in its next attempt.
   const auto has_started = [&](const std::string& name) { return cluster_.GetStartStatus(name).ok(); };
