@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 from collections.abc import Sequence
@@ -75,6 +76,7 @@ class Cluster:
         self.command_prefix: Sequence[str] = ()
         self.node_command_prefixes: dict[str, Sequence[str]] = {}
         self._children: list[subprocess.Popen[bytes]] = []
+        self._port_reservations: dict[str, socket.socket] = {}
 
     def start(self, *options: object) -> None:
         """Runs `rowan cluster up`, which starts the nodes that are not running and waits until all is healthy."""
@@ -82,6 +84,18 @@ class Cluster:
 
     def stop(self) -> None:
         run_rowan("cluster", "down", self.directory)
+        self._reserve_ports(*self.list_nodes())
+
+    def _reserve_ports(self, *names: str) -> None:
+        """Keeps another `cluster up` from choosing the ports of these stopped nodes, which can still listen on them."""
+        for name in names:
+            if name in self._port_reservations:
+                continue
+            reservation = self._port_reservations[name] = socket.socket()
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            # The address of a node in another network namespace cannot be bound here, and needs no reservation.
+            with contextlib.suppress(OSError):
+                reservation.bind(self.get_address(name))
 
     def run(self, *arguments: object, check: bool = True, timeout: float = 120) -> subprocess.CompletedProcess[str]:
         return run_rowan(*arguments, config=self.config, check=check, timeout=timeout,
@@ -137,11 +151,13 @@ class Cluster:
         pids = [self.get_pid(name) for name in names]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
-        for pid in pids:
+        for pid, name in zip(pids, names):
             stop_process(pid)
+            self._reserve_ports(name)
 
     def stop_node(self, name: str) -> None:
         stop_process(self.get_pid(name), signal.SIGTERM)
+        self._reserve_ports(name)
 
     def wipe_node(self, name: str) -> None:
         """Deletes the data of a node that is not running."""
@@ -219,4 +235,6 @@ class Cluster:
         for child in self._children:
             child.kill()
             child.wait()
+        for reservation in self._port_reservations.values():
+            reservation.close()
         shutil.rmtree(self.root)
