@@ -36,6 +36,8 @@ have just heard the leader: a meta server that takes its shards back 5 s after i
 through what the model omits, and found no fault: restarted and paused voters undercount, a deposed leader that votes
 counts from its resignation, and after membership changes some voter has heard a later leader.
 
+On a busy 32-core machine, three kills of the leader then stalled FUSE and NBD calls for 1,045, 1,226 and 931 ms.
+
 ## Overwriting a nearly full cluster
 
 With stores of 64 MiB that were 80% full, random overwrites got ENOSPC within 7 s. The simulated test passed, because
