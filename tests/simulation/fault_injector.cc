@@ -62,10 +62,11 @@ Task<> FaultInjector::Run(Duration duration) {
       (is_reconfiguration ? reconfigurations_ : active_faults_).Spawn((this->*fault)());
     }
   }
-  // A fault may need a leader in order to end, and a leader may need witnesses that cannot start.
-  while (active_faults_.size() > 0) {
+  // A fault may need a leader in order to end, and a leader may need witnesses that cannot start. By
+  // `wipe_time`, the faults that stop a host have started it again.
+  for (const TimePoint wipe_time = runtime.Now() + 2min; active_faults_.size() > 0;) {
     co_await runtime.Sleep(500ms);
-    WipeNodesThatCannotStart();
+    if (runtime.Now() >= wipe_time) WipeNodesThatCannotStart();
   }
   LogInfo("fault: all have ended");
   // A start that an injected I/O error has ended finds corruption only in its next attempt.
