@@ -34,6 +34,7 @@ package: all
 test: configure
 	@tools/install_packages.sh tools/packages-test.txt tools/packages-packaging.txt
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
+	@tools/raise_fuse_page_limit.sh
 	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)
 
 # Separate from `test`, because Blender is a download of several hundred MB, and the clone is a second build.
