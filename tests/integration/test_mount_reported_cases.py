@@ -135,7 +135,8 @@ def test_rsync_dry_run_after_a_copy_lists_nothing(mounts, tmp_path):
         path.write_bytes(generator.randbytes(generator.choice([0, 100, 9000])))
         path.chmod(generator.choice([0o444, 0o644, 0o755]))
     (tmp_path / "link").symlink_to("directory-0")
-    for path in tmp_path.rglob("*"):
+    # The root too: rsync leaves a time alone that differs from its source only below a second.
+    for path in [tmp_path, *tmp_path.rglob("*")]:
         os.utime(path, ns=(0, generator.randrange(10**18)), follow_symlinks=False)
     (mounts[0] / "tree").mkdir()
     run_concurrently(*[lambda path=path: run("rsync", "-a", path, mounts[0] / "tree", timeout=7200)
