@@ -14,8 +14,8 @@ function(add_test_program name directory)
   endif()
 endfunction()
 
-foreach(layer base runtime rpc simulator cluster lease raft volume payload catalog store meta gateway site client node
-              monitor fuse nbd bench cli)
+foreach(layer base runtime rpc simulator cluster lease raft volume payload object_log store_client commit catalog store
+              meta gateway site client node monitor fuse nbd bench cli)
   add_test_program(${layer} unit/${layer} rowan_${layer})
 endforeach()
 # The catalog is tested against real shards.
@@ -32,7 +32,7 @@ target_link_libraries(volume_benchmark PRIVATE rowan_volume)
 add_dependencies(tests volume_benchmark)
 
 add_executable(object_log_benchmark benchmark/object_log_benchmark.cc)
-target_link_libraries(object_log_benchmark PRIVATE rowan_payload)
+target_link_libraries(object_log_benchmark PRIVATE rowan_object_log)
 add_dependencies(tests object_log_benchmark)
 
 add_executable(path_benchmark benchmark/path_benchmark.cc)

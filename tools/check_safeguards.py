@@ -78,7 +78,7 @@ SAFEGUARDS = {
         Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
     ],
     "full-log-detection": [
-        Edit("src/payload/object_log.cc", "++exhausted_compaction_count;", "exhausted_compaction_count = 0;"),
+        Edit("src/object_log/object_log.cc", "++exhausted_compaction_count;", "exhausted_compaction_count = 0;"),
     ],
     "retired-snapshot-drop": [
         Edit("src/site/stager.cc", "changed_.NotifyAll();\n    co_await backoff.Wait();", "co_await backoff.Wait();"),

@@ -10,8 +10,8 @@
 
 #include "base/lru_cache.h"
 #include "gateway/validator.h"
-#include "payload/payload_client.h"
 #include "rpc/schema/gateway.h"
+#include "store_client/payload_client.h"
 
 namespace rowan {
 

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "commit/object_packer.h"
 #include "gateway/validator.h"
-#include "payload/object_packer.h"
 
 namespace rowan {
 

@@ -2,9 +2,9 @@
 // commits is conditional on the extents being unchanged, so it never undoes a write.
 #pragma once
 
+#include "commit/object_packer.h"
 #include "meta/shard.h"
 #include "meta/shard_options.h"
-#include "payload/object_packer.h"
 
 namespace rowan {
 

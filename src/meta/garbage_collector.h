@@ -4,7 +4,7 @@
 #pragma once
 
 #include "meta/expiry_monitor.h"
-#include "payload/payload_client.h"
+#include "store_client/payload_client.h"
 
 namespace rowan {
 

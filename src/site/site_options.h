@@ -1,8 +1,8 @@
 #pragma once
 
-#include "payload/object_log.h"
-#include "payload/payload_client.h"
+#include "object_log/object_log.h"
 #include "runtime/disk.h"
+#include "store_client/payload_client.h"
 #include "volume/map_options.h"
 
 namespace rowan {

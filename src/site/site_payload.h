@@ -10,9 +10,9 @@
 #include <memory>
 #include <set>
 
-#include "payload/replica_reader.h"
 #include "site/block_set.h"
 #include "site/site_options.h"
+#include "store_client/replica_reader.h"
 
 namespace rowan {
 

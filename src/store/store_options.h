@@ -1,6 +1,6 @@
 #pragma once
 
-#include "payload/object_log.h"
+#include "object_log/object_log.h"
 
 namespace rowan {
 

@@ -5,7 +5,7 @@
 
 #include <ctime>
 
-#include "payload/object_log.h"
+#include "object_log/object_log.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {

@@ -5,11 +5,11 @@
 
 #include <set>
 
-#include "payload/payload_client.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/shard_admin.h"
 #include "simulator/simulator.h"
 #include "store/store_server.h"
+#include "store_client/payload_client.h"
 #include "unit/payload/test_objects.h"
 
 namespace rowan {

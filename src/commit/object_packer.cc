@@ -1,4 +1,4 @@
-#include "payload/object_packer.h"
+#include "commit/object_packer.h"
 
 namespace rowan {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "payload/block_cache.h"
+#include "store_client/block_cache.h"
 #include "unit/payload/test_objects.h"
 
 namespace rowan {

@@ -1,4 +1,4 @@
-#include "payload/block_cache.h"
+#include "store_client/block_cache.h"
 
 #include <algorithm>
 

@@ -8,8 +8,8 @@
 #include <array>
 #include <deque>
 
-#include "payload/log/object_index.h"
-#include "payload/object_log.h"
+#include "object_log/object_index.h"
+#include "object_log/object_log.h"
 #include "runtime/log_appender.h"
 #include "runtime/synchronization.h"
 

@@ -9,7 +9,7 @@
 
 #include <functional>
 
-#include "payload/log/log_record.h"
+#include "object_log/log_record.h"
 #include "rpc/schema/store.h"
 #include "runtime/write_behind_store.h"
 

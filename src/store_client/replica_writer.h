@@ -3,8 +3,8 @@
 #pragma once
 
 #include "payload/placement.h"
-#include "payload/store_health.h"
 #include "rpc/schema/store.h"
+#include "store_client/store_health.h"
 
 namespace rowan {
 

@@ -1,4 +1,4 @@
-#include "payload/log/object_index.h"
+#include "object_log/object_index.h"
 
 #include <boost/endian/conversion.hpp>
 

@@ -1,9 +1,9 @@
-#include "payload/payload_client.h"
+#include "store_client/payload_client.h"
 
-#include "payload/block_cache.h"
 #include "payload/block_checksums.h"
-#include "payload/replica_reader.h"
-#include "payload/replica_writer.h"
+#include "store_client/block_cache.h"
+#include "store_client/replica_reader.h"
+#include "store_client/replica_writer.h"
 
 namespace rowan {
 namespace {

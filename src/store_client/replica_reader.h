@@ -6,8 +6,8 @@
 #include <absl/functional/any_invocable.h>
 
 #include "payload/placement.h"
-#include "payload/store_health.h"
 #include "rpc/schema/store.h"
+#include "store_client/store_health.h"
 
 namespace rowan {
 

@@ -4,7 +4,7 @@
 // and a full log can still delete.
 #pragma once
 
-#include "payload/log/log_writer.h"
+#include "object_log/log_writer.h"
 
 namespace rowan {
 

@@ -45,7 +45,7 @@ class PayloadClient : public RangeReader {
   // A group whose stores are responsive and have space. Successive calls stay on a few groups, and move on over time.
   // Errors: kUnavailable, kNoSpace.
   Result<PlacementGroupId> ChoosePlacementGroup();
-  // As ChoosePlacementGroup, but a gateway's small object goes to a home store (payload/home_store.h) if possible.
+  // As ChoosePlacementGroup, but a gateway's small object goes to a home store (store_client/home_store.h) if possible.
   Result<ObjectPlacement> ChoosePlacement(size_t object_bytes);
   // Succeeds once two stores have made the object durable (I2); the third copy continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.

@@ -1,4 +1,4 @@
-#include "payload/log/segment_set.h"
+#include "object_log/segment_set.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>

@@ -1,4 +1,4 @@
-#include "payload/home_store.h"
+#include "store_client/home_store.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "payload/log/log_record.h"
+#include "object_log/log_record.h"
 
 #include <array>
 #include <cstring>

@@ -1,4 +1,4 @@
-#include "payload/log/log_writer.h"
+#include "object_log/log_writer.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "payload/object_log.h"
+#include "object_log/object_log.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "payload/attachment.h"
+#include "commit/attachment.h"
 
 #include "base/log.h"
 #include "rpc/schema/shard_admin.h"

@@ -1,4 +1,4 @@
-#include "payload/replica_reader.h"
+#include "store_client/replica_reader.h"
 
 #include "payload/block_checksums.h"
 

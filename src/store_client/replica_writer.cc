@@ -1,6 +1,6 @@
-#include "payload/replica_writer.h"
+#include "store_client/replica_writer.h"
 
-#include "payload/home_store.h"
+#include "store_client/home_store.h"
 
 namespace rowan {
 namespace {

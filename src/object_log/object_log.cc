@@ -1,7 +1,7 @@
-#include "payload/object_log.h"
+#include "object_log/object_log.h"
 
 #include "base/log.h"
-#include "payload/log/log_compactor.h"
+#include "object_log/log_compactor.h"
 
 namespace rowan {
 namespace {

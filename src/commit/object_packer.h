@@ -1,8 +1,8 @@
 // Packs one volume's concurrent writes into fresh objects, and makes them durable (I1, I2).
 #pragma once
 
-#include "payload/attachment.h"
-#include "payload/payload_client.h"
+#include "commit/attachment.h"
+#include "store_client/payload_client.h"
 
 namespace rowan {
 

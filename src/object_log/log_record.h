@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "object_log/segment_set.h"
 #include "payload/block_checksums.h"
-#include "payload/log/segment_set.h"
 
 namespace rowan {
 

@@ -1,4 +1,4 @@
-#include "payload/log/log_compactor.h"
+#include "object_log/log_compactor.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "payload/store_health.h"
+#include "store_client/store_health.h"
 
 #include "payload/placement.h"
 #include "rpc/schema/store.h"

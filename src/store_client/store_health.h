@@ -5,8 +5,8 @@
 #include <absl/container/node_hash_map.h>
 
 #include "cluster/cluster_view.h"
-#include "payload/payload_client.h"
 #include "runtime/synchronization.h"
+#include "store_client/payload_client.h"
 
 namespace rowan {
 
