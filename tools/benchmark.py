@@ -9,7 +9,6 @@ import argparse
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -25,6 +24,7 @@ from harness import ROWAN_BINARY, Cluster, CommandError, run_rowan, wait_until
 from harness.block_workloads import VOLUME_MIB, run_block_workloads
 from harness.file_workloads import FileWorkloads
 from harness.peers import PEERS, start_peer
+from harness.peers.releases import create_release_directory, publish_release
 
 Report = dict[str, Any]
 
@@ -55,8 +55,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1, help="repetitions of each workload (default: 1)")
     parser.add_argument("--duration", type=int, default=20, metavar="SECONDS",
                         help="of each run; a timed file or block workload takes a quarter (default: 20)")
-    parser.add_argument("--max-tasks", type=int, default=4000, metavar="COUNT",
-                        help="ends a wave earlier; each task writes 12 MiB to the disk (default: 4000)")
+    parser.add_argument("--max-tasks", type=int, default=8000, metavar="COUNT",
+                        help="ends a wave earlier; each task writes up to 12 MiB to the disk (default: 8000)")
     for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("render", "bench render"),
                           ("load", "bench load")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
@@ -137,22 +137,15 @@ def measure_rowan_render_wave(arguments: argparse.Namespace) -> Report:
 
 
 def measure_peer_render_wave(system: str, arguments: argparse.Namespace) -> Report:
-    """A release is a directory that shares unchanged files by hard links, and `current` is a symlink to it."""
     with start_peer(system) as peer:
         root = peer.mount()
-
-        def publish_release(version: int) -> None:
-            (root / "next").symlink_to(f"release-{version}")
-            (root / "next").rename(root / "current")
-
         (root / "shots").mkdir()
-        write_assets(root / "release-1", 1, arguments)
-        publish_release(1)
-        shutil.copytree(root / "release-1", root / "release-2", copy_function=os.link)
-        write_assets(root / "release-2", 2, arguments)
+        for version in (1, 2):
+            write_assets(create_release_directory(root, version), version, arguments)
+        publish_release(root, 1)
         mounts = [peer.mount() for _ in range(HOST_COUNT)]
         hosts = [(peer.mount_for_assets(mount) / "current", mount / "shots") for mount in mounts]
-        return run_wave(system, arguments, hosts, lambda: publish_release(2))
+        return run_wave(system, arguments, hosts, lambda: publish_release(root, 2))
 
 
 def measure_render_wave(arguments: argparse.Namespace) -> Iterator[Report]:

@@ -49,13 +49,14 @@ def merge_reports(reports: list[Report]) -> Report:
     return merged
 
 
-def read_report(path: pathlib.Path) -> Report:
+def read_report(path: pathlib.Path, expected_key: str, command: str) -> Report:
+    """`expected_key` tells a report of `command` from other JSON files."""
     try:
         report = json.loads(path.read_bytes())
     except (OSError, ValueError) as error:
         raise ValueError(f"cannot read the report {str(path)!r}: {error}") from error
-    if not isinstance(report, dict) or "read_histogram" not in report:
-        raise ValueError(f"{str(path)!r} is not a report of `rowan bench load --json`")
+    if not isinstance(report, dict) or expected_key not in report:
+        raise ValueError(f"{str(path)!r} is not a report of `{command}`")
     return report
 
 
@@ -63,7 +64,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", metavar="REPORT", nargs="+", type=pathlib.Path)
     try:
-        print(json.dumps(merge_reports([read_report(path) for path in parser.parse_args().paths])))
+        reports = [read_report(path, "read_histogram", "rowan bench load --json") for path in parser.parse_args().paths]
+        print(json.dumps(merge_reports(reports)))
     except ValueError as error:
         sys.exit(str(error))
 

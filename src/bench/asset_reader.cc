@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/units.h"
+#include "bench/call_profile.h"
 #include "bench/failure_counter.h"
 
 namespace rowan {
@@ -14,6 +15,10 @@ constexpr size_t kTextureHeaderBytes = 4 * kKiB;
 constexpr size_t kFirstReadBytes = 256 * kKiB;
 constexpr size_t kMinTileBytes = 2 * kKiB;
 constexpr size_t kMaxTileBytes = 48 * kKiB;
+
+bool StatPath(const std::string& path, struct stat& attributes) {
+  return TimeCall("stat", [&] { return stat(path.c_str(), &attributes); }) == 0;
+}
 
 }  // namespace
 
@@ -39,11 +44,11 @@ Status AssetReader::LoadSmallFile(uint32_t index) const {
   struct stat attributes{};
   for (uint32_t search_path_index = 0; search_path_index < asset.GetSearchPathIndex(); ++search_path_index) {
     const std::string path = directory_ + "/" + asset.GetCandidatePath(search_path_index);
-    if (stat(path.c_str(), &attributes) == 0) return MakeWrongAnswer("{} exists, expected ENOENT", path);
+    if (StatPath(path, attributes)) return MakeWrongAnswer("{} exists, expected ENOENT", path);
     if (errno != ENOENT) return MakeSystemError(errno, "stat " + path);
   }
   const std::string path = directory_ + "/" + asset.GetPath();
-  if (stat(path.c_str(), &attributes) != 0) return MakeSystemError(errno, "stat " + path);
+  if (!StatPath(path, attributes)) return MakeSystemError(errno, "stat " + path);
   ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kFirstReadBytes));
   const uint64_t size = asset.GetSize(file.version());
   // Without a pin, stat and open may name different releases, but only if the file has changed since the task began.

@@ -10,7 +10,7 @@ namespace {
 
 class FileTarget final : public IoTarget {
  public:
-  FileTarget(std::string path, FileDescriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  FileTarget(std::string path, TimedFile file) : path_(std::move(path)), file_(std::move(file)) {}
 
   Status Reset(uint64_t size) override {
     if (ftruncate(file_.get(), 0) == 0 && ftruncate(file_.get(), size) == 0) return {};
@@ -32,7 +32,7 @@ class FileTarget final : public IoTarget {
   }
 
   std::string path_;
-  FileDescriptor file_;
+  TimedFile file_;
 };
 
 class NbdTarget final : public IoTarget {
@@ -64,7 +64,7 @@ class NbdTarget final : public IoTarget {
 }  // namespace
 
 Result<std::unique_ptr<IoTarget>> OpenFileTarget(const std::string& path, bool should_create) {
-  ROWAN_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(path, O_RDWR | (should_create ? O_CREAT : 0)));
+  ROWAN_ASSIGN_OR_RETURN(TimedFile file, OpenFile(path, O_RDWR | (should_create ? O_CREAT : 0)));
   return {std::make_unique<FileTarget>(path, std::move(file))};
 }
 

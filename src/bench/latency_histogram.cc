@@ -25,6 +25,7 @@ void LatencyHistogram::Record(Duration latency) {
   if (index >= bucket_counts_.size()) bucket_counts_.resize(index + 1);
   ++bucket_counts_[index];
   ++count_;
+  sum_ += latency;
   maximum_ = std::max(maximum_, latency);
 }
 
@@ -34,6 +35,7 @@ void LatencyHistogram::Merge(const LatencyHistogram& other) {
     bucket_counts_[index] += other.bucket_counts_[index];
   }
   count_ += other.count_;
+  sum_ += other.sum_;
   maximum_ = std::max(maximum_, other.maximum_);
 }
 

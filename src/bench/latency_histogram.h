@@ -19,11 +19,13 @@ class LatencyHistogram {
   std::vector<std::pair<Duration, uint64_t>> ListBuckets() const;
   uint64_t count() const { return count_; }
   Duration maximum() const { return maximum_; }
+  Duration sum() const { return sum_; }
 
  private:
   std::vector<uint64_t> bucket_counts_;
   uint64_t count_ = 0;
   Duration maximum_{};
+  Duration sum_{};
 };
 
 }  // namespace rowan

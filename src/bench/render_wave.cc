@@ -1,5 +1,6 @@
 #include "bench/render_wave.h"
 
+#include <algorithm>
 #include <future>
 #include <latch>
 #include <thread>
@@ -12,8 +13,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kSmallFilesPerTask = 50;
-constexpr size_t kTexturesPerTask = 16;
 constexpr size_t kTilesPerTexture = 8;
 constexpr double kZipfExponent = 0.99;
 constexpr Duration kLiveCacheInterval = 100ms;
@@ -21,6 +20,7 @@ constexpr Duration kLiveCacheInterval = 100ms;
 constexpr Duration kFailureDelay = 10ms;
 constexpr uint32_t kMaxConcurrentTaskCount = 4096;
 constexpr uint64_t kMinFrameBytes = kKiB;
+constexpr uint64_t kMinWriteBytes = 8;
 
 class RenderWave {
  public:
@@ -46,7 +46,7 @@ class RenderWave {
       report_.elapsed_time = Clock::now() - start_time;
       report_.cpu_usage = cpu_meter.GetUsage();
     }
-    for (size_t index = 0; index < shots_.mount_count(); ++index) failures_.Record(shots_.CheckLog(index));
+    for (size_t index = 0; index < shots_.host_count(); ++index) failures_.Record(shots_.CheckLog(index));
     failures_.Record(shots_.Remove());
     report_.failures = failures_.GetFailures();
     return report_;
@@ -54,62 +54,91 @@ class RenderWave {
 
  private:
   void RunLiveCacheWriter(const std::stop_token& stop) {
+    if (options_.part_index != 0) return;
+    CallProfile profile;
     for (auto time = Clock::now(); !stop.stop_requested(); time = std::max(time + kLiveCacheInterval, Clock::now())) {
       std::this_thread::sleep_until(time);
-      failures_.Record(shots_.ReplaceLiveCache(shots_.mount_count() - 1));
+      const PhaseTimer timer(profile, "replace_live_cache");
+      failures_.Record(shots_.ReplaceLiveCache());
     }
+    RecordProfile(profile);
   }
 
-  void RunWorker(size_t host_index) {
+  void RunWorker(size_t worker_index) {
     RandomGenerator random(CreateRandomSeed());
+    CallProfile profile;
+    CallProfile compositor_profile;
     std::future<void> compositor;
     start_barrier_.arrive_and_wait();
     for (bool is_cold = true; is_cold || Clock::now() < deadline_; is_cold = false) {
       const uint64_t frame_number = next_frame_number_++;
       if (frame_number >= options_.max_task_count) break;
-      const Result<uint32_t> asset_version = RunTask(host_index, frame_number, is_cold, random);
+      const Result<uint32_t> asset_version = RunTask(worker_index, frame_number, is_cold, random, profile);
       if (!failures_.Record(asset_version.status())) {
         std::this_thread::sleep_for(kFailureDelay);
         continue;
       }
       // One frame per thread at most waits for the compositor, which bounds the disk space.
-      if (compositor.valid()) compositor.wait();
-      compositor = std::async(std::launch::async, &RenderWave::CompositeFrame, this, host_index + 1, frame_number,
-                              *asset_version);
+      if (compositor.valid()) {
+        const PhaseTimer timer(profile, "wait_for_compositor");
+        compositor.wait();
+      }
+      compositor = std::async(std::launch::async, &RenderWave::CompositeFrame, this, worker_index, frame_number,
+                              *asset_version, std::ref(compositor_profile));
     }
+    if (compositor.valid()) compositor.wait();
+    RecordProfile(profile);
+    RecordProfile(compositor_profile);
   }
 
   // Returns the asset version.
-  Result<uint32_t> RunTask(size_t host_index, uint64_t frame_number, bool is_cold, RandomGenerator& random) {
+  Result<uint32_t> RunTask(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
+                           CallProfile& profile) {
     const Clock::time_point start_time = Clock::now();
-    const std::string& directory = options_.asset_directories[host_index % options_.asset_directories.size()];
+    std::optional<PhaseTimer> timer(std::in_place, profile, "small_files");
+    const std::string& directory = options_.asset_directories[worker_index % options_.asset_directories.size()];
     ROWAN_ASSIGN_OR_RETURN(const AssetReader assets,
                            AssetReader::Open(directory, !options_.opens_through_current, release_floor_));
-    for (size_t index = 0; index < kSmallFilesPerTask; ++index) {
+    for (size_t index = 0; index < options_.small_file_count; ++index) {
       ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(small_files_.DrawRank(random) % assets.manifest().small_file_count));
     }
     if (is_cold) RecordLatency(report_.cold_starts, start_time);
 
-    for (size_t index = 0; index < kTexturesPerTask; ++index) {
+    timer.emplace(profile, "textures");
+    for (size_t index = 0; index < options_.texture_count; ++index) {
       const uint32_t texture_index = textures_.DrawRank(random) % assets.manifest().texture_count;
       ROWAN_RETURN_IF_ERROR(assets.SampleTexture(texture_index, kTilesPerTexture, random));
     }
+    timer.emplace(profile, "geometry");
     ROWAN_RETURN_IF_ERROR(assets.StreamGeometry(frame_number % assets.manifest().geometry_count));
-    const Status cache_status = shots_.CheckLiveCache(host_index);
+    timer.emplace(profile, "live_cache");
+    const Status cache_status = shots_.CheckLiveCache(worker_index);
 
     // A task with a stale input still writes its frame, as it would on a farm.
-    ROWAN_RETURN_IF_ERROR(shots_.WriteFrame(host_index, frame_number));
-    ROWAN_RETURN_IF_ERROR(shots_.AppendToLog(host_index, frame_number));
+    timer.emplace(profile, "frame");
+    ROWAN_RETURN_IF_ERROR(shots_.WriteFrame(worker_index, frame_number));
+    timer.emplace(profile, "log");
+    for (uint32_t index = 0; index < options_.log_line_count; ++index) {
+      ROWAN_RETURN_IF_ERROR(shots_.AppendToLog(worker_index, frame_number, index));
+    }
+    timer.reset();
     RecordLatency(report_.task_latencies, start_time);
+    RecordLatency(is_cold ? report_.cold_task_latencies : report_.warm_task_latencies, start_time);
     if (cache_status.ok()) return assets.manifest().version;
-    failures_.Record(shots_.CheckAndDeleteFrame(host_index + 1, frame_number));
+    failures_.Record(shots_.CheckAndDeleteFrame(worker_index, frame_number));
     return cache_status;
   }
 
-  void CompositeFrame(size_t host_index, uint64_t frame_number, uint32_t asset_version) {
-    if (!failures_.Record(shots_.CheckAndDeleteFrame(host_index, frame_number))) return;
+  void CompositeFrame(size_t worker_index, uint64_t frame_number, uint32_t asset_version, CallProfile& profile) {
+    const PhaseTimer timer(profile, "composite");
+    if (!failures_.Record(shots_.CheckAndDeleteFrame(worker_index, frame_number))) return;
     const std::lock_guard lock(report_mutex_);
     ++report_.task_counts[asset_version];
+  }
+
+  void RecordProfile(const CallProfile& profile) {
+    const std::lock_guard lock(report_mutex_);
+    MergeProfile(profile, report_.profile);
   }
 
   void RecordLatency(LatencyHistogram& histogram, Clock::time_point start_time) {
@@ -141,6 +170,27 @@ Status ValidateOptions(const RenderOptions& options) {
   if (options.frame_bytes < kMinFrameBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "--frame-size {} is below {}", options.frame_bytes, kMinFrameBytes);
   }
+  if (const uint64_t size = std::ranges::min(options.write_sizes); size < kMinWriteBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "--write-size {} is below {}", size, kMinWriteBytes);
+  }
+  const size_t compositor_count = options.compositor_directories.size();
+  if (compositor_count != 0 && compositor_count != options.shot_directories.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "got {} --compositor directories for {} --shots directories",
+                     compositor_count, options.shot_directories.size());
+  }
+  if (options.part_index != 0 && !(options.wave_id && options.start_time)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--part {} needs --wave and --start-at", options.part_index);
+  }
+  return {};
+}
+
+Status WaitForStartTime(WallTime start_time) {
+  const Duration delay = start_time - std::chrono::system_clock::now().time_since_epoch();
+  if (delay < 0s) {
+    return MakeError(ErrorCode::kInvalidArgument, "--start-at passed {:.1f} s before the wave was ready",
+                     -ConvertToSeconds(delay));
+  }
+  std::this_thread::sleep_for(delay);
   return {};
 }
 
@@ -160,8 +210,10 @@ Result<RenderReport> RunRenderWave(const RenderOptions& options) {
     manifest = ReadAssetManifest(directory);
     if (!manifest.ok()) return MakeError(manifest.code(), "{}; `rowan bench assets` writes it", manifest.status());
   }
-  ShotDirectory shots(options.shot_directories, CreateRandomSeed(), options.frame_bytes);
-  if (const Status status = shots.Create(); !status.ok()) {
+  ShotDirectory shots(options);
+  Status status = shots.Create();
+  if (status.ok() && options.start_time) status = WaitForStartTime(*options.start_time);
+  if (!status.ok()) {
     std::ignore = shots.Remove();
     return status;
   }

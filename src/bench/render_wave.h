@@ -1,32 +1,18 @@
-// The render wave, on any POSIX directories. journal/benchmarks.md explains its parameters.
+// The render wave, on any POSIX directories.
 //
 // Each of `concurrent_task_count` threads runs one task after another on its host: one asset directory and one shot
-// directory. A task is verified once its own reads were right and a compositor has read its frame on the next host.
+// directory. A task is verified once its own reads were right and a compositor has read its frame on another mount.
 #pragma once
 
-#include <limits>
 #include <map>
-#include <string>
-#include <vector>
 
+#include "bench/call_profile.h"
 #include "bench/cpu_meter.h"
 #include "bench/failure_counter.h"
 #include "bench/latency_histogram.h"
+#include "bench/render_options.h"
 
 namespace rowan {
-
-struct RenderOptions {
-  std::vector<std::string> asset_directories;
-  std::vector<std::string> shot_directories;
-  uint32_t concurrent_task_count = 32;
-  // No task starts after either limit.
-  Duration duration = 20s;
-  uint64_t max_task_count = std::numeric_limits<uint64_t>::max();
-  uint64_t frame_bytes = 4 * kMiB;
-  // Each call resolves the asset directory's symlinks, instead of each task.
-  bool opens_through_current = false;
-  std::string cluster_directory;  // See CpuMeter.
-};
 
 struct RenderReport {
   Duration elapsed_time{};
@@ -34,8 +20,11 @@ struct RenderReport {
   std::map<uint32_t, uint64_t> task_counts;
   // Until the small files are loaded, for the first task of each thread.
   LatencyHistogram cold_starts;
-  // Without the compositor.
+  // Whole tasks without the compositor: all of them, the first of each thread, and the later ones.
   LatencyHistogram task_latencies;
+  LatencyHistogram cold_task_latencies;
+  LatencyHistogram warm_task_latencies;
+  CallProfile profile;
   Failures failures;
   CpuUsage cpu_usage;
 

@@ -62,6 +62,26 @@ Json ConvertBucketsToJson(const LatencyHistogram& latencies) {
   return json;
 }
 
+// With all that is needed to merge the latencies of several processes.
+Json ConvertToMergeableJson(const LatencyHistogram& latencies) {
+  Json json = ConvertToJson(latencies);
+  json.update({{"count", latencies.count()},
+               {"sum", ConvertToMilliseconds(latencies.sum())},
+               {"histogram", ConvertBucketsToJson(latencies)}});
+  return json;
+}
+
+Json ConvertToJson(const CallProfile& profile) {
+  Json json = Json::object();
+  for (const auto& [name, phase] : profile) {
+    json[std::string(name)] = ConvertToMergeableJson(phase.latencies);
+    for (const auto& [call, latencies] : phase.calls) {
+      json[fmt::format("{}.{}", name, call)] = ConvertToMergeableJson(latencies);
+    }
+  }
+  return json;
+}
+
 struct LoadSummary {
   explicit LoadSummary(const PeakLoadReport& report) {
     for (const LoadInterval& interval : report.timeline) total.Merge(interval);
@@ -102,8 +122,11 @@ Json ConvertToJson(const RenderReport& report) {
                {"seconds", seconds},
                {"tasks_per_second", task_count / seconds},
                {"tasks_by_version", Json::object()},
-               {"cold_start_ms", ConvertToJson(report.cold_starts)},
-               {"task_ms", ConvertToJson(report.task_latencies)},
+               {"cold_start_ms", ConvertToMergeableJson(report.cold_starts)},
+               {"task_ms", ConvertToMergeableJson(report.task_latencies)},
+               {"cold_task_ms", ConvertToMergeableJson(report.cold_task_latencies)},
+               {"warm_task_ms", ConvertToMergeableJson(report.warm_task_latencies)},
+               {"profile_ms", ConvertToJson(report.profile)},
                {"cpu_ms_per_task", DivideCpuUsage(report.cpu_usage, task_count, 1e3)},
                {"steal_cores", report.cpu_usage.steal / seconds}};
   for (const auto& [version, count] : report.task_counts) json["tasks_by_version"][std::to_string(version)] = count;
@@ -119,8 +142,12 @@ std::string FormatReport(const RenderReport& report) {
   for (const auto& [version, count] : report.task_counts) {
     text += fmt::format("  {} on asset version {}\n", count, version);
   }
-  return text + fmt::format("cold start      {}\ntask            {}\nCPU per task    {}\n{}",
-                            FormatLatencies(report.cold_starts), FormatLatencies(report.task_latencies),
+  text += fmt::format("cold start      {}\ntask            {}\n", FormatLatencies(report.cold_starts),
+                      FormatLatencies(report.task_latencies));
+  for (const auto& [name, phase] : report.profile) {
+    text += fmt::format("  {:20}{}\n", name, FormatLatencies(phase.latencies));
+  }
+  return text + fmt::format("CPU per task    {}\n{}",
                             FormatCpuUsage(DivideCpuUsage(report.cpu_usage, task_count, 1e3), "ms"),
                             FormatFailures(report.failures));
 }

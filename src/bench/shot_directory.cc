@@ -5,11 +5,14 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <set>
 
 #include "base/units.h"
+#include "bench/call_profile.h"
 #include "bench/content.h"
 #include "bench/failure_counter.h"
 #include "bench/versioned_file.h"
+#include "bench/zipf_distribution.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -21,42 +24,43 @@ constexpr uint64_t kFrameVersion = 1;
 
 }  // namespace
 
-ShotDirectory::ShotDirectory(const std::vector<std::string>& mount_paths, uint64_t wave_id, uint64_t frame_bytes)
-    : wave_id_(wave_id), frame_bytes_(frame_bytes), log_lines_(mount_paths.size()) {
-  for (const std::string& path : mount_paths) paths_.push_back(fmt::format("{}/wave-{:016x}", path, wave_id));
-}
+ShotDirectory::ShotDirectory(RenderOptions options)
+    : options_(std::move(options)), wave_id_(options_.wave_id.value_or(CreateRandomSeed())), log_lines_(host_count()) {}
 
 Status ShotDirectory::Create() {
-  for (const std::string& path : {paths_[0], paths_[0] + "/frames", paths_[0] + "/logs", paths_[0] + "/cache"}) {
-    if (mkdir(path.c_str(), 0755) != 0) return MakeSystemError(errno, "mkdir " + path);
+  std::set<std::string> names = {"", "/cache", "/frames", "/logs"};
+  for (size_t index = 0; index < options_.concurrent_task_count; ++index) names.insert(GetFrameDirectory(index));
+  for (const std::string& name : names) {
+    const std::string path = GetHostPath(0) + name;
+    if (mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return MakeSystemError(errno, "mkdir " + path);
   }
-  for (const std::string& path : paths_) {
-    if (access(path.c_str(), W_OK) == 0) continue;
-    return MakeSystemError(errno, fmt::format("the shot directories must be mounts of one volume, but {}", path));
+  for (size_t host_index = 0; host_index < host_count(); ++host_index) {
+    for (const std::string& path : {GetHostPath(host_index), GetCompositorPath(host_index)}) {
+      if (access(path.c_str(), W_OK) == 0) continue;
+      return MakeSystemError(errno, fmt::format("the shot directories must be mounts of one volume, but {}", path));
+    }
+    ROWAN_RETURN_IF_ERROR(OpenFile(GetHostPath(host_index) + GetLogName(host_index), O_WRONLY | O_CREAT | O_EXCL));
   }
-  for (size_t host_index = 0; host_index < paths_.size(); ++host_index) {
-    ROWAN_RETURN_IF_ERROR(OpenFile(GetLogPath(host_index, host_index), O_WRONLY | O_CREAT));
-  }
-  return ReplaceLiveCache(0);
+  return options_.part_index == 0 ? ReplaceLiveCache() : Status();
 }
 
 Status ShotDirectory::Remove() const {
   std::error_code error;
-  std::filesystem::remove_all(paths_[0], error);
-  return error ? MakeSystemError(error.value(), "remove " + paths_[0]) : Status();
+  if (!options_.wave_id) std::filesystem::remove_all(GetHostPath(0), error);
+  return error ? MakeSystemError(error.value(), "remove " + GetHostPath(0)) : Status();
 }
 
-Status ShotDirectory::ReplaceLiveCache(size_t host_index) {
+Status ShotDirectory::ReplaceLiveCache() {
   const uint64_t version = ++last_cache_version_;
   ROWAN_RETURN_IF_ERROR(
-      WriteVersionedFile(GetPath(host_index) + "/cache/live.vdb", wave_id_, version, kLiveCacheBytes));
+      WriteVersionedFile(GetCompositorPath(0) + "/cache/live.vdb", wave_id_, version, kLiveCacheBytes));
   cache_floor_.Raise(version);
   return {};
 }
 
-Status ShotDirectory::CheckLiveCache(size_t host_index) {
+Status ShotDirectory::CheckLiveCache(size_t worker_index) {
   const uint64_t floor = cache_floor_.Get();
-  const std::string path = GetPath(host_index) + "/cache/live.vdb";
+  const std::string path = GetHostPath(worker_index) + "/cache/live.vdb";
   ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, VersionedFileReader::Open(path, wave_id_, kFirstReadBytes));
   if (file.version() < floor) {
     return MakeWrongAnswer("stale read: {} has version {} after version {} was visible", path, file.version(), floor);
@@ -65,39 +69,41 @@ Status ShotDirectory::CheckLiveCache(size_t host_index) {
   return file.CheckRemainder(kLiveCacheBytes);
 }
 
-Status ShotDirectory::WriteFrame(size_t host_index, uint64_t frame_number) const {
-  return WriteVersionedFile(GetFramePath(host_index, frame_number), CombineSeeds(wave_id_, frame_number), kFrameVersion,
-                            frame_bytes_);
+Status ShotDirectory::WriteFrame(size_t worker_index, uint64_t frame_number) const {
+  return WriteVersionedFile(GetHostPath(worker_index) + GetFrameName(worker_index, frame_number),
+                            GetFrameId(frame_number), kFrameVersion, options_.frame_bytes,
+                            options_.write_sizes[frame_number % options_.write_sizes.size()]);
 }
 
-Status ShotDirectory::CheckAndDeleteFrame(size_t host_index, uint64_t frame_number) const {
-  const std::string path = GetFramePath(host_index, frame_number);
+Status ShotDirectory::CheckAndDeleteFrame(size_t worker_index, uint64_t frame_number) const {
+  const std::string path = GetCompositorPath(worker_index) + GetFrameName(worker_index, frame_number);
   {
     ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file,
-                           VersionedFileReader::Open(path, CombineSeeds(wave_id_, frame_number), kFirstReadBytes));
-    ROWAN_RETURN_IF_ERROR(file.CheckRemainder(frame_bytes_));
+                           VersionedFileReader::Open(path, GetFrameId(frame_number), kFirstReadBytes));
+    ROWAN_RETURN_IF_ERROR(file.CheckRemainder(options_.frame_bytes));
   }
-  return unlink(path.c_str()) == 0 ? Status() : MakeSystemError(errno, "unlink " + path);
+  if (TimeCall("unlink", [&] { return unlink(path.c_str()); }) != 0) return MakeSystemError(errno, "unlink " + path);
+  return {};
 }
 
-Status ShotDirectory::AppendToLog(size_t host_index, uint64_t frame_number) {
-  const std::string path = GetLogPath(host_index, host_index);
-  ROWAN_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY | O_APPEND));
-  const std::string text = fmt::format("wave {:016x} rendered frame {}", wave_id_, frame_number);
+Status ShotDirectory::AppendToLog(size_t worker_index, uint64_t frame_number, uint32_t line_index) {
+  const std::string path = GetHostPath(worker_index) + GetLogName(worker_index);
+  ROWAN_ASSIGN_OR_RETURN(const TimedFile file, OpenFile(path, O_WRONLY | O_APPEND));
+  const std::string text = fmt::format("wave {:016x} frame {} line {}", wave_id_, frame_number, line_index);
   const std::string line = text + "\n";
-  const ssize_t size = write(file.get(), line.data(), line.size());
+  const ssize_t size = TimeCall("write", [&] { return write(file.get(), line.data(), line.size()); });
   const Status status =
       std::cmp_equal(size, line.size()) ? Status() : MakeSystemError(size < 0 ? errno : EIO, "append to " + path);
   const std::lock_guard lock(log_mutex_);
-  log_lines_[host_index % paths_.size()][text] = status.ok();
+  log_lines_[worker_index % host_count()][text] = status.ok();
   return status;
 }
 
 Status ShotDirectory::CheckLog(size_t host_index) {
-  const std::string path = GetLogPath(host_index + 1, host_index);
+  const std::string path = GetCompositorPath(host_index) + GetLogName(host_index);
   ROWAN_ASSIGN_OR_RETURN(const std::string text, ReadLocalFile(path, kGiB));
   const std::lock_guard lock(log_mutex_);
-  auto unseen_lines = log_lines_[host_index % paths_.size()];
+  auto unseen_lines = log_lines_[host_index];
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n', absl::SkipEmpty()))) {
     if (unseen_lines.erase(line) == 0) {
       return MakeWrongAnswer("{} has the repeated or unknown line {:?}", path, line.substr(0, 80));
@@ -109,12 +115,31 @@ Status ShotDirectory::CheckLog(size_t host_index) {
   return {};
 }
 
-std::string ShotDirectory::GetFramePath(size_t host_index, uint64_t frame_number) const {
-  return fmt::format("{}/frames/frame-{:06}.exr", GetPath(host_index), frame_number);
+std::string ShotDirectory::GetHostPath(size_t worker_index) const {
+  return fmt::format("{}/wave-{:016x}", options_.shot_directories[worker_index % host_count()], wave_id_);
 }
 
-std::string ShotDirectory::GetLogPath(size_t reader_index, size_t writer_index) const {
-  return fmt::format("{}/logs/host-{}.log", GetPath(reader_index), writer_index % paths_.size());
+std::string ShotDirectory::GetCompositorPath(size_t worker_index) const {
+  if (options_.compositor_directories.empty()) return GetHostPath(worker_index + 1);
+  return fmt::format("{}/wave-{:016x}", options_.compositor_directories[worker_index % host_count()], wave_id_);
+}
+
+std::string ShotDirectory::GetFrameDirectory(size_t worker_index) const {
+  if (options_.output_sharing == OutputSharing::kWave) return "/frames";
+  const size_t index = options_.output_sharing == OutputSharing::kHost ? worker_index % host_count() : worker_index;
+  return fmt::format("/frames/{}-{}", options_.part_index, index);
+}
+
+std::string ShotDirectory::GetFrameName(size_t worker_index, uint64_t frame_number) const {
+  return fmt::format("{}/frame-{}-{:06}.exr", GetFrameDirectory(worker_index), options_.part_index, frame_number);
+}
+
+std::string ShotDirectory::GetLogName(size_t worker_index) const {
+  return fmt::format("/logs/host-{}-{}.log", options_.part_index, worker_index % host_count());
+}
+
+uint64_t ShotDirectory::GetFrameId(uint64_t frame_number) const {
+  return CombineSeeds(CombineSeeds(wave_id_, options_.part_index), frame_number);
 }
 
 }  // namespace rowan

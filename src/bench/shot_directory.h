@@ -1,5 +1,6 @@
 // The live data of one render wave: frames, logs and the live cache file, in a new directory that several mounts share.
-// `host_index` selects the mount. Thread-safe, but only one thread may call ReplaceLiveCache.
+// A host writes through its own mount, and its frames and log are checked through its compositor's mount. Thread-safe,
+// but only one thread may call ReplaceLiveCache.
 #pragma once
 
 #include <map>
@@ -8,44 +9,51 @@
 #include <vector>
 
 #include "base/status.h"
+#include "bench/render_options.h"
 #include "bench/version_floor.h"
 
 namespace rowan {
 
 class ShotDirectory {
  public:
-  ShotDirectory(const std::vector<std::string>& mount_paths, uint64_t wave_id, uint64_t frame_bytes);
+  explicit ShotDirectory(RenderOptions options);
 
-  // Also writes the first live cache file, and checks that every mount shows the directory.
+  // Checks that every mount shows the directory. Part 0 of the wave also writes the first live cache file.
   Status Create();
+  // Leaves the directory of a wave with several parts, because another part may still use it.
   Status Remove() const;
 
-  Status ReplaceLiveCache(size_t host_index);
-  // The file must be whole, and at least as new as any that was renamed or read before this call.
-  Status CheckLiveCache(size_t host_index);
+  Status ReplaceLiveCache();
+  // The file must be whole, and at least as new as any that this process renamed or read before this call.
+  Status CheckLiveCache(size_t worker_index);
 
-  Status WriteFrame(size_t host_index, uint64_t frame_number) const;
-  Status CheckAndDeleteFrame(size_t host_index, uint64_t frame_number) const;
+  // Worker N runs on host N modulo the number of hosts.
+  Status WriteFrame(size_t worker_index, uint64_t frame_number) const;
+  Status CheckAndDeleteFrame(size_t worker_index, uint64_t frame_number) const;
 
-  // The tasks of one host share a log.
-  Status AppendToLog(size_t host_index, uint64_t frame_number);
-  // Through another mount: each acknowledged line appears once, a failed one at most once, and nothing else.
+  // The workers of one host share a log.
+  Status AppendToLog(size_t worker_index, uint64_t frame_number, uint32_t line_index);
+  // Each acknowledged line appears once, a failed one at most once, and nothing else.
   Status CheckLog(size_t host_index);
 
-  const std::string& GetPath(size_t host_index) const { return paths_[host_index % paths_.size()]; }
-  size_t mount_count() const { return paths_.size(); }
+  // The wave's directory on the worker's own mount.
+  std::string GetHostPath(size_t worker_index) const;
+  size_t host_count() const { return options_.shot_directories.size(); }
 
  private:
-  std::string GetFramePath(size_t host_index, uint64_t frame_number) const;
-  std::string GetLogPath(size_t reader_index, size_t writer_index) const;
+  std::string GetCompositorPath(size_t worker_index) const;
+  // These three start with a slash, and are relative to the wave's directory.
+  std::string GetFrameDirectory(size_t worker_index) const;
+  std::string GetFrameName(size_t worker_index, uint64_t frame_number) const;
+  std::string GetLogName(size_t worker_index) const;
+  uint64_t GetFrameId(uint64_t frame_number) const;
 
-  std::vector<std::string> paths_;
-  uint64_t wave_id_;
-  uint64_t frame_bytes_;
+  const RenderOptions options_;
+  const uint64_t wave_id_;
   uint64_t last_cache_version_ = 0;
   VersionFloor cache_floor_;
   std::mutex log_mutex_;
-  // For each mount: whether each line was acknowledged.
+  // For each host: whether each line was acknowledged.
   std::vector<std::map<std::string, bool, std::less<>>> log_lines_;
 };
 

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <vector>
 
-#include "base/units.h"
+#include "bench/call_profile.h"
 #include "bench/content.h"
 #include "bench/failure_counter.h"
 
@@ -14,7 +14,6 @@ namespace rowan {
 namespace {
 
 constexpr size_t kVersionBytes = sizeof(uint64_t);
-constexpr size_t kStreamChunkBytes = 256 * kKiB;
 
 std::span<char> GetThreadBuffer(size_t size) {
   thread_local std::vector<char> buffer;
@@ -24,27 +23,40 @@ std::span<char> GetThreadBuffer(size_t size) {
 
 }  // namespace
 
-Result<FileDescriptor> OpenFile(const std::string& path, int flags) {
-  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0644));
-  if (!file.is_valid()) return MakeSystemError(errno, "open " + path);
-  return file;
+TimedFile::~TimedFile() {
+  if (!descriptor_.is_valid()) return;
+  const auto start_time = std::chrono::steady_clock::now();
+  descriptor_ = FileDescriptor();
+  PhaseTimer::RecordCall("close", std::chrono::steady_clock::now() - start_time);
 }
 
-Status WriteVersionedFile(const std::string& path, uint64_t file_id, uint64_t version, uint64_t size) {
+Result<TimedFile> OpenFile(const std::string& path, int flags) {
+  const std::string_view call = (flags & O_CREAT) != 0 ? "create" : "open";
+  FileDescriptor file(TimeCall(call, [&] { return open(path.c_str(), flags | O_CLOEXEC, 0644); }));
+  if (!file.is_valid()) return MakeSystemError(errno, "open " + path);
+  return TimedFile(std::move(file));
+}
+
+Status WriteVersionedFile(const std::string& path, uint64_t file_id, uint64_t version, uint64_t size,
+                          size_t call_bytes) {
   const std::string temporary_path = path + ".tmp";
   {
-    ROWAN_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+    ROWAN_ASSIGN_OR_RETURN(const TimedFile file, OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
     for (uint64_t offset = 0; offset < size;) {
-      const std::span<char> chunk = GetThreadBuffer(std::min(kStreamChunkBytes, size - offset));
+      const std::span<char> chunk = GetThreadBuffer(std::min(call_bytes, size - offset));
       FillContent(CombineSeeds(file_id, version), offset, chunk);
       if (offset == 0) std::memcpy(chunk.data(), &version, kVersionBytes);
-      const ssize_t written_size = write(file.get(), chunk.data(), chunk.size());
+      const ssize_t written_size = TimeCall("write", [&] { return write(file.get(), chunk.data(), chunk.size()); });
       if (written_size < 0) return MakeSystemError(errno, "write " + temporary_path);
       offset += written_size;
     }
-    if (fsync(file.get()) != 0) return MakeSystemError(errno, "fsync " + temporary_path);
+    if (TimeCall("fsync", [&] { return fsync(file.get()); }) != 0) {
+      return MakeSystemError(errno, "fsync " + temporary_path);
+    }
   }
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError(errno, "rename " + temporary_path);
+  if (TimeCall("rename", [&] { return rename(temporary_path.c_str(), path.c_str()); }) != 0) {
+    return MakeSystemError(errno, "rename " + temporary_path);
+  }
   return {};
 }
 
@@ -70,7 +82,7 @@ Status VersionedFileReader::CheckRange(uint64_t offset, size_t length) const {
 Status VersionedFileReader::CheckRemainder(uint64_t expected_size) const {
   uint64_t offset = header_size_;
   while (true) {
-    ROWAN_ASSIGN_OR_RETURN(const std::string_view bytes, Read(offset, kStreamChunkBytes));
+    ROWAN_ASSIGN_OR_RETURN(const std::string_view bytes, Read(offset, kStreamCallBytes));
     if (bytes.empty()) break;
     ROWAN_RETURN_IF_ERROR(CheckBytes(offset, bytes));
     offset += bytes.size();
@@ -81,7 +93,7 @@ Status VersionedFileReader::CheckRemainder(uint64_t expected_size) const {
 
 Result<std::string_view> VersionedFileReader::Read(uint64_t offset, size_t length) const {
   char* data = GetThreadBuffer(length).data();
-  const ssize_t size = pread(file_.get(), data, length, offset);
+  const ssize_t size = TimeCall("read", [&] { return pread(file_.get(), data, length, offset); });
   if (size < 0) return MakeSystemError(errno, "read " + path_);
   return std::string_view(data, size);
 }

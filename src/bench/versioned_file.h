@@ -5,13 +5,32 @@
 #include <string>
 
 #include "base/status.h"
+#include "base/units.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
 
-Result<FileDescriptor> OpenFile(const std::string& path, int flags);
-// Writes a temporary file sequentially, calls fsync, and renames it to `path`. `size` is at least 8.
-Status WriteVersionedFile(const std::string& path, uint64_t file_id, uint64_t version, uint64_t size);
+inline constexpr size_t kStreamCallBytes = 256 * kKiB;
+
+// A descriptor whose `close` appears in the call profile, because some file systems flush there.
+class TimedFile {
+ public:
+  TimedFile() = default;
+  explicit TimedFile(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  TimedFile(TimedFile&&) = default;
+  TimedFile& operator=(TimedFile&&) = default;
+  ~TimedFile();
+
+  int get() const { return descriptor_.get(); }
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+Result<TimedFile> OpenFile(const std::string& path, int flags);
+// Writes a temporary file in calls of `call_bytes`, calls fsync, and renames it to `path`. Both sizes are at least 8.
+Status WriteVersionedFile(const std::string& path, uint64_t file_id, uint64_t version, uint64_t size,
+                          size_t call_bytes = kStreamCallBytes);
 
 class VersionedFileReader {
  public:
@@ -30,7 +49,7 @@ class VersionedFileReader {
   Status CheckBytes(uint64_t offset, std::string_view bytes) const;
 
   std::string path_;
-  FileDescriptor file_;
+  TimedFile file_;
   uint64_t file_id_ = 0;
   uint64_t version_ = 0;
   size_t header_size_ = 0;

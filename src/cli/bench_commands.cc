@@ -59,10 +59,23 @@ struct RenderArguments {
     command.AddParameter("--assets DIRECTORY", render.asset_directories,
                          "A tree from `rowan bench assets`, such as MOUNT_POINT/current/VOLUME; one per host");
     command.AddParameter("--shots DIRECTORY", render.shot_directories, "A mount of the shot volume; one per host");
+    command.AddParameter("--compositor DIRECTORY", render.compositor_directories,
+                         "Another mount, through which a host's frames are read (default: the next host's --shots)");
     command.AddParameter("--tasks COUNT", render.concurrent_task_count, "Concurrent tasks (default: 32)");
     command.AddParameter("--duration TIME", render.duration, "Start no task after this time (default: 20s)");
     command.AddParameter("--max-tasks COUNT", render.max_task_count, "Start at most this many tasks");
     command.AddParameter("--frame-size SIZE", frame_size, "Size of each task's output (default: 4M)");
+    command.AddParameter("--write-size SIZE", write_sizes,
+                         "Of a frame's write calls; frames use several in turn (default: 256K)");
+    command.AddParameter("--small-files COUNT", render.small_file_count,
+                         "That each task searches for and reads (default: 50)");
+    command.AddParameter("--textures COUNT", render.texture_count, "That each task samples (default: 16)");
+    command.AddParameter("--log-lines COUNT", render.log_line_count, "That each task appends (default: 1)");
+    command.AddParameter("--directory-per SCOPE", output_sharing,
+                         "One output directory per wave, host or task (default: wave)");
+    command.AddParameter("--wave NUMBER", render.wave_id, "A new number that the processes of one wave share");
+    command.AddParameter("--part INDEX", render.part_index, "This process's part of that wave; one must be part 0");
+    command.AddParameter("--start-at UNIX_SECONDS", render.start_time, "Start together with the other parts");
     command.AddFlag("--through-current", render.opens_through_current,
                     "Resolve the symlinks of --assets in every call, instead of once per task");
     DeclareClusterDirectory(command, render.cluster_directory);
@@ -70,11 +83,23 @@ struct RenderArguments {
 
   RenderOptions render;
   ByteSize frame_size{render.frame_bytes};
+  std::vector<ByteSize> write_sizes;
+  std::string output_sharing = "wave";
 };
+
+Result<OutputSharing> ParseOutputSharing(std::string_view text) {
+  if (text == "wave") return OutputSharing::kWave;
+  if (text == "host") return OutputSharing::kHost;
+  if (text == "task") return OutputSharing::kTask;
+  return MakeError(ErrorCode::kInvalidArgument, "--directory-per {:?} is not wave, host or task", text);
+}
 
 Status RunRender(const GlobalOptions& options, const RenderArguments& arguments) {
   RenderOptions render = arguments.render;
   render.frame_bytes = arguments.frame_size.bytes;
+  if (!arguments.write_sizes.empty()) render.write_sizes.clear();
+  for (const ByteSize size : arguments.write_sizes) render.write_sizes.push_back(size.bytes);
+  ROWAN_ASSIGN_OR_RETURN(render.output_sharing, ParseOutputSharing(arguments.output_sharing));
   return PrintReport(options, RunRenderWave(render));
 }
 

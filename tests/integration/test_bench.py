@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +15,8 @@ SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "
 SMALL_LOAD = ["--size", "2M", "--threads", "2", "--sessions", "6", "--depth", "16", "--warmup", "0"]
 BENCHMARK_SCRIPT = Path(__file__).resolve().parents[2] / "tools/benchmark.py"
 MERGE_SCRIPT = BENCHMARK_SCRIPT.with_name("merge_load_reports.py")
+FARM_SCRIPT = BENCHMARK_SCRIPT.with_name("farm_wave.py")
+WAVE_MERGE_SCRIPT = BENCHMARK_SCRIPT.with_name("merge_wave_reports.py")
 
 
 def run_local_wave(directory):
@@ -34,6 +37,36 @@ def test_render_wave_counts_only_verified_tasks(tmp_path):
         file.write(b"wrong")
     exit_status, report = run_local_wave(tmp_path)
     assert (exit_status, report["verified_tasks"], report["wrong_answers"]) == (1, 0, 6)
+
+
+def test_hosts_share_one_wave(create_cluster, fuse):
+    # The fixture ends every process whose files are below its root.
+    root = create_cluster(is_started=False).root
+    servers = [f"127.0.16.{index}" for index in (1, 2, 3)]
+    hosts = ["127.0.16.4", "127.0.16.5"]
+
+    def run_step(step, address, *options):
+        command = [FARM_SCRIPT, step, root / "farm", address, "--state-directory", root / address, *options]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+
+    subprocess.run([FARM_SCRIPT, "init", root / "farm", "--meta", *servers, "--stores", *servers, "--gateways",
+                    *servers[:2], "--hosts", *hosts, "--set", "cache_size=64M"], check=True)
+    for address in servers:
+        run_step("serve", address)
+    run_step("prepare", hosts[0], f"--assets-options={' '.join(SMALL_ASSETS)}")
+    options = [f"--start-at={time.time() + 20:.0f}", "--duration=2", "--hosts-per-machine=2", "--tasks-per-host=1",
+               "--render-options=--frame-size 300K --write-size 8K --write-size 1M --log-lines 2 --directory-per host"]
+    paths = {address: root / f"{address}.json" for address in [*hosts, servers[0]]}
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda address: paths[address].write_bytes(run_step("run", address, *options)), paths))
+
+    task_count = sum(json.loads(paths[address].read_text())["wave"]["verified_tasks"] for address in hosts)
+    merged = json.loads(subprocess.check_output([WAVE_MERGE_SCRIPT, "--json", *paths.values()]))
+    assert (merged["verified_tasks"], merged["wrong_answers"], merged["errors"]) == (task_count, 0, 0)
+    assert merged["latencies"]["cold_task"]["count"] == 4
+    assert merged["latencies"]["log.write"]["count"] == 2 * task_count
+    assert merged["latencies"]["frame.rename"]["count"] == task_count
+    assert merged["roles"].keys() == {"hosts", "meta+stores+gateways"}
 
 
 def test_load_processes_share_volumes(create_cluster, tmp_path):
@@ -109,6 +142,9 @@ def test_benchmark_script_runs_all_workloads(fuse, tmp_path):
 @pytest.mark.parametrize("arguments, expected_part", [
     (["render"], "--assets"),
     (["render", "--assets", "missing", "--shots", "."], "missing/manifest"),
+    (["render", "--assets", ".", "--shots", ".", "--write-size", "0"], "--write-size 0"),
+    (["render", "--assets", ".", "--shots", ".", "--part", "1"], "--start-at"),
+    (["render", "--directory-per", "shot"], "shot"),
     (["assets", "missing", "0"], "version 0"),
     (["load", "--sessions", "0"], "--sessions 0"),
     (["load", "--zipf", "-1"], "-1"),

@@ -98,29 +98,29 @@ TEST_F(RenderChecksTest, CurrentMayOnlyMoveForward) {
 }
 
 TEST_F(RenderChecksTest, DetectsAStaleLiveCacheAndAWrongFrame) {
-  ShotDirectory shots({root_, root_}, 1, 100'000);
+  ShotDirectory shots({.shot_directories = {root_, root_}, .frame_bytes = 100'000});
   ASSERT_EQ(shots.Create().message, "");
-  const fs::path directory = shots.GetPath(0);
+  const fs::path directory = shots.GetHostPath(0);
   fs::copy(directory / "cache/live.vdb", root_ / "old");
-  ASSERT_EQ(shots.ReplaceLiveCache(0).message, "");
+  ASSERT_EQ(shots.ReplaceLiveCache().message, "");
   EXPECT_EQ(shots.CheckLiveCache(1).message, "");
   fs::rename(root_ / "old", directory / "cache/live.vdb");
   EXPECT_THAT(shots.CheckLiveCache(1).message, HasSubstr("stale read"));
 
   ASSERT_EQ(shots.WriteFrame(0, 1).message, "");
-  fs::copy(directory / "frames/frame-000001.exr", directory / "frames/frame-000002.exr");
+  fs::copy(directory / "frames/frame-0-000001.exr", directory / "frames/frame-0-000002.exr");
   EXPECT_EQ(shots.CheckAndDeleteFrame(1, 1).message, "");
   EXPECT_THAT(shots.CheckAndDeleteFrame(1, 2).message, HasSubstr("are not those of"));
 }
 
 TEST_F(RenderChecksTest, DetectsLostAndRepeatedLogLines) {
-  ShotDirectory shots({root_}, 1, 100'000);
+  ShotDirectory shots({.shot_directories = {root_}});
   ASSERT_EQ(shots.Create().message, "");
-  ASSERT_EQ(shots.AppendToLog(0, 1).message, "");
+  ASSERT_EQ(shots.AppendToLog(0, 1, 0).message, "");
   EXPECT_EQ(shots.CheckLog(0).message, "");
-  ASSERT_EQ(shots.AppendToLog(0, 1).message, "");
+  ASSERT_EQ(shots.AppendToLog(0, 1, 0).message, "");
   EXPECT_THAT(shots.CheckLog(0).message, HasSubstr("repeated"));
-  fs::resize_file(shots.GetPath(0) + "/logs/host-0.log", 0);
+  fs::resize_file(shots.GetHostPath(0) + "/logs/host-0-0.log", 0);
   EXPECT_THAT(shots.CheckLog(0).message, HasSubstr("lacks"));
 }
 

@@ -1,0 +1,190 @@
+"""One machine's share of a Rowan or MooseFS cluster on many machines, for tools/farm_wave.py."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from abc import ABC, abstractmethod
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from harness.peers import moosefs
+from harness.peers.releases import create_release_directory, publish_release
+from harness.processes import run_rowan, wait_until
+
+ASSETS_TIMEOUT = 3600
+
+
+@dataclass
+class Layout:
+    """The machines' addresses. A gateway's machine also runs a site, or a MooseFS chunkserver as a store's does."""
+
+    meta: list[str]
+    stores: list[str]
+    gateways: list[str]
+    hosts: list[str]
+    # The build under test. The benchmark itself always runs from $ROWAN_BINARY.
+    program: str
+
+    @staticmethod
+    def load(directory: Path) -> "Layout":
+        return Layout(**json.loads((directory / "layout.json").read_text()))
+
+    def save(self, directory: Path, first_port: int, settings: list[str]) -> None:
+        """Also creates Rowan's configurations and certificates. Each of `settings` is KEY=VALUE."""
+        directory.mkdir(parents=True)
+        (directory / "layout.json").write_text(json.dumps(asdict(self)))
+        nodes = [f'{{ name = "{role}-{index}", role = "{role}", address = "{address}:{port}" }},'
+                 for port, (role, addresses) in enumerate(self.get_node_addresses().items(), first_port)
+                 for index, address in enumerate(addresses)]
+        assignments = [f"{key} = {value if value.isdigit() or value in ('true', 'false') else json.dumps(value)}"
+                       for key, _, value in (setting.partition("=") for setting in settings)]
+        (directory / "topology.toml").write_text("\n".join(["nodes = [", *nodes, "]", "[settings]", *assignments, ""]))
+        run_command(self.program, "cluster", "init", directory / "topology.toml", directory / "cluster")
+
+    def get_node_addresses(self) -> dict[str, list[str]]:
+        return {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.gateways}
+
+    def list_roles(self, address: str) -> list[str]:
+        return [role for role in ("meta", "stores", "gateways", "hosts") if address in getattr(self, role)]
+
+
+@dataclass
+class HostMounts:
+    assets: Path
+    shots: Path
+    compositor: Path
+
+
+def run_command(*command: str | Path) -> None:
+    subprocess.run(command, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+
+
+class Machine(ABC):
+    """Servers outlive this object. Mounts, and their caches, end with `cleanup`."""
+
+    def __init__(self, directory: Path, address: str, state_directory: Path, cleanup: contextlib.ExitStack) -> None:
+        self.directory = directory
+        self.layout = Layout.load(directory)
+        self.address = address
+        self.state_directory = state_directory
+        self.cleanup = cleanup
+        if not self.layout.list_roles(address):
+            raise ValueError(f"address {address!r} is not in {directory / 'layout.json'}")
+        state_directory.mkdir(parents=True, exist_ok=True)
+
+    @abstractmethod
+    def start_servers(self) -> None:
+        """Starts the servers that the layout gives this machine."""
+
+    @abstractmethod
+    def open_asset_directory(self, version: int) -> Path:
+        """Returns a writable directory that holds the version before. Version 1 also creates the volumes."""
+
+    @abstractmethod
+    def publish_assets(self) -> None:
+        """Makes the version of `get_asset_version` current."""
+
+    @abstractmethod
+    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+        """Starts the clients of one render host, with empty caches."""
+
+    def get_asset_version(self) -> int:
+        """Returns the newest version that this machine has written, or 0."""
+        path = self.state_directory / "asset-version"
+        return int(path.read_text()) if path.exists() else 0
+
+    def write_next_assets(self, options: list[str]) -> None:
+        version = self.get_asset_version() + 1
+        run_rowan("bench", "assets", self.open_asset_directory(version), version, *options, timeout=ASSETS_TIMEOUT)
+        (self.state_directory / "asset-version").write_text(str(version))
+
+    def start_server(self, name: str, *command: str | Path) -> None:
+        with (self.state_directory / f"{name}.log").open("ab") as log:
+            subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+    def create_mount_point(self) -> Path:
+        """Its parent directory is free for the client's state."""
+        mount_point = Path(tempfile.mkdtemp(prefix="client-", dir=self.state_directory), "mount")
+        mount_point.mkdir()
+        self.cleanup.callback(shutil.rmtree, mount_point.with_name("state") / "cache", ignore_errors=True)
+        unmount_command = ["umount", "-l"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
+        self.cleanup.callback(run_command, *unmount_command, mount_point)
+        return mount_point
+
+
+class RowanMachine(Machine):
+    def get_command(self, *arguments: str | Path) -> list[str | Path]:
+        return [self.layout.program, "--config", self.directory / "cluster/admin.toml", *arguments]
+
+    def start_servers(self) -> None:
+        for role, addresses in self.layout.get_node_addresses().items():
+            if self.address in addresses:
+                name = f"{role}-{addresses.index(self.address)}"
+                if not (self.state_directory / name).exists():
+                    shutil.copytree(self.directory / "cluster/nodes" / name, self.state_directory / name)
+                self.start_server(name, self.layout.program, "serve", self.state_directory / name / "node.toml")
+
+    def mount(self, *arguments: str) -> Path:
+        mount_point = self.create_mount_point()
+        run_command(*self.get_command(*arguments, mount_point, "--state-directory", mount_point.with_name("state")))
+        return mount_point
+
+    def open_asset_directory(self, version: int) -> Path:
+        if version == 1:
+            command = self.get_command("status", "--check")
+            wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the cluster is healthy")
+            for volume in ("assets", "shots"):
+                run_command(*self.get_command("volume", "create", volume))
+        return self.mount("mount", "assets")
+
+    def publish_assets(self) -> None:
+        run_command(*self.get_command("release", "publish", "assets"))
+
+    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+        gateways = [f"gateway-{index % len(self.layout.gateways)}" for index in (host_index, host_index + 1)]
+        return HostMounts(self.mount("release", "mount", *asset_options, "assets") / "current/assets",
+                          *(self.mount("mount", *shot_options, "--gateway", gateway, "shots") for gateway in gateways))
+
+
+class MooseFsMachine(Machine):
+    root: Path | None = None
+
+    def start_servers(self) -> None:
+        if self.address == self.layout.meta[0]:
+            clients = [socket.gethostbyname(address) for address in self.layout.hosts]
+            self.start_server("master", *moosefs.configure_master(self.state_directory / "master", clients))
+        if self.address in self.layout.stores + self.layout.gateways:
+            self.start_server("chunkserver", *moosefs.configure_chunkserver(self.state_directory / "chunkserver",
+                                                                            self.address, self.layout.meta[0]))
+
+    def mount(self, *options: str) -> Path:
+        mount_point = self.create_mount_point()
+        run_command(*moosefs.get_mount_command(mount_point, self.layout.meta[0], *options))
+        return mount_point
+
+    def get_root(self) -> Path:
+        self.root = self.root or self.mount()
+        return self.root
+
+    def open_asset_directory(self, version: int) -> Path:
+        if version == 1:
+            for command in moosefs.list_policy_commands(self.get_root()):
+                run_command(*command)
+            (self.get_root() / "shots").mkdir()
+        return create_release_directory(self.get_root(), version)
+
+    def publish_assets(self) -> None:
+        publish_release(self.get_root(), self.get_asset_version())
+
+    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+        return HostMounts(self.mount(*asset_options) / "current", self.mount(*shot_options) / "shots",
+                          self.mount(*shot_options) / "shots")
+
+
+class CachedMooseFsMachine(MooseFsMachine):
+    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+        return super().mount_host(host_index, shot_options, [*moosefs.LONG_CACHE_OPTIONS, *asset_options])

@@ -1,0 +1,81 @@
+#!/usr/bin/python3
+"""Merges the reports of one `tools/farm_wave.py run` on many machines, with a time per phase and per system call."""
+
+import argparse
+import json
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from merge_load_reports import Report, compute_percentiles, read_report
+
+TASK_LATENCIES = ("cold_start", "cold_task", "warm_task")
+MIB = 1 << 20
+
+
+def merge_latencies(waves: list[Report]) -> Report:
+    parts = defaultdict(list)
+    for wave in waves:
+        for name, latencies in ({name: wave[f"{name}_ms"] for name in TASK_LATENCIES} | wave["profile_ms"]).items():
+            parts[name].append(latencies)
+    return {name: {**{key: sum(part[key] for part in latencies) for key in ("count", "sum")},
+                   **compute_percentiles([part["histogram"] for part in latencies]),
+                   "max": max(part["max"] for part in latencies)} for name, latencies in parts.items()}
+
+
+def sum_role_rates(reports: list[Report]) -> Report:
+    """For each role: CPU seconds and bytes per second, summed over its machines."""
+    rates: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for report in reports:
+        for name in ("cpu_seconds", "sent_bytes", "received_bytes"):
+            rates["+".join(report["roles"])][name] += report["machine"][name] / report["machine"]["seconds"]
+    return rates
+
+
+def merge_reports(reports: list[Report]) -> Report:
+    if len(start_times := {report["start_time"] for report in reports}) != 1:
+        raise ValueError(f"the reports are of waves with different start times: {sorted(start_times)}")
+    waves = [report["wave"] for report in reports if "wave" in report]
+    if not waves:
+        raise ValueError("no report is that of a host")
+    merged: Report = {key: sum(wave[key] for wave in waves) for key in ("verified_tasks", "wrong_answers", "errors")}
+    return merged | {
+        "tasks_per_second": merged["verified_tasks"] / max(wave["seconds"] for wave in waves),
+        "tasks_by_version": sum((Counter(wave["tasks_by_version"]) for wave in waves), Counter()),
+        "publish_seconds": max(report.get("publish_seconds", 0) for report in reports),
+        "failures": [message for wave in waves for message in wave["first_wrong_answers"] + wave["first_errors"]],
+        "roles": sum_role_rates(reports), "latencies": merge_latencies(waves)}
+
+
+def format_report(report: Report) -> str:
+    rate, task_count = report["tasks_per_second"], report["verified_tasks"]
+    lines = [f"{rate:.1f} tasks/s, {report['wrong_answers']} wrong answers, {report['errors']} errors; tasks by asset "
+             f"version {dict(report['tasks_by_version'])}; publish {report['publish_seconds']:.2f} s",
+             *report["failures"]]
+    if task_count == 0:
+        return "\n".join(lines)
+    lines += ["", f"{'per task':28}{'CPU ms':>10}{'sent MiB':>10}{'received MiB':>14}"]
+    lines += [f"{role:28}{rates['cpu_seconds'] * 1000 / rate:10.1f}{rates['sent_bytes'] / MIB / rate:10.2f}"
+              f"{rates['received_bytes'] / MIB / rate:14.2f}" for role, rates in report["roles"].items()]
+    lines += ["", f"{'phase.call':28}{'per task':>10}{'ms/task':>10}{'mean ms':>10}{'p50':>10}{'p99':>10}{'max':>10}"]
+    lines += [f"{name:28}{row['count'] / task_count:10.2f}{row['sum'] / task_count:10.1f}"
+              f"{row['sum'] / row['count']:10.2f}{row['p50']:10.2f}{row['p99']:10.2f}{row['max']:10.1f}"
+              for name, row in report["latencies"].items() if row["count"]]
+    return "\n".join(lines)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("paths", metavar="REPORT", nargs="+", type=Path)
+    parser.add_argument("--json", action="store_true", help="print JSON instead of tables")
+    arguments = parser.parse_args()
+    try:
+        report = merge_reports([read_report(path, "roles", "farm_wave.py run") for path in arguments.paths])
+    except ValueError as error:
+        sys.exit(str(error))
+    print(json.dumps(report) if arguments.json else format_report(report))
+    sys.exit(1 if report["wrong_answers"] or report["errors"] else 0)
+
+
+if __name__ == "__main__":
+    main()
