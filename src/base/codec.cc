@@ -24,6 +24,13 @@ void Encoder::WriteBuffer(const Buffer& buffer) {
   finished_.Append(buffer);
 }
 
+void Encoder::WriteNested(Encoder& nested) {
+  WriteVarint(nested.size());
+  if (nested.finished_.empty()) return WriteBytes({nested.begin_, std::exchange(nested.cursor_, nested.begin_)});
+  const BufferList content = nested.TakeBuffers();
+  for (const Buffer& buffer : content.buffers()) WriteBuffer(buffer);
+}
+
 void Encoder::StartChunk(size_t min_size) {
   // Output that outgrows the inline bytes continues in one piece.
   const std::string_view moved = chunk_.empty() ? std::string_view(begin_, cursor_) : std::string_view();
@@ -57,8 +64,11 @@ std::string Encoder::TakeString() {
   return bytes;
 }
 
-Decoder::Decoder(std::string_view input, const Buffer* owner)
-    : input_(input), owner_(owner), allocation_budget_(kBaseAllocationBudget + input.size() * kMaxExpansion) {}
+Decoder::Decoder(std::string_view input, const Buffer* owner, UnknownFields unknown_fields)
+    : input_(input),
+      owner_(owner),
+      allocation_budget_(kBaseAllocationBudget + input.size() * kMaxExpansion),
+      unknown_fields_(unknown_fields) {}
 
 uint64_t Decoder::ReadLongVarint() {
   uint64_t value = 0;
@@ -99,9 +109,47 @@ size_t Decoder::ReadElementCount(size_t element_size) {
   return count;
 }
 
+size_t Decoder::BeginAddedField() {
+  const uint64_t length = ReadVarint();
+  if (length <= input_.size()) return input_.size() - length;
+  Fail();
+  return 0;
+}
+
+void Decoder::EndAddedField(size_t expected_remaining_size) {
+  if (input_.size() != expected_remaining_size) Fail();
+}
+
+void Decoder::SkipUnknownFields(uint64_t count) {
+  if (unknown_fields_ == UnknownFields::kReject) return Fail();
+  for (; count > 0 && !failed_; --count) ReadBytes(ReadVarint());
+}
+
 void Decoder::Fail() {
   failed_ = true;
   input_ = {};
+}
+
+ErrorCode ConvertErrorCode(ErrorCode code, Dialect dialect) {
+  if (dialect == Dialect::kLatest || code <= ErrorCode::kConflict) return code;
+  return IsRetryable(code) ? ErrorCode::kUnavailable : MakeSystemError(ConvertToErrno(code), {}).code;
+}
+
+// The encoding of a struct with the fields `code` and `message`.
+void Codec<Status>::Encode(Encoder& encoder, const Status& status) {
+  encoder.WriteVarint(2);
+  EncodeValue(encoder, ConvertErrorCode(status.code, encoder.dialect()));
+  EncodeValue(encoder, status.message);
+}
+
+void Codec<Status>::Decode(Decoder& decoder, Status& status) {
+  if (decoder.ReadVarint() != 2) return decoder.Fail();
+  DecodeValue(decoder, status.code);
+  DecodeValue(decoder, status.message);
+}
+
+Status MakeMalformedEncodingError(size_t size) {
+  return MakeError(ErrorCode::kCorrupt, "malformed encoding of {} bytes", size);
 }
 
 }  // namespace rowan

@@ -1,13 +1,18 @@
-// The binary encoding of all messages and stored records, derived from plain aggregates with Boost.PFR.
+// The binary encoding of all messages, log entries and stored records, derived from plain aggregates.
 //
 // Integers are varints. A struct is its field count followed by its fields, and a variant is its index followed by the
-// alternative. A decoder gives absent trailing fields their default values, so a format stays readable as long as
-// fields, alternatives and enumerators are only appended. Decoding is safe on untrusted input, and a decoded Buffer is
-// a slice of the input, not a copy.
+// alternative. Decoding is safe on untrusted input, and a decoded Buffer is a slice of the input, not a copy.
+//
+// To extend a struct that has been released, append the field, and declare how many fields the struct had at first:
+//
+//   static constexpr size_t kBaseFieldCount = 2;
+//
+// Each field after those is an added field. It is encoded with its length, so that a reader that does not know it can
+// skip it. Trailing added fields that have their default values are left out, so a value that uses none of them has
+// exactly its original encoding. The default value of an added field is therefore part of the format.
 #pragma once
 
 #include <algorithm>
-#include <boost/pfr/core.hpp>
 #include <chrono>
 #include <concepts>
 #include <cstdint>
@@ -20,6 +25,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/fields.h"
 #include "base/ids.h"
 #include "base/status.h"
 
@@ -30,9 +36,24 @@ struct Empty {
   bool operator==(const Empty&) const = default;
 };
 
+// What the reader of an encoding understands.
+enum class Dialect : uint8_t {
+  kLatest,
+  // A peer of wire version 1, which cannot skip fields: it gets no added fields, and only the error codes that it
+  // knows.
+  kWireVersion1,
+};
+
+// What a decoder does with an added field that this build does not have.
+enum class UnknownFields : uint8_t {
+  kReject,  // For log entries and stored records, which must not be applied or rewritten in part.
+  kSkip,    // For messages.
+};
+
 class Encoder {
  public:
   Encoder() = default;
+  explicit Encoder(Dialect dialect) : dialect_(dialect) {}
   Encoder(const Encoder&) = delete;
   Encoder& operator=(const Encoder&) = delete;
 
@@ -48,7 +69,10 @@ class Encoder {
   }
   // References a large buffer instead of copying it.
   void WriteBuffer(const Buffer& buffer);
+  // Writes the size and then the content of `nested`, and leaves that empty.
+  void WriteNested(Encoder& nested);
 
+  Dialect dialect() const { return dialect_; }
   size_t size() const { return finished_.size() + (cursor_ - begin_); }
   // Both leave the encoder empty, and without memory of its own.
   BufferList TakeBuffers();
@@ -66,6 +90,7 @@ class Encoder {
   // Moves the bytes from `begin_` to `cursor_` to `finished_`.
   void FinishPending();
 
+  Dialect dialect_ = Dialect::kLatest;
   BufferList finished_;
   // Short output never leaves `inline_bytes_`. Longer output goes to chunks, which are shared with the result.
   Buffer chunk_;
@@ -79,7 +104,8 @@ class Encoder {
 class Decoder {
  public:
   // `owner`, if not null, contains `input`; decoded Buffers then share it.
-  explicit Decoder(std::string_view input, const Buffer* owner = nullptr);
+  explicit Decoder(std::string_view input, const Buffer* owner = nullptr,
+                   UnknownFields unknown_fields = UnknownFields::kReject);
 
   uint64_t ReadVarint() {
     if (input_.empty() || static_cast<uint8_t>(input_.front()) >= 0x80) return ReadLongVarint();
@@ -91,6 +117,11 @@ class Decoder {
   Buffer ReadBuffer(uint64_t length);
   // Fails if the input cannot hold that many elements, or if they would take far more memory than the input.
   size_t ReadElementCount(size_t element_size);
+  // Reads the length of an added field. Pass the result to EndAddedField, which fails unless exactly that was read.
+  size_t BeginAddedField();
+  void EndAddedField(size_t expected_remaining_size);
+  // Fails unless unknown fields are to be skipped.
+  void SkipUnknownFields(uint64_t count);
 
   void Fail();
   bool failed() const { return failed_; }
@@ -102,6 +133,7 @@ class Decoder {
   std::string_view input_;
   const Buffer* owner_;
   size_t allocation_budget_;
+  UnknownFields unknown_fields_;
   bool failed_ = false;
 };
 
@@ -119,24 +151,92 @@ void DecodeValue(Decoder& decoder, T& value) {
 }
 
 template <typename T>
+std::string EncodeToString(const T& value) {
+  Encoder encoder;
+  EncodeValue(encoder, value);
+  return encoder.TakeString();
+}
+
+// Equality of encodable values, which need no operator==. It is fast if `right` is a default value.
+template <typename T>
+bool HaveEqualEncodings(const T& left, const T& right) {
+  if constexpr (requires { left.empty(); }) {
+    if (left.empty() || right.empty()) return left.empty() == right.empty();
+  } else if constexpr (requires { left.has_value(); }) {
+    if (!left.has_value() || !right.has_value()) return left.has_value() == right.has_value();
+  } else if constexpr (std::is_scalar_v<T> || requires { left.value(); } || requires { left.count(); }) {
+    return left == right;
+  }
+  return EncodeToString(left) == EncodeToString(right);
+}
+
+template <typename T>
 struct Codec {
   static_assert(std::is_aggregate_v<T>);
-  static constexpr size_t kFieldCount = boost::pfr::tuple_size_v<T>;
 
   static void Encode(Encoder& encoder, const T& value) {
-    encoder.WriteVarint(kFieldCount);
-    if constexpr (kFieldCount > 0) {
-      std::apply([&](const auto&... fields) { (EncodeValue(encoder, fields), ...); }, boost::pfr::structure_tie(value));
-    }
+    encoder.WriteVarint(kFieldCount<T>);
+    VisitFields(value, [&](const auto&... fields) { (EncodeValue(encoder, fields), ...); });
   }
   static void Decode(Decoder& decoder, T& value) {
     const uint64_t field_count = decoder.ReadVarint();
-    if (field_count > kFieldCount) return decoder.Fail();
-    if constexpr (kFieldCount > 0) {
+    VisitFields(value, [&](auto&... fields) {
+      [[maybe_unused]] size_t index = 0;
+      ((index++ < field_count ? DecodeValue(decoder, fields) : void()), ...);
+    });
+    if (field_count > kFieldCount<T>) decoder.SkipUnknownFields(field_count - kFieldCount<T>);
+  }
+};
+
+template <typename T>
+concept HasAddedFields = requires { T::kBaseFieldCount; };
+
+template <HasAddedFields T>
+struct Codec<T> {
+  static_assert(T::kBaseFieldCount <= kFieldCount<T>);
+
+  static void Encode(Encoder& encoder, const T& value) {
+    const size_t field_count = encoder.dialect() == Dialect::kLatest ? CountUsedFields(value) : T::kBaseFieldCount;
+    encoder.WriteVarint(field_count);
+    VisitFields(value, [&](const auto&... fields) {
       size_t index = 0;
-      std::apply([&](auto&... fields) { ((index++ < field_count ? DecodeValue(decoder, fields) : void()), ...); },
-                 boost::pfr::structure_tie(value));
-    }
+      ((index < field_count ? EncodeField(encoder, index++, fields) : void()), ...);
+    });
+  }
+  static void Decode(Decoder& decoder, T& value) {
+    const uint64_t field_count = decoder.ReadVarint();
+    VisitFields(value, [&](auto&... fields) {
+      size_t index = 0;
+      ((index < field_count ? DecodeField(decoder, index++, fields) : void()), ...);
+    });
+    if (field_count > kFieldCount<T>) decoder.SkipUnknownFields(field_count - kFieldCount<T>);
+  }
+
+ private:
+  static size_t CountUsedFields(const T& value) {
+    static const T* const default_value = new T{};  // Never destroyed: other threads may encode during exit.
+    return VisitFields(value, [](const auto&... fields) {
+      return VisitFields(*default_value, [&](const auto&... default_fields) {
+        size_t used_count = T::kBaseFieldCount;
+        size_t count = 0;
+        ((used_count =
+              ++count > T::kBaseFieldCount && !HaveEqualEncodings(fields, default_fields) ? count : used_count),
+         ...);
+        return used_count;
+      });
+    });
+  }
+  static void EncodeField(Encoder& encoder, size_t index, const auto& field) {
+    if (index < T::kBaseFieldCount) return EncodeValue(encoder, field);
+    Encoder nested;
+    EncodeValue(nested, field);
+    encoder.WriteNested(nested);
+  }
+  static void DecodeField(Decoder& decoder, size_t index, auto& field) {
+    if (index < T::kBaseFieldCount) return DecodeValue(decoder, field);
+    const size_t remaining_size = decoder.BeginAddedField();
+    DecodeValue(decoder, field);
+    decoder.EndAddedField(remaining_size);
   }
 };
 
@@ -231,18 +331,26 @@ struct Codec<std::optional<T>> {
   }
 };
 
+template <>
+struct Codec<Status> {
+  static void Encode(Encoder& encoder, const Status& status);
+  static void Decode(Decoder& decoder, Status& status);
+};
+
+// The code that a reader of `dialect` gets for `code`.
+ErrorCode ConvertErrorCode(ErrorCode code, Dialect dialect);
+
 template <typename T>
 struct Codec<Result<T>> {
   static void Encode(Encoder& encoder, const Result<T>& result) {
-    EncodeValue(encoder, result.code());
+    EncodeValue(encoder, result.ok() ? ErrorCode::kOk : ConvertErrorCode(result.code(), encoder.dialect()));
     result.ok() ? EncodeValue(encoder, *result) : EncodeValue(encoder, result.status().message);
   }
   static void Decode(Decoder& decoder, Result<T>& result) {
-    Status status;
-    DecodeValue(decoder, status.code);
-    if (status.ok()) return DecodeValue(decoder, *(result = T{}));
-    DecodeValue(decoder, status.message);
-    result = std::move(status);
+    ErrorCode code{};
+    DecodeValue(decoder, code);
+    if (code == ErrorCode::kOk) return DecodeValue(decoder, *(result = T{}));
+    result = Status{code, std::string(decoder.ReadBytes(decoder.ReadVarint()))};
   }
 };
 
@@ -299,8 +407,8 @@ template <typename Key, typename Value, typename Compare>
 struct Codec<std::map<Key, Value, Compare>> : ContainerCodec<std::map<Key, Value, Compare>, std::pair<Key, Value>> {};
 
 template <typename T>
-BufferList EncodeToBuffers(const T& value) {
-  Encoder encoder;
+BufferList EncodeToBuffers(const T& value, Dialect dialect = Dialect::kLatest) {
+  Encoder encoder(dialect);
   EncodeValue(encoder, value);
   return encoder.TakeBuffers();
 }
@@ -310,28 +418,28 @@ Buffer EncodeToBuffer(const T& value) {
   return EncodeToBuffers(value).Flatten();
 }
 
-template <typename T>
-std::string EncodeToString(const T& value) {
-  Encoder encoder;
-  EncodeValue(encoder, value);
-  return encoder.TakeString();
-}
+Status MakeMalformedEncodingError(size_t size);
 
 // Returns kCorrupt unless `input` is exactly one T. `owner` is as for Decoder.
 template <typename T>
-Result<T> Decode(std::string_view input, const Buffer* owner = nullptr) {
-  Decoder decoder(input, owner);
+Result<T> Decode(std::string_view input, const Buffer* owner = nullptr,
+                 UnknownFields unknown_fields = UnknownFields::kReject) {
+  Decoder decoder(input, owner, unknown_fields);
   T value{};
   DecodeValue(decoder, value);
-  if (decoder.failed() || !decoder.remaining().empty()) {
-    return MakeError(ErrorCode::kCorrupt, "malformed encoding of {} bytes", input.size());
-  }
+  if (decoder.failed() || !decoder.remaining().empty()) return MakeMalformedEncodingError(input.size());
   return value;
 }
 
 template <typename T>
 Result<T> Decode(const Buffer& input) {
   return Decode<T>(input.view(), &input);
+}
+
+// For a request or a response, which a later version may have extended.
+template <typename T>
+Result<T> DecodeMessage(const Buffer& input) {
+  return Decode<T>(input.view(), &input, UnknownFields::kSkip);
 }
 
 }  // namespace rowan

@@ -27,6 +27,8 @@ constexpr auto kErrors = std::to_array<ErrorDescription>({
     {ErrorCode::kStaleEpoch, "stale placement epoch", EIO},
     {ErrorCode::kCorrupt, "corrupt data", EIO},
     {ErrorCode::kConflict, "conflicting update", EIO},
+    {ErrorCode::kVolumeHeld, "volume is held for a snapshot", EIO},
+    {ErrorCode::kOverloaded, "server is overloaded", EIO},
     {ErrorCode::kStale, "stale handle", ESTALE},
     {ErrorCode::kInvalidArgument, "invalid argument", EINVAL},
     {ErrorCode::kNotFound, "not found", ENOENT},
@@ -64,11 +66,22 @@ int ConvertToErrno(ErrorCode code) { return DescribeError(code).error_number; }
 
 bool IsRetryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader ||
-         code == ErrorCode::kFenced || code == ErrorCode::kVolumeMoved || code == ErrorCode::kStaleEpoch;
+         code == ErrorCode::kFenced || code == ErrorCode::kVolumeMoved || code == ErrorCode::kStaleEpoch ||
+         code == ErrorCode::kVolumeHeld || code == ErrorCode::kOverloaded;
 }
 
-std::string Status::ToString() const {
-  return message.empty() || code == ErrorCode::kNotLeader ? std::string(GetErrorName(code)) : message;
+std::string Status::ToString() const { return message.empty() ? std::string(GetErrorName(code)) : message; }
+
+bool Status::operator==(const Status& other) const {
+  if (code != other.code || message != other.message) return false;
+  return leader_address && other.leader_address ? *leader_address == *other.leader_address
+                                                : leader_address == other.leader_address;
+}
+
+Status MakeRedirectError(std::string leader_address) {
+  Status error = MakeError(ErrorCode::kNotLeader);
+  if (!leader_address.empty()) error.leader_address = std::make_shared<std::string>(std::move(leader_address));
+  return error;
 }
 
 Status MakeSystemError(int error_number, std::string_view context) {

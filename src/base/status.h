@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,7 +20,7 @@ enum class ErrorCode : uint8_t {
   kOk,
   kUnavailable,     // This attempt had no effect and never will; another server or a later attempt may succeed.
   kOutcomeUnknown,  // Timeout, lost connection or lost leadership: this attempt may have applied, or may apply later.
-  kNotLeader,       // This attempt had no effect. The message is the leader's address, or empty if it is unknown.
+  kNotLeader,       // This attempt had no effect. See Status::leader_address.
   kFenced,          // The request's attachment generation is not current. This attempt had no effect.
   kSessionExpired,
   kVolumeMoved,  // The shard no longer holds the volume: ask the catalog.
@@ -48,6 +49,9 @@ enum class ErrorCode : uint8_t {
   kInterrupted,
   kNotSupported,
   kConflict,  // The condition of a conditional update did not hold.
+  // Since wire version 2; see ConvertErrorCode.
+  kVolumeHeld,  // The volume takes no mutations during a snapshot cut. This attempt had no effect; retry on any server.
+  kOverloaded,  // The server is healthy, but has refused this attempt, which had no effect. Retry after a backoff.
 };
 
 std::string_view GetErrorName(ErrorCode code);
@@ -58,11 +62,13 @@ bool IsRetryable(ErrorCode code);
 struct [[nodiscard]] Status {
   ErrorCode code = ErrorCode::kOk;
   std::string message;
+  // With kNotLeader, if the leader is known. Only the error of a whole call carries it to the caller.
+  std::shared_ptr<const std::string> leader_address;
 
   bool ok() const { return code == ErrorCode::kOk; }
   // The message, or the error name if there is none.
   std::string ToString() const;
-  bool operator==(const Status&) const = default;
+  bool operator==(const Status& other) const;
 };
 
 inline Status MakeError(ErrorCode code) { return {code, {}}; }
@@ -71,6 +77,9 @@ template <typename... Arguments>
 Status MakeError(ErrorCode code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return {code, fmt::vformat(format, fmt::make_format_args(arguments...))};
 }
+
+// `leader_address` is empty if the leader is unknown.
+Status MakeRedirectError(std::string leader_address);
 
 // "CONTEXT: strerror(error_number)", with the nearest ErrorCode.
 Status MakeSystemError(int error_number, std::string_view context);

@@ -14,6 +14,8 @@ struct CatalogOptions {
   uint32_t shards_per_cell = 0;
   // Of a new cluster; 0 scales it to the store count.
   uint32_t placement_group_count = 0;
+  // Of a new cluster. The simulation lowers it to test upgrades.
+  FeatureVersion initial_feature_version = kLatestFeatureVersion;
 
   // How long a node may be silent before it is marked as not live, and a store before it is replaced.
   Duration liveness_timeout = 3s;

@@ -102,7 +102,7 @@ void ClusterView::State::RegisterHandlers() {
 
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
 ServerList ClusterView::State::ListServers() const {
-  ServerList servers;
+  ServerList servers{.feature_version = topology.feature_version};
   for (const auto& [id, node] : topology.nodes) {
     if (node.state != NodeState::kActive) continue;
     if (node.kind == NodeKind::kGateway) servers.gateways.push_back({node.name, node.address});

@@ -13,6 +13,7 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
     group_count = std::max(group_count, id.value());
   }
   topology.version = change.version;
+  topology.feature_version = std::max(topology.feature_version, change.feature_version);
   topology.placement_groups.resize(group_count);
   for (const auto& [id, group] : change.placement_groups) topology.placement_groups[id.value() - 1] = group;
   for (const NodeInfo& node : change.nodes) topology.nodes[node.id] = node;
@@ -22,6 +23,13 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
   topology.deleted_volumes.insert(change.added_deleted_volumes.begin(), change.added_deleted_volumes.end());
   for (const VolumeId volume : change.removed_deleted_volumes) topology.deleted_volumes.erase(volume);
   return {};
+}
+
+Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, std::string_view feature) {
+  if (topology.HasFeatureVersion(required)) return {};
+  return MakeError(ErrorCode::kNotSupported,
+                   "{} needs feature version {}, but the cluster has {}; run `rowan cluster upgrade`", feature,
+                   required, topology.feature_version);
 }
 
 std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group) {

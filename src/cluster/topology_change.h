@@ -10,6 +10,9 @@ namespace rowan {
 // kCorrupt, without any effect, if `change` names a placement group that would leave a gap.
 Status ApplyTopologyChange(const TopologyChange& change, Topology& topology);
 
+// kNotSupported, with a message that names `feature`, unless topology.HasFeatureVersion(required).
+Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, std::string_view feature);
+
 // Empty if `group` does not exist.
 std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group);
 

@@ -125,7 +125,7 @@ Term GroupRunner::GetLeaderTerm() const {
 }
 
 Status GroupRunner::MakeNotLeaderError() const {
-  return {ErrorCode::kNotLeader, core_->is_leader() ? Address() : core_->leader().address};
+  return MakeRedirectError(core_->is_leader() ? Address() : core_->leader().address);
 }
 
 Task<Result<std::any>> GroupRunner::Propose(Buffer command) {

@@ -19,6 +19,7 @@ constexpr Duration kMaxUnwatchedSilence = 500ms;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
+  if (response.header.error == ErrorCode::kNotLeader) return MakeRedirectError(std::string(response.body.view()));
   return Status{response.header.error, std::string(response.body.view())};
 }
 

@@ -64,8 +64,8 @@ void GroupClient::HandleFailure(const Address& failed_address, const Status& err
     return address == silent_address_ && now - silent_since_ < kSilentMemberPenalty &&
            rpc_client_.GetLastReceiveTime(address) < silent_since_;
   };
-  if (error.code == ErrorCode::kNotLeader && !error.message.empty() && !is_silent(error.message)) {
-    leader_ = error.message;
+  if (error.leader_address && !is_silent(*error.leader_address)) {
+    leader_ = *error.leader_address;
     return;
   }
   for (size_t count = 0; count < members_.size(); ++count) {

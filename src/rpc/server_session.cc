@@ -7,6 +7,11 @@ namespace {
 
 constexpr int kChecksPerTimeout = 4;
 
+Buffer EncodeErrorBody(const Status& error) {
+  if (error.code != ErrorCode::kNotLeader) return Buffer::Copy(error.message);
+  return error.leader_address ? Buffer::Copy(*error.leader_address) : Buffer();
+}
+
 }  // namespace
 
 RpcReply::~RpcReply() {
@@ -164,7 +169,7 @@ void ServerSession::QueueResponse(const FrameHeader& request, const Result<Buffe
   if (!stream_ || request.type == FrameType::kMessage) return;
   const FrameHeader header{.type = FrameType::kResponse, .error = result.code(), .call_id = request.call_id};
   if (!result.ok()) {
-    stream_->QueueFrame(header, Buffer::Copy(result.status().message));
+    stream_->QueueFrame(header, EncodeErrorBody(result.status()));
   } else if (result->size() > kMaxMessageBytes) {
     return QueueResponse(request, CheckMessageSize(result->size()));
   } else if (stream_->GetQueuedBytes() > context_.options.max_response_backlog_bytes) {

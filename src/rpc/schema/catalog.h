@@ -23,6 +23,9 @@ struct TopologyChange {
   std::vector<VolumeId> added_deleted_volumes;
   std::vector<VolumeId> removed_deleted_volumes;
   std::vector<VolumeId> moved_volumes;
+
+  static constexpr size_t kBaseFieldCount = 9;
+  FeatureVersion feature_version;  // Zero if it does not change.
 };
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.

@@ -4,15 +4,12 @@
 
 #include <vector>
 
-#include "base/checksum.h"
-#include "base/codec.h"
 #include "rpc/schema/object.h"
 
 namespace rowan {
 
-// `extents` are those of ExtentMap, for exactly the range of the write.
-inline uint64_t ComputeExtentsChecksum(const std::vector<Extent>& extents) {
-  return ComputeChecksum(EncodeToString(extents));
-}
+// `extents` are those of ExtentMap, for exactly the range of the write. The result is compared when a log entry is
+// applied, so it must be the same in every version, whatever fields Extent gains and however messages are encoded.
+uint64_t ComputeExtentsChecksum(const std::vector<Extent>& extents);
 
 }  // namespace rowan

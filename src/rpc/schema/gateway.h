@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_version.h"
 #include "rpc/method.h"
 #include "rpc/schema/mutation.h"
 #include "rpc/schema/query.h"
@@ -19,6 +20,9 @@ struct Endpoint {
 struct ServerList {
   std::vector<Endpoint> gateways;
   std::vector<Endpoint> sites;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  FeatureVersion feature_version = kFeatureVersion1;
 };
 
 // Answered by gateways and sites, so that a client needs only one of them in its configuration.

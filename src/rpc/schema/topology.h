@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/feature_version.h"
 #include "rpc/schema/group_status.h"
 
 namespace rowan {
@@ -66,6 +67,12 @@ struct Topology {
   std::vector<Grant> grants;
   std::vector<std::string> revoked_certificate_serials;
   std::set<VolumeId> deleted_volumes;  // Inaccessible, but still on their shards.
+
+  static constexpr size_t kBaseFieldCount = 7;
+  FeatureVersion feature_version = kFeatureVersion1;
+
+  // True once the log entries and stored forms of `required` may be written.
+  bool HasFeatureVersion(FeatureVersion required) const { return feature_version >= required; }
 };
 
 struct VolumeInfo {

@@ -214,7 +214,7 @@ TEST_P(GroupScenarioTest, TransfersLeadershipOnRequest) {
   EXPECT_TRUE(group_.simulator().Run(group_.GetGroup(0)->TransferLeadership(NodeId(3))).ok());
   EXPECT_TRUE(group_.WaitUntil([&] { return group_.FindLeader() == 2; }, 200ms));
   RunFor(200ms);
-  EXPECT_EQ(group_.GetGroup(1)->MakeNotLeaderError(), (Status{ErrorCode::kNotLeader, "meta-2:1"}));
+  EXPECT_EQ(group_.GetGroup(1)->MakeNotLeaderError(), MakeRedirectError("meta-2:1"));
   group_.GetHost(1).Kill();
   EXPECT_EQ(group_.simulator().Run(group_.GetGroup(2)->TransferLeadership(NodeId(2))).code, ErrorCode::kUnavailable);
   EXPECT_TRUE(group_.WaitForProgress(1s));

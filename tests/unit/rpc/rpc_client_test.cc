@@ -9,7 +9,7 @@ using testing::HasSubstr;
 TEST_F(RpcTest, CarriesResponsesAndErrors) {
   StartServer();
   EXPECT_EQ(Call({Buffer::Copy("hello")})->view(), "hello");
-  const Status error = MakeError(ErrorCode::kNotLeader, "other:1");
+  const Status error = MakeRedirectError("other:1");
   EXPECT_EQ(Call({.error = error}).status(), error);
   EXPECT_EQ(Call({Buffer::AllocateZeroed(kMaxMessageBytes - 100)})->size(), kMaxMessageBytes - 100);
   EXPECT_EQ(Call({Buffer::AllocateZeroed(kMaxMessageBytes)}).code(), ErrorCode::kTooLarge);
