@@ -1,16 +1,10 @@
 #include "fuse/fuse_session.h"
 
-#include <absl/strings/str_replace.h>
-#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
-#include <sys/mount.h>
 #include <sys/sysmacros.h>
-#include <sys/wait.h>
 
-#include <array>
 #include <cerrno>
 #include <fstream>
 #include <thread>
@@ -36,48 +30,9 @@ constexpr size_t kMinRequestCostBytes = 16 * kKiB;
 constexpr Duration kSignalPollInterval = 100ms;
 constexpr Duration kShutdownTimeout = 3s;
 
-void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arguments) {
-  std::array<char, 512> message{};
-  vsnprintf(message.data(), message.size(), format, arguments);
-  LogWarning("{}", std::string(absl::StripSuffix(message.data(), "\n")));
-}
-
-// A user other than root needs the setuid helper.
-bool DetachMount(const std::string& path) {
-  if (umount2(path.c_str(), MNT_DETACH) == 0) return true;
-  const std::array<const char*, 5> arguments{"fusermount3", "-uzq", "--", path.c_str(), nullptr};
-  pid_t child = 0;
-  int status = 0;
-  return posix_spawnp(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) == 0 &&
-         waitpid(child, &status, 0) == child && status == 0;
-}
-
-Status CheckMountPoint(const std::string& path) {
-  struct statx status{};
-  const auto read_status = [&] { return statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_TYPE, &status) == 0; };
-  // ENOTCONN is the mount of a process that was killed.
-  if (!read_status() && (errno != ENOTCONN || !DetachMount(path) || !read_status())) {
-    return MakeSystemError(errno, fmt::format("cannot use mount point {:?}", path));
-  }
-  if (!S_ISDIR(status.stx_mode)) {
-    return MakeError(ErrorCode::kNotDirectory, "mount point {:?} is not a directory", path);
-  }
-  if (access("/dev/fuse", R_OK | W_OK) != 0) return MakeSystemError(errno, "cannot open /dev/fuse");
-  return {};
-}
-
-std::string FormatMountOptions(const FuseOptions& options) {
-  return fmt::format("-osubtype=rowan,default_permissions,noatime,fsname={}{}{}",
-                     absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}),
-                     options.is_read_only ? ",ro" : "",
-                     options.allows_other_users || geteuid() == 0 ? ",allow_other" : "");
-}
-
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
-void RaiseReadAhead(const std::string& mount_point) {
-  struct statx status{};
-  if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
-  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", status.stx_dev_major, status.stx_dev_minor))
+void RaiseReadAhead(dev_t device_number) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number)))
       << kReadAheadBytes / kKiB;
 }
 
@@ -137,8 +92,8 @@ Task<Result<FuseSession::EndCause>> FuseSession::Serve(FileSystem& file_system, 
 }
 
 Status FuseSession::Mount() {
-  ROWAN_RETURN_IF_ERROR(CheckMountPoint(options_.mount_point));
-  fuse_set_log_func(LogLibraryMessage);
+  ROWAN_ASSIGN_OR_RETURN(mount_, AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
+                                              options_.is_read_only}));
   fuse_lowlevel_ops operations = file_system_->GetOperations();
   operations.init = [](void* self, fuse_conn_info* connection) {
     static_cast<FuseSession*>(self)->Negotiate(*connection);
@@ -150,18 +105,15 @@ Status FuseSession::Mount() {
   };
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "rowan");
-  fuse_opt_add_arg(&arguments, FormatMountOptions(options_).c_str());
   fuse_session* session = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
-  if (session != nullptr) session_.reset(session, fuse_session_destroy);
-  if (session == nullptr || fuse_session_mount(session, options_.mount_point.c_str()) != 0) {
-    return MakeError(ErrorCode::kIoError, "cannot mount on {:?}", options_.mount_point);
-  }
-  const int descriptor = fuse_session_fd(session);
+  if (session == nullptr) return MakeError(ErrorCode::kIoError, "cannot create a FUSE session");
+  session_.reset(session, fuse_session_destroy);
+  const int descriptor = fcntl(mount_.device.get(), F_DUPFD_CLOEXEC, 0);
   const fuse_custom_io io{.writev = WriteReply, .read = [](int source, void* buffer, size_t size, void*) {
                             return read(source, buffer, size);
                           }};
-  if (fuse_session_custom_io(session, &io, descriptor) != 0 || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+  if (fuse_session_custom_io(session, &io, descriptor) != 0) {
     return MakeSystemError(errno, "cannot configure /dev/fuse");
   }
   reply_writer_.emplace(descriptor);
@@ -171,7 +123,11 @@ Status FuseSession::Mount() {
 void FuseSession::Unmount() {
   handlers_.Cancel();
   reply_writer_.reset();
-  if (session_) fuse_session_unmount(session_.get());
+  if (!mount_.device.is_valid()) return;
+  DetachMount(std::exchange(mount_, {}), options_.mount_point);
+  // A blocked notification keeps `session_` alive, and ends only when the device is closed.
+  if (session_)
+    dup3(FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), fuse_session_fd(session_.get()), O_CLOEXEC);
 }
 
 void FuseSession::Negotiate(fuse_conn_info& connection) {
@@ -244,7 +200,7 @@ Task<Result<FuseSession::EndCause>> FuseSession::ReceiveRequests(std::function<v
       fuse_session_process_buf(session_.get(), &message);
       ++request_count;
       if (on_ready) {  // The first request is INIT.
-        RaiseReadAhead(options_.mount_point);
+        RaiseReadAhead(mount_.device_number);
         std::exchange(on_ready, nullptr)();
       }
       batch_bytes += std::max(message.size, kMinRequestCostBytes);

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "fuse/interrupt_policy.h"
+#include "fuse/mount_point.h"
 #include "fuse/reply_deadline.h"
 #include "fuse/reply_writer.h"
 #include "rpc/schema/file_types.h"
@@ -86,6 +87,7 @@ class FuseSession {
   PosixRuntime& runtime_;
   FuseOptions options_;
   FileSystem* file_system_ = nullptr;
+  KernelMount mount_;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
   std::optional<ReplyWriter> reply_writer_;  // Set while mounted.

@@ -1,0 +1,40 @@
+// Attaching a FUSE connection to a directory, and detaching it again. Nothing here waits for the connection's server.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/status.h"
+#include "runtime/file_descriptor.h"
+
+namespace rowan {
+
+// What the kernel fixes for the lifetime of a mount.
+struct MountOptions {
+  // An absolute path.
+  std::string mount_point;
+  // Shown in /proc/mounts, such as "shots" or "shots@monday".
+  std::string source_name;
+  // Lets other users access the mount. A mount made by root always does.
+  bool allows_other_users = false;
+  bool is_read_only = false;
+};
+
+struct KernelMount {
+  // The non-blocking /dev/fuse. The connection is aborted when its last copy is closed.
+  FileDescriptor device;
+  // The st_dev of the mount's files.
+  dev_t device_number = 0;
+};
+
+// Replaces a mount whose process was killed.
+Result<KernelMount> AttachMount(const MountOptions& options);
+// False after the last unmount and after `umount -f`.
+bool IsConnected(const KernelMount& mount);
+// False also if `mount` was lazily unmounted, or if another mount covers it.
+bool IsMountedAt(const KernelMount& mount, const std::string& mount_point);
+// Unmounts lazily. It does nothing unless IsMountedAt, because the path may lead to a successor.
+void DetachMount(const KernelMount& mount, const std::string& mount_point);
+
+}  // namespace rowan
