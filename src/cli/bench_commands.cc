@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/admin_session.h"
 #include "bench/asset_tree.h"
 #include "bench/history_checker.h"
 #include "bench/reports.h"
-#include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "rpc/schema/catalog_admin.h"

@@ -4,7 +4,8 @@
 #include <functional>
 #include <string>
 
-#include "cli/connection.h"
+#include "admin/connection.h"
+#include "cli/command.h"
 
 namespace rowan {
 

@@ -13,13 +13,13 @@
 #include <string>
 #include <vector>
 
+#include "admin/connection_options.h"
 #include "base/quantities.h"
 
 namespace rowan {
 
 // The options that every command takes, before or after its name.
-struct GlobalOptions {
-  std::string config_path;  // From --config or ROWAN_CONFIG; may be empty.
+struct GlobalOptions : ConnectionOptions {
   bool is_json = false;
 };
 

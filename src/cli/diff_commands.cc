@@ -1,9 +1,9 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
+#include "admin/tree_difference.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/tree_difference.h"
 #include "client/volume_client.h"
 #include "rpc/schema/release_admin.h"
 

@@ -1,17 +1,14 @@
-#include <sys/stat.h>
-
 #include <nlohmann/json.hpp>
 
+#include "admin/affected_files.h"
+#include "admin/object_checker.h"
 #include "cli/commands.h"
-#include "cli/object_checker.h"
 #include "cli/output.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
 namespace {
-
-constexpr size_t kMaxListedFiles = 1000;
 
 struct FsckArguments {
   std::vector<std::string> volume_names;
@@ -22,62 +19,6 @@ struct FsckArguments {
     command.AddFlag("--quick", is_quick, "Check that the copies exist, without verifying their checksums");
   }
 };
-
-Task<Result<bool>> UsesAnyObject(ViewReader& reader, InodeId inode, const std::set<ObjectId>& objects) {
-  for (uint64_t offset = 0;;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
-                              co_await reader.Ask(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
-    for (const ByteRange& range : data.ranges) {
-      for (uint64_t start = range.offset; start < range.offset + range.length; start += 2 * kMaxIoBytes) {
-        ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
-                                  co_await reader.Ask(GetExtentsQuery{inode, {start, 2 * kMaxIoBytes}}));
-        if (std::ranges::any_of(map.extents,
-                                [&](const Extent& item) { return objects.contains(item.source.object); })) {
-          co_return true;
-        }
-      }
-    }
-    if (data.end_offset >= data.file_size) co_return false;
-    offset = data.end_offset;
-  }
-}
-
-// Appends the paths of the files at or below `path` that use one of `objects`.
-Task<Status> FindAffectedFiles(ViewReader& reader, std::string path, Attributes attributes,
-                               const std::set<ObjectId>& objects, std::vector<std::string>& paths) {
-  if (S_ISREG(attributes.mode)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_affected, co_await UsesAnyObject(reader, attributes.inode, objects));
-    if (is_affected && paths.size() < kMaxListedFiles) paths.push_back(std::move(path));
-    co_return Status();
-  }
-  for (uint64_t cookie = 0; S_ISDIR(attributes.mode) && paths.size() < kMaxListedFiles;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
-                              co_await reader.Ask(ReadDirectoryQuery{attributes.inode, cookie}));
-    std::vector<Task<Status>> file_searches;
-    std::vector<Status> results;
-    for (const DirectoryEntry& entry : page.entries) {
-      cookie = entry.cookie;
-      Task<Status> search = FindAffectedFiles(reader, path + "/" + entry.name, entry.attributes, objects, paths);
-      // One directory at a time bounds the requests in flight.
-      S_ISDIR(entry.attributes.mode) ? results.push_back(co_await search) : file_searches.push_back(std::move(search));
-    }
-    std::ranges::move(co_await RunAll(std::move(file_searches)), std::back_inserter(results));
-    for (const Status& status : results) {
-      if (!status.ok() && status.code != ErrorCode::kStale) co_return status;
-    }
-    if (page.is_last) break;
-  }
-  co_return Status();
-}
-
-Status ListAffectedFiles(AdminSession& session, const VolumeInfo& volume, const std::set<ObjectId>& objects,
-                         std::vector<std::string>& paths) {
-  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session.GetGatewayPool());
-  ViewReader reader(*pool, {volume.id});
-  ROWAN_ASSIGN_OR_RETURN(const Attributes root, session.runtime().Run(reader.Ask(GetAttributesQuery{kRootInode})));
-  return session.runtime().Run(
-      FindAffectedFiles(reader, volume.name + (volume.is_block ? "" : ":"), root, objects, paths));
-}
 
 Result<std::vector<VolumeInfo>> SelectVolumes(AdminSession& session, const std::vector<std::string>& names) {
   std::vector<VolumeInfo> volumes;

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "node/config_fields.h"

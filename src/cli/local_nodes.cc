@@ -15,7 +15,7 @@
 #include <fstream>
 #include <random>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 #include "cli/output.h"
 #include "cli/pid_file.h"
 #include "rpc/schema/catalog_admin.h"

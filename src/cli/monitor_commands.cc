@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "monitor/dashboard.h"

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_session.h"
 #include "catalog/names.h"
-#include "cli/admin_session.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/local_nodes.h"

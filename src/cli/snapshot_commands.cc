@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_session.h"
 #include "catalog/names.h"
-#include "cli/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"

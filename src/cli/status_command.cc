@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/output.h"

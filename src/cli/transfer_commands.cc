@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/connection.h"
 #include "cli/commands.h"
-#include "cli/connection.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
 #include "transfer/transfer.h"

@@ -3,14 +3,14 @@
 
 #include <memory>
 
-#include "cli/command.h"
+#include "admin/connection_options.h"
 #include "client/server_pool.h"
 #include "node/client_config.h"
 
 namespace rowan {
 
 // Fails with the remedy if neither --config nor ROWAN_CONFIG is set.
-Result<ClientConfig> LoadClientConfig(const GlobalOptions& options);
+Result<ClientConfig> LoadClientConfig(const ConnectionOptions& options);
 
 struct ClusterConnection {
   // Sends nothing yet. `state_directory`, if not empty, becomes the runtime's disk.

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 
 namespace rowan {
 

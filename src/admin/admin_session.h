@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "admin/connection.h"
 #include "catalog/names.h"
-#include "cli/connection.h"
 #include "client/view_reader.h"
 #include "rpc/group_client.h"
 #include "rpc/schema/request_id.h"
@@ -15,7 +15,7 @@
 namespace rowan {
 
 // Refuses a configuration that does not name the catalog.
-Result<ClientConfig> LoadAdminConfig(const GlobalOptions& options);
+Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options);
 
 class AdminSession {
  public:
@@ -23,7 +23,7 @@ class AdminSession {
   static constexpr Duration kCallTimeout = 15s;
 
   // Fetches the topology, so it fails within a few seconds if the cluster is down.
-  static Result<std::unique_ptr<AdminSession>> Open(const GlobalOptions& options);
+  static Result<std::unique_ptr<AdminSession>> Open(const ConnectionOptions& options);
   // Sends nothing yet; topology() is empty until RefreshTopology.
   static Result<std::unique_ptr<AdminSession>> Create(ClientConfig config);
   explicit AdminSession(std::unique_ptr<ClusterConnection> connection);

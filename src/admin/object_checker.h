@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {

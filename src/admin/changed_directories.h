@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 
 namespace rowan {
 

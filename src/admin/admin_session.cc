@@ -1,4 +1,4 @@
-#include "cli/admin_session.h"
+#include "admin/admin_session.h"
 
 #include "rpc/schema/catalog.h"
 
@@ -10,7 +10,7 @@ constexpr Duration kOpenTimeout = 4s;
 
 }  // namespace
 
-Result<ClientConfig> LoadAdminConfig(const GlobalOptions& options) {
+Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   if (config.catalog.empty()) {
     return MakeError(ErrorCode::kPermissionDenied,
@@ -20,7 +20,7 @@ Result<ClientConfig> LoadAdminConfig(const GlobalOptions& options) {
   return config;
 }
 
-Result<std::unique_ptr<AdminSession>> AdminSession::Open(const GlobalOptions& options) {
+Result<std::unique_ptr<AdminSession>> AdminSession::Open(const ConnectionOptions& options) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
   ROWAN_ASSIGN_OR_RETURN(auto session, Create(std::move(config)));
   ROWAN_RETURN_IF_ERROR(session->RefreshTopology());

@@ -1,4 +1,4 @@
-#include "cli/changed_directories.h"
+#include "admin/changed_directories.h"
 
 #include "rpc/schema/catalog.h"
 #include "volume/replica_volume.h"

@@ -1,10 +1,10 @@
-#include "cli/connection.h"
+#include "admin/connection.h"
 
 #include <sys/utsname.h>
 
 namespace rowan {
 
-Result<ClientConfig> LoadClientConfig(const GlobalOptions& options) {
+Result<ClientConfig> LoadClientConfig(const ConnectionOptions& options) {
   if (options.config_path.empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "no cluster configuration: pass --config FILE or set ROWAN_CONFIG, for example to the admin.toml "

@@ -1,4 +1,4 @@
-#include "cli/object_checker.h"
+#include "admin/object_checker.h"
 
 #include "payload/placement.h"
 #include "rpc/schema/store.h"

@@ -1,11 +1,11 @@
-#include "cli/tree_difference.h"
+#include "admin/tree_difference.h"
 
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
 
-#include "cli/changed_directories.h"
+#include "admin/changed_directories.h"
 
 namespace rowan {
 namespace {
