@@ -7,12 +7,20 @@ namespace {
 
 constexpr uint32_t kMaxDirectoryPageEntries = 4096;
 constexpr size_t kMaxFindDataChunks = 256;
-constexpr size_t kMaxFindDataRanges = 16384;  // The chunk that reaches it is the last.
+constexpr size_t kMaxFindDataExtents = 16384;  // The chunk that reaches it is the last.
 
 // The part of `range` that lies within the file.
 ByteRange ClipToFile(const ByteRange& range, const Inode& file) {
   const uint64_t size = file.attributes.size;
   return {range.offset, range.offset < size ? std::min(range.length, size - range.offset) : 0};
+}
+
+// The smallest range of whole blocks of kHoleBlockBytes that contains `range`. It overlaps no further chunk.
+ByteRange ExpandToHoleBlocks(const ByteRange& range) {
+  static_assert(kChunkBytes % kHoleBlockBytes == 0);
+  const uint64_t begin = range.offset / kHoleBlockBytes * kHoleBlockBytes;
+  const uint64_t end = (range.offset + range.length + kHoleBlockBytes - 1) / kHoleBlockBytes * kHoleBlockBytes;
+  return {begin, end - begin};
 }
 
 void AppendExtent(std::vector<Extent>& extents, const Extent& extent) {
@@ -203,18 +211,25 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
       {RecordKind::kChunk, query.inode, range.offset / kChunkBytes},
       {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1}, snapshot_, kMaxFindDataChunks);
   if (page.next_key) answer.end_offset = page.next_key->index * kChunkBytes;
+  // A byte outside `range` can make the block at either end of it a data block.
+  const ByteRange searched_range = ClipToFile(ExpandToHoleBlocks(range), *file);
+  size_t extent_count = 0;
   for (const Record& record : page.records) {
-    if (answer.ranges.size() >= kMaxFindDataRanges) {
+    if (extent_count >= kMaxFindDataExtents) {
       answer.end_offset = record.key.index * kChunkBytes;
       break;
     }
     const Chunk* chunk = FindChunk(*file, record.key.index);
     if (chunk == nullptr) continue;
-    VisitExtents(map_.volume(), *chunk, record.key.index, range, [&](const Extent& extent) {
-      if (answer.ranges.empty() || answer.ranges.back().offset + answer.ranges.back().length != extent.file_offset) {
-        answer.ranges.push_back({extent.file_offset, 0});
+    VisitExtents(map_.volume(), *chunk, record.key.index, searched_range, [&](const Extent& extent) {
+      ++extent_count;
+      const ByteRange blocks = ExpandToHoleBlocks({extent.file_offset, extent.source.length});
+      const uint64_t begin = std::max(blocks.offset, range.offset);
+      const uint64_t end = std::min(blocks.offset + blocks.length, range.offset + range.length);
+      if (answer.ranges.empty() || answer.ranges.back().offset + answer.ranges.back().length < begin) {
+        answer.ranges.push_back({begin, 0});
       }
-      answer.ranges.back().length += extent.source.length;
+      answer.ranges.back().length = end - answer.ranges.back().offset;
     });
   }
   return Answer(std::move(answer));

@@ -79,9 +79,13 @@ struct GetExtentsQuery {
   Version cached_version;
 };
 
+// Holes are reported in aligned blocks of this size, as on a local file system: a block with one written byte is data.
+// Programs rely on that. For example, qemu-img takes the state of a sector's first byte for that of the whole sector.
+inline constexpr uint64_t kHoleBlockBytes = 4 * kKiB;
+
 struct DataRanges {
   uint64_t file_size = 0;
-  std::vector<ByteRange> ranges;  // Sorted, merged, and clipped to the queried range.
+  std::vector<ByteRange> ranges;  // The data blocks: sorted, merged, and clipped to the queried range and the file.
   // The ranges describe the file up to here. It is past the queried offset, unless that is at or past `file_size`.
   uint64_t end_offset = 0;
 };

@@ -55,14 +55,33 @@ class ExtentMapChecker {
     RC_ASSERT(FileModel::FromExtents(model_.unit_bytes, shard_.GetAttributes(file_).size, extents).units ==
               model_.units);
     RC_ASSERT(SumLengths(extents) == model_.CountMappedBytes());
-    uint64_t data_bytes = 0;
-    for (uint64_t offset = 0; offset < model_.units.size() * model_.unit_bytes;) {
+    CheckDataRanges(0);
+    CheckDataRanges(DrawBelow(model_.units.size() * model_.unit_bytes + 1));
+  }
+
+  void CheckDataRanges(uint64_t start_offset) {
+    const uint64_t size = model_.units.size() * model_.unit_bytes;
+    const auto append_range = [](std::vector<ByteRange>& ranges, uint64_t begin, uint64_t end) {
+      if (begin >= end) return;
+      if (ranges.empty() || ranges.back().offset + ranges.back().length < begin) ranges.push_back({begin, 0});
+      ranges.back().length = end - ranges.back().offset;
+    };
+    std::vector<ByteRange> expected;
+    for (uint64_t index = 0; index < model_.units.size(); ++index) {
+      if (model_.units[index] == UnitSource()) continue;
+      const uint64_t first_block = index * model_.unit_bytes / kHoleBlockBytes;
+      const uint64_t last_block = ((index + 1) * model_.unit_bytes - 1) / kHoleBlockBytes;
+      append_range(expected, std::max(start_offset, first_block * kHoleBlockBytes),
+                   std::min(size, (last_block + 1) * kHoleBlockBytes));
+    }
+    std::vector<ByteRange> actual;
+    for (uint64_t offset = start_offset; offset < size;) {
       const DataRanges data = *shard_.Ask(FindDataQuery{file_, {offset, UINT64_MAX}});
-      for (const ByteRange& range : data.ranges) data_bytes += range.length;
+      for (const ByteRange& range : data.ranges) append_range(actual, range.offset, range.offset + range.length);
       RC_ASSERT(data.end_offset > offset);
       offset = data.end_offset;
     }
-    RC_ASSERT(data_bytes == model_.CountMappedBytes());
+    RC_ASSERT(actual == expected);
   }
 
   // As a gateway does: whatever is reported unchanged must equal what was cached.
@@ -143,8 +162,9 @@ TEST(ExtentMapTest, OffsetsAtTheFileSizeLimitDoNotOverflow) {
   EXPECT_EQ(shard.Mutate(AllocateRange{file, {2, UINT64_MAX}, true}).code(), ErrorCode::kTooLarge);
   EXPECT_EQ(shard.Ask(GetExtentsQuery{file, {kMaxFileBytes - 5, 100}})->extents.at(0).source.length, 5u);
   EXPECT_TRUE(shard.Ask(GetExtentsQuery{file, {UINT64_MAX - 5, 100}, Version(1)})->extents.empty());
+  const uint64_t last_block_offset = (kMaxFileBytes - 10) / kHoleBlockBytes * kHoleBlockBytes;
   EXPECT_EQ(shard.Ask(FindDataQuery{file, {0, UINT64_MAX}})->ranges,
-            (std::vector<ByteRange>{{kMaxFileBytes - 10, 10}}));
+            (std::vector<ByteRange>{{last_block_offset, kMaxFileBytes - last_block_offset}}));
   ASSERT_TRUE(shard.Mutate(SetAttributes{.inode = file, .size = 1}).ok());
   EXPECT_TRUE(shard.ListObjects().empty());
 }

@@ -6,7 +6,7 @@ namespace {
 
 TEST(FragmentedMapTest, FindDataStopsEarlyAmongManyRanges) {
   constexpr uint64_t kRangeCount = 40'000;
-  constexpr uint64_t kStride = 64;
+  constexpr uint64_t kStride = 2 * kHoleBlockBytes;
   TestShard shard;
   const InodeId file = shard.Create("sparse");
   for (uint64_t index = 0; index < kRangeCount; ++index) shard.Write(file, index * kStride, 1);
@@ -18,6 +18,17 @@ TEST(FragmentedMapTest, FindDataStopsEarlyAmongManyRanges) {
     offset = page.end_offset;
   }
   EXPECT_EQ(range_count, kRangeCount);
+}
+
+TEST(FragmentedMapTest, FindDataStopsEarlyAmongManyExtentsOfOneRange) {
+  constexpr uint64_t kExtentCount = 40'000;
+  constexpr uint64_t kStride = 64;
+  TestShard shard;
+  const InodeId file = shard.Create("fragmented");
+  for (uint64_t index = 0; index < kExtentCount; ++index) shard.Write(file, index * kStride, 1);
+  const DataRanges page = *shard.Ask(FindDataQuery{file, {0, kGiB}});
+  EXPECT_LT(page.end_offset, page.file_size);
+  EXPECT_EQ(page.ranges, (std::vector<ByteRange>{{0, page.end_offset}}));
 }
 
 }  // namespace
