@@ -8,7 +8,8 @@ namespace {
 
 // Each election without a winner extends the next one's timeout, so that voters with slow disks can finish.
 constexpr unsigned kMaxElectionTimeoutFactor = 8;
-constexpr unsigned kTimeoutFactorWithoutStore = 3;
+// A member that would hand over at once leaves the first attempts to the others.
+constexpr unsigned kUnfitTimeoutFactor = 3;
 
 }  // namespace
 
@@ -34,7 +35,8 @@ void RaftCore::TickElection() {
 void RaftCore::CampaignIfDue() {
   if (silence_ < election_deadline_) return;
   leader_ = {};
-  if (needs_snapshot_ && silence_ < kTimeoutFactorWithoutStore * config_.options.election_timeout) return;
+  const bool is_unfit = needs_snapshot_ || fitness_.fitness() == Fitness::kUnfit;
+  if (is_unfit && silence_ < kUnfitTimeoutFactor * config_.options.election_timeout) return;
   StartPreVote(/*is_transfer=*/false);
 }
 

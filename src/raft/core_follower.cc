@@ -85,7 +85,9 @@ AppendResponse RaftCore::MakeAppendResponse() const {
           .durable_index = std::min(follower_.matched_index, log_.durable_index()),
           .is_counted = !recovery_ || recovery_->floor().has_value(),
           .is_log_full = IsLogFull() && commit_index_ > checkpoint_index_,
-          .needs_snapshot = needs_snapshot_};
+          .needs_snapshot = needs_snapshot_,
+          .is_space_low = host_condition_.is_space_low,
+          .fitness = fitness_.fitness()};
 }
 
 }  // namespace rowan

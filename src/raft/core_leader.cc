@@ -84,12 +84,16 @@ void RaftCore::TransferLeadershipIfNeeded() {
   const RaftOptions& options = config_.options;
   // A transfer refuses proposals while it lasts, so a failed one is not repeated at once.
   if (time_since_transfer_ < options.leadership_return_delay) return;
-  const bool is_disk_stalled = write_duration_ >= 2 * options.election_timeout && commit_index_ > log_.durable_index();
   const NodeId successor = ChooseSuccessor();
   const bool is_being_removed = !IsDesired(desired_members_, config_.self.node);
-  if (needs_snapshot_ || is_disk_stalled || (is_being_removed && IsDesired(desired_members_, successor))) {
+  if (needs_snapshot_ || (is_being_removed && IsDesired(desired_members_, successor))) {
     (void)BeginTransfer(successor);
-  } else if (preferred_leader_ != config_.self.node &&
+  } else if (fitness_.fitness() == Fitness::kUnfit && replicator_->GetFitness(successor) != Fitness::kUnfit &&
+             IsDesired(desired_members_, successor)) {
+    LogWarning("group {}: this node hands over to node {}, because {}", config_.group, successor, GetUnfitReason());
+    CountEvent("raft_unfit_handovers_total");
+    (void)BeginTransfer(successor);
+  } else if (preferred_leader_ != config_.self.node && replicator_->GetFitness(preferred_leader_) == Fitness::kFit &&
              replicator_->GetCaughtUpDuration(preferred_leader_) >= options.leadership_return_delay) {
     (void)BeginTransfer(preferred_leader_);
   }
@@ -97,7 +101,8 @@ void RaftCore::TransferLeadershipIfNeeded() {
 
 NodeId RaftCore::ChooseSuccessor() const {
   const auto get_rank = [&](NodeId node) {
-    return std::pair(IsDesired(desired_members_, node), replicator_->GetDurableIndex(node));
+    return std::tuple(IsDesired(desired_members_, node), -static_cast<int>(replicator_->GetFitness(node)),
+                      replicator_->GetDurableIndex(node));
   };
   NodeId best;
   for (const Replica& replica : log_.membership()) {

@@ -37,9 +37,9 @@ Task<Status> GroupRunner::Start() {
   co_return Status();
 }
 
-void GroupRunner::Tick() {
+void GroupRunner::Tick(HostCondition host_condition) {
   if (!is_running()) return;
-  core_->Tick();
+  core_->Tick(host_condition);
   RunStep();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
 }
@@ -118,6 +118,10 @@ void GroupRunner::PublishLeadership() {
   }
   read_progressed_.NotifyAll();
   leadership_changed_.NotifyAll();
+}
+
+bool GroupRunner::IsSpaceLow() const {
+  return core_->is_leader() && core_->replicator().IsQuorumSpaceLow(host_.reserve.is_space_low());
 }
 
 Term GroupRunner::GetLeaderTerm() const {

@@ -35,18 +35,19 @@ class GroupRunner : public RaftGroup {
 
   // Nothing else may be called until it has succeeded.
   Task<Status> Start();
-  void Tick();
+  void Tick(HostCondition host_condition);
   void Receive(RaftMessage message);
   Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);
 
   GroupId id() const override { return config_.id; }
   StateMachine& state_machine() override { return *state_->machine; }
   Status GetStorageStatus() const override;
-  bool IsSpaceLow() const override { return host_.reserve.is_space_low(); }
+  bool IsSpaceLow() const override;
   Term GetLeaderTerm() const override;
   Duration GetPredecessorSilence() const override { return core_->predecessor_silence(); }
   WaitQueue& leadership_changed() override { return leadership_changed_; }
   Status MakeNotLeaderError() const override;
+  GroupMember GetRecentLeader() const override { return core_->HasRecentLeader() ? core_->leader() : GroupMember(); }
   Task<Result<std::any>> Propose(Buffer command) override;
   Task<Status> ConfirmLeadership() override;
   void SetDesiredMembers(std::vector<GroupMember> members) override;

@@ -49,9 +49,11 @@ RaftCore::RaftCore(CoreConfig config, LogBatch recovered, Metrics& metrics)
   SendRecoveryRequests();
 }
 
-void RaftCore::Tick() {
+void RaftCore::Tick(HostCondition host_condition) {
   const Duration elapsed = GetTickInterval(config_.options);
   if (is_writing_) write_duration_ += elapsed;
+  host_condition_ = host_condition;
+  fitness_.Tick(elapsed, /*is_unfit=*/!GetUnfitReason().empty());
   if (recovery_) recovery_->Tick(elapsed);
   UpdateRecovery();
   SendRecoveryRequests();
@@ -170,6 +172,16 @@ void RaftCore::CompactLog() {
 void RaftCore::SetDesiredMembers(std::vector<GroupMember> members) {
   desired_members_ = std::move(members);
   if (!desired_members_.empty()) preferred_leader_ = desired_members_.front().node;
+}
+
+std::string_view RaftCore::GetUnfitReason() const {
+  if (host_condition_.is_space_low) return "its disk is nearly full";
+  // A quorum has written what this member has not, so the stall is its own.
+  if (write_duration_ >= 2 * config_.options.election_timeout && commit_index_ > log_.durable_index()) {
+    return "its disk is stalled";
+  }
+  if (host_condition_.is_slow) return "it gets too little CPU time";
+  return host_condition_.is_unreachable ? "most gateways or sites cannot reach it" : "";
 }
 
 std::string RaftCore::GetBlockedReason() const {

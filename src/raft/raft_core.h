@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "raft/fitness.h"
 #include "raft/log_batch.h"
 #include "raft/memory_log.h"
 #include "raft/replicator.h"
@@ -47,7 +48,7 @@ class RaftCore {
   RaftCore& operator=(const RaftCore&) = delete;
 
   // Call it every GetTickInterval.
-  void Tick();
+  void Tick(HostCondition host_condition = {});
   void Receive(RaftMessage message);
   std::vector<OutgoingMessage> TakeMessages();
 
@@ -82,6 +83,10 @@ class RaftCore {
   Term term() const { return state_.term; }
   // Empty if unknown.
   const GroupMember& leader() const { return leader_; }
+  // True on a follower that has missed at most one heartbeat of its leader.
+  bool HasRecentLeader() const {
+    return !is_leader() && leader_.node && silence_ <= 2 * config_.options.heartbeat_interval;
+  }
   LogIndex commit_index() const { return commit_index_; }
   const MemoryLog& log() const { return log_; }
   // Why this member does not vote; empty if it does.
@@ -102,6 +107,8 @@ class RaftCore {
   void SendAfterWrite(const GroupMember& receiver, RaftMessage::Body body);
   void AdoptTerm(Term term);
   void CompactLog();
+  // Why this member should not lead; empty if it may.
+  std::string_view GetUnfitReason() const;
   bool IsOwnVoteCounted() const { return IsVoter(log_.membership(), config_.self.node, state_.disk); }
   void CountEvent(const char* metric_name) { ++metrics_.GetValue(metric_name); }
 
@@ -149,6 +156,8 @@ class RaftCore {
   LogIndex commit_index_;
   LogIndex checkpoint_index_;
   bool needs_snapshot_ = false;
+  HostCondition host_condition_;
+  FitnessTracker fitness_{config_.options.leadership_return_delay};
 
   // The last state that was given to a write.
   HardState written_state_;

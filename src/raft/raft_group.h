@@ -24,7 +24,8 @@ class RaftGroup {
   // Not ok after a failed read of the state machine's store. Check it after reading and before answering; the group
   // then rebuilds itself from its peers.
   virtual Status GetStorageStatus() const = 0;
-  // True while this node's disk is nearly full. The caller then proposes only commands that free space.
+  // True on a leader that cannot commit without a member whose disk is nearly full. The caller then proposes only
+  // commands that free space.
   virtual bool IsSpaceLow() const = 0;
 
   // The current term if this member leads and has applied an entry of that term; otherwise Term().
@@ -36,6 +37,8 @@ class RaftGroup {
   virtual WaitQueue& leadership_changed() = 0;
   // kNotLeader with the leader's address, if known.
   virtual Status MakeNotLeaderError() const = 0;
+  // On a follower: its leader, if that has just been heard from. Otherwise empty.
+  virtual GroupMember GetRecentLeader() const = 0;
 
   // Appends `command` when the task starts, and completes with StateMachine::Apply's result. Concurrent proposals
   // share flushes and messages. Errors: kNotLeader, kUnavailable (too much is uncommitted), kOutcomeUnknown.

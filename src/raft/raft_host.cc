@@ -28,15 +28,22 @@ struct RaftHost::State {
 
   // One timer for all groups, so that their heartbeats share a wake-up and a write. Missed ticks are not made up for.
   Task<> RunTicks() {
+    const Duration interval = GetTickInterval(context.options);
     while (true) {
-      co_await context.runtime.Sleep(GetTickInterval(context.options));
+      const TimePoint due_time = context.runtime.Now() + interval;
+      co_await context.runtime.Sleep(interval);
+      slowness.RecordTick(interval, context.runtime.Now() - due_time);
       for (const auto& [id, group] : groups) {
-        if (group) group->Tick();
+        if (group) group->Tick(GetCondition());
       }
     }
   }
 
+  HostCondition GetCondition() const { return {context.reserve.is_space_low(), slowness.IsSlow(), is_unreachable}; }
+
   HostContext context;
+  SlownessDetector slowness;
+  bool is_unreachable = false;
   // Null while the group is being opened.
   std::map<GroupId, std::unique_ptr<GroupRunner>> groups;
   TaskGroup tasks;
@@ -53,6 +60,14 @@ RaftHost::RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_serve
 }
 
 RaftHost::~RaftHost() = default;
+
+RaftGroup* RaftHost::FindGroup(GroupId group) {
+  const Result<GroupRunner*> found = state_->FindGroup(group, state_->context.self.node);
+  return found.ok() ? *found : nullptr;
+}
+
+void RaftHost::SetUnreachable(bool is_unreachable) { state_->is_unreachable = is_unreachable; }
+HostCondition RaftHost::GetCondition() const { return state_->GetCondition(); }
 
 Task<Result<RaftGroup*>> RaftHost::OpenGroup(GroupConfig config) {
   const GroupId id = config.id;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "raft/fitness.h"
 #include "raft/raft_group.h"
 #include "raft/raft_options.h"
 #include "rpc/rpc_client.h"
@@ -38,6 +39,12 @@ class RaftHost {
 
   // Recovers the group from disk and starts it, without waiting for a leader. The group lives as long as the host.
   Task<Result<RaftGroup*>> OpenGroup(GroupConfig config);
+  // Null unless `group` is open.
+  RaftGroup* FindGroup(GroupId group);
+
+  // Sets HostCondition::is_unreachable.
+  void SetUnreachable(bool is_unreachable);
+  HostCondition GetCondition() const;
 
  private:
   struct State;

@@ -12,7 +12,8 @@ struct RaftOptions {
   Duration election_timeout = 500ms;
   KeyValueStoreOptions store;
 
-  // How long the preferred leader must be caught up before leadership returns to it.
+  // How long the preferred leader must be caught up before leadership returns to it, and the first recovery duration
+  // of a member that was unfit.
   Duration leadership_return_delay = 5s;
   // How long a restarted member waits for its peers before it relies on witnesses.
   Duration peer_recovery_timeout = 1s;

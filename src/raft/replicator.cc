@@ -5,6 +5,12 @@
 #include <algorithm>
 
 namespace rowan {
+namespace {
+
+// A voter with space counts for this long after its last response, so that a restart delays writes and fails none.
+constexpr Duration kMaxSilenceOfVoterWithSpace = 5s;
+
+}  // namespace
 
 Replicator::Replicator(const RaftOptions& options, const MemoryLog& log, NodeId self,
                        const std::map<NodeId, uint64_t>& restart_epochs)
@@ -61,6 +67,8 @@ void Replicator::HandleResponse(NodeId node, DiskId disk, const AppendResponse& 
   }
   const bool is_counted = response.is_counted && FindReplica(log_.membership(), node)->disk == disk;
   follower->response_time = now_;
+  follower->is_space_low = response.is_space_low;
+  follower->fitness = response.fitness;
   if (is_counted) follower->counted_response_time = now_;
   if (std::exchange(follower->restart_epoch, response.restart_epoch) != response.restart_epoch) {
     DiscardAcknowledgements();
@@ -205,6 +213,20 @@ LogIndex Replicator::GetDurableIndex(NodeId node) const {
 Duration Replicator::GetCaughtUpDuration(NodeId node) const {
   const Follower* follower = FindFollower(node);
   return follower ? now_ - follower->lag_time : Duration();
+}
+
+Fitness Replicator::GetFitness(NodeId node) const {
+  const Follower* follower = FindFollower(node);
+  return follower ? follower->fitness : Fitness::kUnfit;
+}
+
+bool Replicator::IsQuorumSpaceLow(bool is_own_space_low) const {
+  if (!is_own_space_low && std::ranges::none_of(followers_, &Follower::is_space_low)) return false;
+  return !HasQuorum(log_.membership(), [&](const Replica& voter) {
+    if (voter.node == self_) return !is_own_space_low;
+    const Follower& follower = *FindFollower(voter.node);
+    return !follower.is_space_low && now_ - follower.response_time < kMaxSilenceOfVoterWithSpace;
+  });
 }
 
 }  // namespace rowan

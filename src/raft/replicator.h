@@ -42,6 +42,9 @@ class Replicator {
   ReplicaHealth GetHealth(NodeId node) const;
   LogIndex GetDurableIndex(NodeId node) const;
   Duration GetCaughtUpDuration(NodeId node) const;
+  Fitness GetFitness(NodeId node) const;
+  // True if a commit needs a voter whose disk is nearly full, because too few of the others are running.
+  bool IsQuorumSpaceLow(bool is_own_space_low) const;
 
   // Each follower is returned once, until FinishSnapshot.
   std::vector<GroupMember> TakeSnapshotReceivers() { return std::exchange(snapshot_receivers_, {}); }
@@ -62,6 +65,8 @@ class Replicator {
     bool is_probing = false;
     bool is_heartbeat_due = false;
     bool needs_snapshot = false;
+    bool is_space_low = false;
+    Fitness fitness = Fitness::kFit;
     bool is_receiving_snapshot = false;
     // Responses up to this round predate the end of the last snapshot.
     uint64_t snapshot_round = 0;

@@ -82,7 +82,12 @@ struct AppendRejection {
   LogPosition hint;
 };
 
+// Whether a member should lead (raft/fitness.h), best first.
+enum class Fitness : uint8_t { kFit, kRecovering, kUnfit };
+
 struct AppendResponse {
+  static constexpr size_t kBaseFieldCount = 8;
+
   // The highest round that the follower has received.
   uint64_t round = 0;
   // Changes whenever the follower restarts or learns that another member has. The restarted member may have lost what
@@ -96,6 +101,8 @@ struct AppendResponse {
   bool is_counted = false;
   bool is_log_full = false;
   bool needs_snapshot = false;
+  bool is_space_low = false;
+  Fitness fitness = Fitness::kFit;
 };
 
 // Asks the receiver to campaign at once.

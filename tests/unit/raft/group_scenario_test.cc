@@ -204,10 +204,17 @@ TEST_P(GroupScenarioTest, CommitsContinueOnFullDisks) {
   }
   RunFor(20s);
   EXPECT_GT(group_.SumMetric("raft_full_disk_errors_total"), 0);
-  EXPECT_TRUE(group_.GetGroup(0)->IsSpaceLow());
+  const auto is_space_low = [&] {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t index) { return group_.GetGroup(index)->IsSpaceLow(); });
+  };
+  EXPECT_TRUE(is_space_low());
   ExpectRecovery();
   group_.GetHost(0).SetDiskCapacity(kGiB);
-  EXPECT_TRUE(group_.WaitUntil([&] { return !group_.GetGroup(0)->IsSpaceLow(); }, 5s));
+  RunFor(5s);
+  EXPECT_TRUE(is_space_low()) << "one member with space is not a quorum";
+  group_.GetHost(1).SetDiskCapacity(kGiB);
+  RunFor(5s);
+  EXPECT_FALSE(is_space_low());
 }
 
 TEST_P(GroupScenarioTest, TransfersLeadershipOnRequest) {

@@ -106,6 +106,50 @@ TEST(RaftCoreTest, LeaderWithAStalledDiskTransfersLeadership) {
   EXPECT_TRUE(cluster.GetCore(2).is_leader() || cluster.GetCore(3).is_leader());
 }
 
+// Ticks all three nodes, those of `unfit_numbers` with a nearly full disk.
+void TickWithFullDisks(CoreCluster& cluster, const std::set<size_t>& unfit_numbers, Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += GetTickInterval({})) {
+    for (const size_t number : {1, 2, 3})
+      cluster.GetCore(number).Tick({.is_space_low = unfit_numbers.contains(number)});
+    cluster.Deliver();
+  }
+}
+
+TEST(RaftCoreTest, UnfitPreferredLeaderHandsOverAndWaitsLongerAfterEachRelapse) {
+  CoreCluster cluster(3);
+  for (const Duration recovery_duration : {5s, 10s, 20s}) {
+    TickWithFullDisks(cluster, {1}, 300ms);
+    EXPECT_FALSE(cluster.GetCore(1).is_leader());
+    const Term term = cluster.GetCore(1).term();
+    TickWithFullDisks(cluster, {1}, 30s);
+    TickWithFullDisks(cluster, {}, recovery_duration - 500ms);
+    EXPECT_EQ(cluster.GetCore(1).term(), term);
+    TickWithFullDisks(cluster, {}, 1s);
+    EXPECT_TRUE(cluster.GetCore(1).is_leader());
+  }
+}
+
+TEST(RaftCoreTest, UnfitLeaderStaysIfAllMembersAreUnfit) {
+  CoreCluster cluster(3);
+  const Term term = cluster.GetCore(1).term();
+  TickWithFullDisks(cluster, {2}, 1s);
+  EXPECT_FALSE(cluster.GetCore(1).replicator().IsQuorumSpaceLow(/*is_own_space_low=*/false));
+  TickWithFullDisks(cluster, {2, 3}, 1s);
+  EXPECT_TRUE(cluster.GetCore(1).replicator().IsQuorumSpaceLow(/*is_own_space_low=*/false));
+  TickWithFullDisks(cluster, {1, 2, 3}, 30s);
+  EXPECT_EQ(cluster.GetCore(1).term(), term);
+}
+
+TEST(SlownessDetectorTest, IgnoresOneLongPauseAndDetectsRepeatedOnes) {
+  SlownessDetector detector;
+  detector.RecordTick(50ms, 1min);
+  EXPECT_FALSE(detector.IsSlow());
+  detector.RecordTick(50ms, 370ms);
+  EXPECT_TRUE(detector.IsSlow());
+  for (int count = 0; count < 20; ++count) detector.RecordTick(50ms, 1ms);
+  EXPECT_FALSE(detector.IsSlow());
+}
+
 TEST(RaftCoreTest, LeaderWithoutAStoreTransfersEvenToAVoterThatIsBeingRemoved) {
   CoreCluster cluster(3);
   cluster.Connect({1, 2});
