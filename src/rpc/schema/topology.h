@@ -9,6 +9,7 @@
 
 #include "base/feature_version.h"
 #include "rpc/schema/group_status.h"
+#include "rpc/schema/problem.h"
 
 namespace rowan {
 
@@ -36,14 +37,26 @@ struct GroupInfo {
 };
 
 inline constexpr size_t kCopyCount = 3;
+inline constexpr size_t kParityFragmentCount = 2;
+inline constexpr size_t kMaxDataFragmentCount = 8;
+inline constexpr size_t kMaxMemberCount = kMaxDataFragmentCount + kParityFragmentCount;
 
 struct PlacementGroup {
   Epoch epoch;
   std::vector<NodeId> stores;  // In distinct failure domains. Puts go here, and name `epoch`.
   // During a change, the members of the epoch before, which differ in at most one store. Reads may need them. The
-  // catalog clears this, keeping the epoch, once every one of `stores` has reported the epoch as filled, or two
-  // have and the third is to be replaced.
+  // catalog clears this, keeping the epoch, once every one of `stores` has reported the epoch as filled or is to be
+  // replaced.
   std::vector<NodeId> previous_stores;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // How many members a reader needs. With 1, each has a copy. With more, the member at index N of either list has
+  // fragment N. It never changes.
+  uint32_t data_fragment_count = 1;
+
+  bool is_coded() const { return data_fragment_count > 1; }
+  // The members that make an object durable (I2).
+  size_t GetWriteQuorum() const { return data_fragment_count + 1; }
 };
 
 enum class GrantScope : uint8_t { kVolume, kChannel };
@@ -75,12 +88,20 @@ struct Topology {
   bool HasFeatureVersion(FeatureVersion required) const { return feature_version >= required; }
 };
 
+enum class Redundancy : uint8_t {
+  kCopies,
+  kAuto,  // Erasure coding where the cluster and the size of the object allow it, and copies otherwise.
+};
+
 struct VolumeInfo {
   VolumeId id;
   std::string name;
   GroupId group;
   bool is_block = false;
   bool is_root_squashed = false;  // For the client that asked; only a gateway's FindVolume sets it.
+
+  static constexpr size_t kBaseFieldCount = 5;
+  Redundancy redundancy = Redundancy::kCopies;
 };
 
 struct FilledEpoch {
@@ -103,6 +124,19 @@ struct NodeReport {
   Address http_address;           // Of the metrics and health endpoints; empty if they are off.
   // Of a gateway that can take more sessions: the mean number of client requests in progress.
   std::optional<uint32_t> gateway_load;
+
+  static constexpr size_t kBaseFieldCount = 10;
+  std::vector<Severity> problem_severities;  // Of `problems`, by index. A missing one is kDegraded.
+  bool is_disk_unwritable = false;           // Full, stalled or failing.
+  // Of a store: its configured capacity or the size of its file system. Unlike `capacity_bytes`, it does not vary with
+  // what other programs store there, so it can weight the placement.
+  uint64_t nominal_capacity_bytes = 0;
+
+  void AddProblem(Severity severity, std::string description) {
+    problem_severities.resize(problems.size(), Severity::kDegraded);
+    problem_severities.push_back(severity);
+    problems.push_back(std::move(description));
+  }
 };
 
 // The last NodeReport::gateway_load of each gateway that has reported one.
