@@ -1,20 +1,22 @@
 #include "admin/object_checker.h"
 
 #include "payload/placement.h"
+#include "rpc/schema/node_check.h"
 #include "rpc/schema/store.h"
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 16 * kMaxStoreListSize;
-constexpr uint64_t kMaxVerifiedBytesPerRequest = 64 * kMiB;
-constexpr Duration kInspectionTimeout = 120s;
 constexpr Duration kSilenceTimeout = 5s;
 // The third copy of a write, and the repair of a damaged copy, complete in the background.
 constexpr size_t kConfirmationCount = 3;
 constexpr Duration kConfirmationInterval = 1s;
 
 }  // namespace
+
+ObjectChecker::ObjectChecker(AdminSession& session, bool verifies_checksums)
+    : session_(session), inspector_(*session.connection().rpc_client, verifies_checksums, kSilenceTimeout) {}
 
 Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
                                                      const std::function<void(const VolumeCheckReport&)>& on_progress) {
@@ -33,60 +35,12 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
       ++report.object_count;
       report.object_bytes += usage.size;
     }
-    session_.runtime().Run(InspectObjects(inspections));
+    session_.runtime().Run(inspector_.InspectObjects(session_.topology(), inspections));
     for (const Inspection& inspection : inspections) report.damaged_copy_count += inspection.damaged_count;
     CountConclusive(inspections, report);
     suspects.insert(suspects.end(), inspections.begin(), inspections.end());
     on_progress(report);
   }
-}
-
-Task<> ObjectChecker::InspectObjects(std::vector<Inspection>& inspections) {
-  const Topology& topology = session_.topology();
-  std::map<NodeId, std::vector<Inspection*>> inspections_by_store;
-  for (Inspection& inspection : inspections) {
-    inspection = {inspection.usage};
-    const PlacementGroup* group = FindPlacementGroup(topology, inspection.usage.object.placement_group);
-    if (group == nullptr) continue;
-    inspection.expected_count = group->stores.size();
-    for (const NodeId store : ListHolders(*group)) inspections_by_store[store].push_back(&inspection);
-  }
-  TaskGroup tasks;
-  for (auto& [id, store_inspections] : inspections_by_store) {
-    if (const NodeInfo* store = FindStore(topology, id)) {
-      tasks.Spawn(InspectStore(*store, std::move(store_inspections)));
-    }
-  }
-  co_await tasks.Join();
-}
-
-Task<> ObjectChecker::InspectStore(NodeInfo store, std::vector<Inspection*> inspections) {
-  size_t index = 0;
-  while (index < inspections.size() && !store_failures_.contains(store.name)) {
-    InspectObjectsRequest request{.verifies_checksums = verifies_checksums_};
-    uint64_t verified_bytes = 0;
-    for (const Inspection* inspection : std::span(inspections).subspan(index)) {
-      if (verified_bytes >= kMaxVerifiedBytesPerRequest || request.objects.size() == kMaxStoreListSize) break;
-      request.objects.push_back(inspection->usage.object);
-      if (verifies_checksums_) verified_bytes += inspection->usage.size;
-    }
-    auto copies =
-        co_await session_.connection().rpc_client->Call(store.address, request, kInspectionTimeout, kSilenceTimeout);
-    if (copies.ok() && copies->size() != request.objects.size()) {
-      copies = MakeError(ErrorCode::kCorrupt, "{} answers for {} objects", copies->size(), request.objects.size());
-    }
-    if (!copies.ok()) {
-      store_failures_[store.name] = copies.status();
-      break;
-    }
-    for (const CopyInfo& copy : *copies) {
-      Inspection& inspection = *inspections[index++];
-      if (copy.state == CopyState::kMissing) continue;
-      const bool is_intact = copy.state == CopyState::kPresent && copy.size == inspection.usage.size;
-      ++(is_intact ? inspection.intact_count : inspection.damaged_count);
-    }
-  }
-  for (; index < inspections.size(); ++index) ++inspections[index]->unanswered_count;
 }
 
 void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report) {
@@ -103,25 +57,30 @@ Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> sus
     if (count > 0) session_.runtime().Run(session_.runtime().Sleep(kConfirmationInterval));
     ROWAN_RETURN_IF_ERROR(session_.RefreshTopology());
     inspected_groups = session_.topology().placement_groups;
-    session_.runtime().Run(InspectObjects(suspects));
+    session_.runtime().Run(inspector_.InspectObjects(session_.topology(), suspects));
     ROWAN_RETURN_IF_ERROR(RemoveUnreferenced(shard, suspects));
     CountConclusive(suspects, report);
   }
   if (suspects.empty()) return {};
   ROWAN_RETURN_IF_ERROR(session_.RefreshTopology());
+  AuditObjectsRequest audit{shard};
   for (const Inspection& suspect : suspects) {
     const PlacementGroupId id = suspect.usage.object.placement_group;
     const PlacementGroup* group = FindPlacementGroup(session_.topology(), id);
     const bool has_moved = group != nullptr && (id.value() > inspected_groups.size() ||
                                                 ListHolders(*group) != ListHolders(inspected_groups[id.value() - 1]));
-    if (suspect.intact_count > 0) {
+    if (suspect.IsReadable()) {
       ++report.under_replicated_object_count;
     } else if (suspect.unanswered_count > 0 || has_moved) {
       ++report.unreachable_object_count;
     } else if (++report.lost_object_count <= kMaxListedObjects) {
       report.lost_objects.insert(suspect.usage.object);
+      audit.objects.push_back(suspect.usage);
     }
   }
+  // If it fails, `rowan status` learns of these objects only from the shard's own samples.
+  if (!audit.objects.empty() && session_.topology().HasFeatureVersion(kFeatureVersion2))
+    std::ignore = session_.CallShard(audit);
   return {};
 }
 

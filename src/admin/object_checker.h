@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "admin/admin_session.h"
-#include "rpc/schema/shard_admin.h"
+#include "store_client/object_inspector.h"
 
 namespace rowan {
 
@@ -33,37 +33,23 @@ class ObjectChecker {
  public:
   static constexpr size_t kMaxListedObjects = 100'000;
 
-  ObjectChecker(AdminSession& session, bool verifies_checksums)
-      : session_(session), verifies_checksums_(verifies_checksums) {}
+  ObjectChecker(AdminSession& session, bool verifies_checksums);
 
   // Calls `on_progress` after each page of objects.
   Result<VolumeCheckReport> CheckVolume(const VolumeInfo& volume,
                                         const std::function<void(const VolumeCheckReport&)>& on_progress);
 
   // By store name. Such a store is not asked again.
-  const std::map<std::string, Status>& store_failures() const { return store_failures_; }
+  const std::map<std::string, Status>& store_failures() const { return inspector_.store_failures(); }
 
  private:
-  struct Inspection {
-    ObjectUsage usage;
-    uint32_t expected_count = 0;
-    uint32_t intact_count = 0;
-    uint32_t damaged_count = 0;
-    uint32_t unanswered_count = 0;
-
-    bool IsSuspect() const { return intact_count + unanswered_count < expected_count || intact_count == 0; }
-  };
-
-  Task<> InspectObjects(std::vector<Inspection>& inspections);
-  Task<> InspectStore(NodeInfo store, std::vector<Inspection*> inspections);
   // Counts the inspections that need no confirmation in `report`, and removes them.
   static void CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report);
   Status ConfirmSuspects(GroupId shard, std::vector<Inspection> suspects, VolumeCheckReport& report);
   Status RemoveUnreferenced(GroupId shard, std::vector<Inspection>& suspects);
 
   AdminSession& session_;
-  bool verifies_checksums_;
-  std::map<std::string, Status> store_failures_;
+  ObjectInspector inspector_;
 };
 
 }  // namespace rowan

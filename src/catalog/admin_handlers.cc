@@ -79,10 +79,6 @@ Task<Result<typename Request::Response>> AdminHandlers::HandleQuery(const PeerId
 
 Result<Topology> AdminHandlers::AnswerQuery(const GetTopologyRequest&) const { return replica_.state().topology; }
 
-Result<ClusterStatus> AdminHandlers::AnswerQuery(const GetClusterStatusRequest&) const {
-  return BuildClusterStatus(replica_, monitor_);
-}
-
 Result<VolumeInfo> AdminHandlers::AnswerQuery(const LookUpVolumeRequest& request) const {
   if (!request.volume) return FindActiveVolume(replica_.state(), request.name);
   const auto found = replica_.state().volumes.find(request.volume);
@@ -160,8 +156,8 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_queries = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleQuery<Requests>), ...);
   };
-  register_queries.operator()<GetTopologyRequest, GetClusterStatusRequest, LookUpVolumeRequest, LocateVolumeRequest,
-                              ListVolumesRequest, ListChannelsRequest>();
+  register_queries.
+  operator()<GetTopologyRequest, LookUpVolumeRequest, LocateVolumeRequest, ListVolumesRequest, ListChannelsRequest>();
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
@@ -171,6 +167,9 @@ void AdminHandlers::RegisterHandlers() {
                   SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
+  server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
+    return CollectClusterStatus(replica_, monitor_, request.checks_nodes);
+  });
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
   server.Register(this, &AdminHandlers::HandleGetPublishStatus);

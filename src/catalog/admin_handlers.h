@@ -33,7 +33,6 @@ class AdminHandlers {
   template <typename Request>
   Task<Result<typename Request::Response>> HandleQuery(const PeerIdentity& peer, Request request);
   Result<Topology> AnswerQuery(const GetTopologyRequest& request) const;
-  Result<ClusterStatus> AnswerQuery(const GetClusterStatusRequest& request) const;
   Result<VolumeInfo> AnswerQuery(const LookUpVolumeRequest& request) const;
   Result<std::optional<GroupId>> AnswerQuery(const LocateVolumeRequest& request) const;
   Result<std::vector<VolumeOverview>> AnswerQuery(const ListVolumesRequest& request) const;

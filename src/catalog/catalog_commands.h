@@ -98,6 +98,8 @@ Status ApplyCommand(ApplyContext& context, const ChangeTopologyCommand& command)
 Status ApplyCommand(ApplyContext& context, const AddNodesRequest& request);
 Status ApplyCommand(ApplyContext& context, const DrainNodeRequest& request);
 Status ApplyCommand(ApplyContext& context, const RemoveNodeRequest& request);
+// The effect of draining or removing a node, or the reason why that is refused.
+Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::string& name, NodeState state);
 
 // access_commands.cc
 Status ApplyCommand(ApplyContext& context, const SetGrantRequest& request);

@@ -2,122 +2,115 @@
 
 #include <algorithm>
 
+#include "catalog/diagnosis.h"
 #include "catalog/placement.h"
 
 namespace rowan {
 namespace {
 
-void AddNodeStatus(const NodeInfo& node, uint32_t group_count, const NodeMonitor& monitor, ClusterStatus& status) {
-  const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(node.id);
-  NodeStatus& entry = status.nodes.emplace_back(NodeStatus{.info = node, .placement_group_count = group_count});
-  entry.report_age = monitor.GetSilence(node.id);
-  if (heartbeat != nullptr) {
-    entry.has_reported = true;
-    entry.report = heartbeat->report;
+constexpr Duration kCheckTimeout = kNodeCheckDuration + 1s;
+
+// Replaces the entry of `node` in `observations`, which is from its last heartbeat.
+Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo node, Observations& observations) {
+  RpcClient& rpc_client = replica.context().rpc_client;
+  const TimePoint start_time = replica.runtime().Now();
+  Result<NodeCheck> check =
+      co_await rpc_client.Call(node.address, CheckNodeRequest{}, kCheckTimeout, kNodeCheckDuration);
+  if (check.ok()) {
+    observations.checks[node.id] = *std::move(check);
+    co_return;
   }
-  if (monitor.FindRecentHeartbeat(node.id) == nullptr) {
-    status.problems.push_back(
-        heartbeat == nullptr && node.is_live
-            ? fmt::format("{} has not reported yet", node.name)
-            : fmt::format("{0} has been silent for at least {1:.0f} s; start it, or run `rowan node remove {0}`",
-                          node.name, ConvertToSeconds(entry.report_age)));
-    return;
+  // Before the upgrade is confirmed, a node may be too old to know the request.
+  if (!replica.state().topology.HasFeatureVersion(kFeatureVersion2) &&
+      rpc_client.GetLastReceiveTime(node.address) >= start_time) {
+    co_return;
   }
-  if (!heartbeat->topology_version || !node.is_live) {
-    status.problems.push_back(fmt::format("{} is starting", node.name));
-  }
-  for (const std::string& problem : entry.report.problems) {
-    status.problems.push_back(fmt::format("{}: {}", node.name, problem));
-  }
-  if (node.kind == NodeKind::kStore) {
-    status.capacity_bytes += entry.report.capacity_bytes;
-    status.used_bytes += entry.report.used_bytes;
-  }
+  observations.check_errors[node.id] = check.status();
+  // A node that has sent a heartbeat meanwhile is running, so only the link to it has failed.
+  if (monitor.GetSilence(node.id) >= replica.runtime().Now() - start_time) observations.checks.erase(node.id);
 }
 
-void MarkFencedNodes(std::vector<NodeStatus>& nodes) {
+void AddNodes(const Topology& topology, const NodeMonitor& monitor, const Observations& observations,
+              ClusterStatus& status) {
+  std::map<NodeId, uint32_t> group_counts = CountPlacementGroups(topology);
   std::set<NodeId> fenced_nodes;
-  for (const NodeStatus& node : nodes) {
-    if (node.info.is_live) fenced_nodes.insert(node.report.fenced_nodes.begin(), node.report.fenced_nodes.end());
+  for (const auto& [id, check] : observations.checks) {
+    fenced_nodes.insert(check.report.fenced_nodes.begin(), check.report.fenced_nodes.end());
   }
-  for (NodeStatus& node : nodes) node.is_fenced = fenced_nodes.contains(node.info.id);
+  for (const auto& [id, node] : topology.nodes) {
+    if (node.state == NodeState::kRemoved) continue;
+    const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(id);
+    NodeStatus& entry = status.nodes.emplace_back(NodeStatus{.info = node,
+                                                             .has_reported = heartbeat != nullptr,
+                                                             .report_age = monitor.GetSilence(id),
+                                                             .placement_group_count = group_counts[id],
+                                                             .is_fenced = fenced_nodes.contains(id)});
+    const NodeReport* report = observations.FindReport(id);
+    if (report == nullptr) {
+      if (heartbeat != nullptr) entry.report = heartbeat->report;
+      entry.info.is_live &= !observations.check_errors.contains(id);
+      continue;
+    }
+    entry.report = *report;
+    if (node.kind != NodeKind::kStore) continue;
+    status.capacity_bytes += report->capacity_bytes;
+    status.used_bytes += report->used_bytes;
+  }
 }
 
-void AddGroupProblems(const Topology& topology, const GroupOverview& group, const NodeMonitor& monitor,
-                      std::vector<std::string>& problems) {
-  const GroupId id = group.info.id;
-  const std::string name = id == kCatalogGroup ? "the catalog" : fmt::format("shard {}", id);
-  if (!group.status.leader) {
-    problems.push_back(
-        fmt::format("{} has no leader; a majority of the meta servers of cell {} must run", name, group.info.cell));
-  } else if (!group.info.has_started) {
-    problems.push_back(fmt::format("{} is starting", name));
-  } else if (group.status.voters.size() > group.info.members.size()) {
-    problems.push_back(fmt::format("{} is removing a member; keep its meta servers running", name));
-  }
-  for (const GroupMember& member : group.info.members) {
-    if (monitor.FindRecentHeartbeat(member.node) == nullptr) continue;  // Reported as the node's problem.
-    const std::string& member_name = topology.nodes.at(member.node).name;
-    const GroupStatus* status = monitor.FindMemberStatus(member.node, id);
-    if (status != nullptr && !status->blocked_reason.empty()) {
-      problems.push_back(fmt::format("{} does not vote in {}: {}", member_name, name, status->blocked_reason));
-    } else if (status == nullptr ||
-               (group.status.leader && std::ranges::count(group.status.voters, member.node) == 0)) {
-      problems.push_back(fmt::format("{} is joining {}", member_name, name));
+void AddGroups(const CatalogReplica& replica, const Observations& observations, ClusterStatus& status) {
+  const CatalogState& state = replica.state();
+  std::map<GroupId, uint32_t> volume_counts;
+  for (const auto& [name, id] : state.volume_names) ++volume_counts[state.volumes.at(id).info.group];
+  for (const auto& [id, group] : state.topology.groups) {
+    GroupOverview& overview = status.groups.emplace_back(GroupOverview{group, {.group = id}, volume_counts[id]});
+    const auto find_report = [&](NodeId node) { return observations.FindReport(node); };
+    if (id == kCatalogGroup) {
+      overview.status = replica.group().GetStatus();
+    } else if (const GroupStatus* leader_status = FindLeaderStatus(group, find_report)) {
+      overview.status = *leader_status;
     }
   }
 }
 
-void AddPlacementStatus(const Topology& topology, ClusterStatus& status) {
-  uint32_t unavailable_count = 0;
+void CountPlacementGroupStates(const Topology& topology, const Observations& observations, ClusterStatus& status) {
   for (const PlacementGroup& group : topology.placement_groups) {
-    const auto dead_count =
-        std::ranges::count_if(group.stores, [&](NodeId id) { return !topology.nodes.at(id).is_live; });
     ++status.placement_group_count;
     status.changing_placement_group_count += !group.previous_stores.empty();
-    status.degraded_placement_group_count += dead_count > 0;
-    unavailable_count += dead_count > 1;
-  }
-  if (unavailable_count > 0) {
-    status.problems.push_back(
-        fmt::format("{} placement groups have fewer than 2 live stores and cannot be repaired; restart the dead stores",
-                    unavailable_count));
-  }
-  if (const size_t count = CountDownFailureDomains(topology); count > 1) {
-    status.problems.push_back(fmt::format(
-        "{} failure domains are down, so no store is replaced automatically; restart or remove the stores", count));
-  } else if (status.degraded_placement_group_count > 0) {
-    status.problems.push_back(
-        fmt::format("{} placement groups have a dead store; they are repaired if a spare failure domain has space",
-                    status.degraded_placement_group_count));
+    status.degraded_placement_group_count +=
+        std::ranges::any_of(group.stores, [&](NodeId id) { return observations.IsDown(topology.nodes.at(id)); });
   }
 }
 
 }  // namespace
 
-ClusterStatus BuildClusterStatus(const CatalogReplica& replica, NodeMonitor& monitor) {
-  const CatalogState& state = replica.state();
-  ClusterStatus status{.topology_version = state.topology.version, .available_bytes = monitor.UpdateAvailableBytes()};
-  std::map<NodeId, uint32_t> group_counts = CountPlacementGroups(state.topology);
-  for (const auto& [id, node] : state.topology.nodes) {
-    if (node.state != NodeState::kRemoved) AddNodeStatus(node, group_counts[id], monitor, status);
+Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor, bool checks_nodes) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica.ConfirmLeadership());
+  Observations observations;
+  TaskGroup checks;
+  for (const auto& [id, node] : replica.state().topology.nodes) {
+    if (node.state == NodeState::kRemoved) continue;
+    const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
+    if (heartbeat != nullptr) observations.checks[id] = {heartbeat->report};
+    if (heartbeat == nullptr || !heartbeat->topology_version) observations.nodes_without_topology.insert(id);
+    // Waiting for a node that is known to be down would only delay the answer.
+    if (checks_nodes && (node.is_live || heartbeat != nullptr))
+      checks.Spawn(CheckNode(replica, monitor, node, observations));
   }
-  MarkFencedNodes(status.nodes);
+  co_await checks.Join();
+  ROWAN_CO_RETURN_IF_ERROR(replica.CheckLeadership());
 
-  std::map<GroupId, uint32_t> volume_counts;
-  for (const auto& [name, id] : state.volume_names) ++volume_counts[state.volumes.at(id).info.group];
-  for (const auto& [id, group] : state.topology.groups) {
-    GroupOverview& overview = status.groups.emplace_back(GroupOverview{group, {.group = id}, volume_counts[id]});
-    if (id == kCatalogGroup) {
-      overview.status = replica.group().GetStatus();
-    } else if (const GroupStatus* leader_status = monitor.FindLeaderStatus(group)) {
-      overview.status = *leader_status;
-    }
-    AddGroupProblems(state.topology, overview, monitor, status.problems);
+  const Topology& topology = replica.state().topology;
+  ClusterStatus status{.topology_version = topology.version, .available_bytes = monitor.UpdateAvailableBytes()};
+  AddNodes(topology, monitor, observations, status);
+  AddGroups(replica, observations, status);
+  CountPlacementGroupStates(topology, observations, status);
+  status.findings = DiagnoseCluster(replica.state(), observations, status);
+  for (const Problem& problem : status.findings) {
+    if (problem.severity > Severity::kNotice) status.problems.push_back(problem.description);
   }
-  AddPlacementStatus(state.topology, status);
   status.is_healthy = status.problems.empty();
-  return status;
+  co_return status;
 }
 
 }  // namespace rowan

@@ -1,10 +1,11 @@
-// Summarizes the topology and the heartbeats for an administrator, and says what is wrong and what to do.
+// What `rowan status` shows, from the catalog's state and the nodes' reports.
 #pragma once
 
 #include "catalog/node_monitor.h"
 
 namespace rowan {
 
-ClusterStatus BuildClusterStatus(const CatalogReplica& replica, NodeMonitor& monitor);
+// Answers GetClusterStatusRequest on the leader, as a fresh read.
+Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor, bool checks_nodes);
 
 }  // namespace rowan

@@ -105,7 +105,13 @@ Status CheckRemainingQuorum(const Topology& topology, const GroupInfo& group, co
 }
 
 Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState state) {
-  const Topology& topology = context.state.topology;
+  ROWAN_ASSIGN_OR_RETURN(context.topology_change, PlanNodeStateChange(context.state.topology, name, state));
+  return {};
+}
+
+}  // namespace
+
+Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::string& name, NodeState state) {
   const NodeInfo* node = FindNodeByName(topology, name);
   if (node == nullptr) return MakeError(ErrorCode::kNotFound, "there is no node named {:?}", name);
   ROWAN_RETURN_IF_ERROR(CheckRemainingFailureDomains(topology, *node));
@@ -123,11 +129,8 @@ Status ChangeNodeState(ApplyContext& context, const std::string& name, NodeState
     RemoveMember(change.groups, node->id);
     if (is_member) ROWAN_RETURN_IF_ERROR(CheckRemainingQuorum(topology, change.groups.front(), *node));
   }
-  context.topology_change = std::move(change);
-  return {};
+  return change;
 }
-
-}  // namespace
 
 Status ApplyCommand(ApplyContext& context, const ChangeTopologyCommand& command) {
   if (command.base_version != context.state.topology.version) return MakeError(ErrorCode::kConflict);

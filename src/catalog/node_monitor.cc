@@ -71,17 +71,22 @@ Duration NodeMonitor::GetSilence(NodeId node) const {
   return replica_.runtime().Now() - (heartbeat != nullptr ? heartbeat->receive_time : start_time_);
 }
 
-const GroupStatus* NodeMonitor::FindMemberStatus(NodeId member, GroupId group) const {
-  const NodeHeartbeat* heartbeat = FindRecentHeartbeat(member);
-  if (heartbeat == nullptr) return nullptr;
-  const auto found = std::ranges::find(heartbeat->report.groups, group, &GroupStatus::group);
-  return found == heartbeat->report.groups.end() ? nullptr : &*found;
+const NodeReport* NodeMonitor::FindRecentReport(NodeId node) const {
+  const NodeHeartbeat* heartbeat = FindRecentHeartbeat(node);
+  return heartbeat == nullptr ? nullptr : &heartbeat->report;
 }
 
-const GroupStatus* NodeMonitor::FindLeaderStatus(const GroupInfo& group) const {
+const GroupStatus* FindGroupStatus(const NodeReport* report, GroupId group) {
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::find(report->groups, group, &GroupStatus::group);
+  return found == report->groups.end() ? nullptr : &*found;
+}
+
+const GroupStatus* FindLeaderStatus(const GroupInfo& group,
+                                    const std::function<const NodeReport*(NodeId)>& find_report) {
   const GroupStatus* leader_status = nullptr;
   for (const GroupMember& member : group.members) {
-    const GroupStatus* status = FindMemberStatus(member.node, group.id);
+    const GroupStatus* status = FindGroupStatus(find_report(member.node), group.id);
     if (status == nullptr || status->leader != member.node) continue;
     if (leader_status == nullptr || status->commit_point > leader_status->commit_point) leader_status = status;
   }

@@ -1,6 +1,7 @@
 // The leader's soft state about the nodes: their last heartbeats. None of it is logged, and a new leader starts empty.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -14,6 +15,12 @@ struct NodeHeartbeat {
   NodeReport report;
 };
 
+// Null if `report` is, or if it does not mention `group`.
+const GroupStatus* FindGroupStatus(const NodeReport* report, GroupId group);
+// The status of the member that leads `group` in the highest term; null if none does.
+const GroupStatus* FindLeaderStatus(const GroupInfo& group,
+                                    const std::function<const NodeReport*(NodeId)>& find_report);
+
 class NodeMonitor {
  public:
   explicit NodeMonitor(CatalogReplica& replica) : replica_(replica) {}
@@ -25,12 +32,9 @@ class NodeMonitor {
   const NodeHeartbeat* FindHeartbeat(NodeId node) const;
   // As FindHeartbeat, but also null if it is older than the liveness timeout.
   const NodeHeartbeat* FindRecentHeartbeat(NodeId node) const;
+  const NodeReport* FindRecentReport(NodeId node) const;
   // Since the last heartbeat, or else since this member became the leader.
   Duration GetSilence(NodeId node) const;
-  // `member`'s recent status in `group`; null if it reports none.
-  const GroupStatus* FindMemberStatus(NodeId member, GroupId group) const;
-  // The status of the member that leads `group` in the highest term; null if none does.
-  const GroupStatus* FindLeaderStatus(const GroupInfo& group) const;
   WaitQueue& group_status_received() { return group_status_received_; }
 
   // Completes when every live node has acknowledged the current topology, or after 2 s.

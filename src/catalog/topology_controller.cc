@@ -25,11 +25,12 @@ std::vector<NodeInfo> FindLivenessChanges(const CatalogReplica& replica, const N
 
 // Waits for the live members to open the group, because from then on a member without state must join as a learner.
 std::vector<GroupInfo> FindStartedGroups(const Topology& topology, const NodeMonitor& monitor) {
+  const auto find_report = [&](NodeId node) { return monitor.FindRecentReport(node); };
   std::vector<GroupInfo> started_groups;
   for (const auto& [id, group] : topology.groups) {
-    if (group.has_started || monitor.FindLeaderStatus(group) == nullptr) continue;
+    if (group.has_started || FindLeaderStatus(group, find_report) == nullptr) continue;
     const auto is_opening = [&](const GroupMember& member) {
-      return topology.nodes.at(member.node).is_live && monitor.FindMemberStatus(member.node, group.id) == nullptr;
+      return topology.nodes.at(member.node).is_live && FindGroupStatus(find_report(member.node), group.id) == nullptr;
     };
     if (std::ranges::none_of(group.members, is_opening)) started_groups.emplace_back(group).has_started = true;
   }

@@ -92,9 +92,14 @@ std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::ve
   return names;
 }
 
+std::vector<Problem> ListFindings(const ClusterStatus& status) {
+  return status.findings.empty() ? CombineProblems(status.problems, {}) : status.findings;
+}
+
 Json ConvertToJson(const ClusterStatus& status) {
   Json json{{"healthy", status.is_healthy},
             {"problems", status.problems},
+            {"findings", Json::array()},
             {"capacity_bytes", status.capacity_bytes},
             {"used_bytes", status.used_bytes},
             {"available_bytes", status.available_bytes},
@@ -103,6 +108,9 @@ Json ConvertToJson(const ClusterStatus& status) {
             {"degraded_placement_group_count", status.degraded_placement_group_count},
             {"nodes", Json::array()},
             {"groups", Json::array()}};
+  for (const Problem& problem : ListFindings(status)) {
+    json["findings"].push_back({{"severity", GetSeverityName(problem.severity)}, {"description", problem.description}});
+  }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node));
   for (const GroupOverview& group : status.groups) json["groups"].push_back(ConvertToJson(group, status));
   return json;

@@ -17,6 +17,9 @@ std::string_view GetStateName(const NodeStatus& node);
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview);
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids);
 
+// `status.findings`, or else the problems that a catalog of feature version 1 has sent without severities.
+std::vector<Problem> ListFindings(const ClusterStatus& status);
+
 Json ConvertToJson(const ClusterStatus& status);
 Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites);
 Json ConvertToJson(const ServerLoad& load);

@@ -31,10 +31,8 @@ struct GroupOverview {
 };
 
 struct ClusterStatus {
-  // True if `problems` is empty: every node that is not removed is live, has a topology and reports no problem, and
-  // every group has started, has a leader and has all its members as voters.
-  bool is_healthy = false;
-  // What is wrong and what to do about it, one line each. Includes the nodes' own problems.
+  bool is_healthy = false;  // True if `problems` is empty.
+  // The descriptions of the `findings` above Severity::kNotice.
   std::vector<std::string> problems;
   LogIndex topology_version;
   std::vector<NodeStatus> nodes;  // Without removed nodes.
@@ -45,11 +43,18 @@ struct ClusterStatus {
   uint64_t capacity_bytes = 0;                  // Physical, summed over the live stores.
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;  // Logical.
+
+  static constexpr size_t kBaseFieldCount = 11;
+  std::vector<Problem> findings;  // Worst first. Includes the nodes' own problems.
 };
 
 struct GetClusterStatusRequest {
   static constexpr Method kMethod{210, "GetClusterStatus", Role::kAdmin};
   using Response = ClusterStatus;
+
+  static constexpr size_t kBaseFieldCount = 0;
+  // Asks every node now (CheckNodeRequest), which takes up to 3 s. Otherwise the answer rests on the last heartbeats.
+  bool checks_nodes = false;
 };
 
 // Adds nodes, and returns them with their ids; `id` and `state` are ignored in the request. A store receives its share

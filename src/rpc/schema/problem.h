@@ -1,8 +1,13 @@
-// One finding of `rowan status`. A node adds its own to NodeReport::problems, and the catalog derives the others.
+// One finding of `rowan status`. A node reports its own with NodeReport::AddProblem, and the catalog derives the
+// others.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string>
+#include <string_view>
+#include <vector>
 
 namespace rowan {
 
@@ -14,6 +19,11 @@ enum class Severity : uint8_t {
   kDataAtRisk,   // Acknowledged data is lost, or one more failure would lose it.
 };
 
+constexpr std::string_view GetSeverityName(Severity severity) {
+  constexpr std::array<std::string_view, 4> kNames{"notice", "degraded", "unavailable", "data at risk"};
+  return kNames[std::min(static_cast<size_t>(severity), kNames.size() - 1)];
+}
+
 struct Problem {
   Severity severity = Severity::kDegraded;
   // One line: what is wrong, then after a semicolon what to do. The catalog prefixes a node's with the node's name.
@@ -21,5 +31,15 @@ struct Problem {
 
   bool operator==(const Problem&) const = default;
 };
+
+// Pairs the elements by index. A description without a severity is kDegraded.
+inline std::vector<Problem> CombineProblems(const std::vector<std::string>& descriptions,
+                                            std::vector<Severity> severities) {
+  severities.resize(descriptions.size(), Severity::kDegraded);
+  std::vector<Problem> problems;
+  problems.reserve(descriptions.size());
+  for (const std::string& description : descriptions) problems.push_back({severities[problems.size()], description});
+  return problems;
+}
 
 }  // namespace rowan

@@ -1,0 +1,46 @@
+// Asks the stores which copies they have of given objects. `rowan fsck` and the shards' audits share it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "rpc/rpc_client.h"
+#include "rpc/schema/shard_admin.h"
+#include "rpc/schema/topology.h"
+
+namespace rowan {
+
+// Writes, repair and collection continue during an inspection, so one that is suspect proves nothing by itself.
+struct Inspection {
+  ObjectUsage usage;
+  uint32_t expected_count = 0;
+  uint32_t intact_count = 0;
+  uint32_t damaged_count = 0;
+  uint32_t unanswered_count = 0;
+
+  bool IsReadable() const { return intact_count > 0; }
+  bool IsSuspect() const { return intact_count + unanswered_count < expected_count || !IsReadable(); }
+};
+
+class ObjectInspector {
+ public:
+  ObjectInspector(RpcClient& rpc_client, bool verifies_checksums, Duration silence_timeout)
+      : rpc_client_(rpc_client), verifies_checksums_(verifies_checksums), silence_timeout_(silence_timeout) {}
+
+  // Replaces the counts of each of `inspections`. It uses `topology` only until it first suspends.
+  Task<> InspectObjects(const Topology& topology, std::vector<Inspection>& inspections);
+
+  // By store name. Such a store is not asked again.
+  const std::map<std::string, Status>& store_failures() const { return store_failures_; }
+
+ private:
+  Task<> InspectStore(NodeInfo store, std::vector<Inspection*> inspections);
+
+  RpcClient& rpc_client_;
+  const bool verifies_checksums_;
+  const Duration silence_timeout_;
+  std::map<std::string, Status> store_failures_;
+};
+
+}  // namespace rowan
