@@ -17,17 +17,17 @@ ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher)
     : fetcher_(std::move(fetcher)), blocks_(capacity_bytes), streams_(kMaxStreamCount) {}
 
 Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket ticket, ByteRange range) {
-  const uint64_t stamp = ticket.subject_stamp;
+  const uint64_t serial = ticket.subject_serial;
   if (range.offset >= file.size || range.length == 0) co_return BufferList();
   range.length = std::min(range.length, file.size - range.offset);
   const uint64_t first_index = range.offset / kBlockBytes;
   const uint64_t end_offset = range.offset + range.length;
-  const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, stamp, range);
+  const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, serial, range);
 
   std::vector<Block> blocks;
   uint64_t index = first_index;
   for (; index * kBlockBytes < end_offset; ++index) {
-    if (!read_ahead_bytes && blocks_.Find({stamp, index}) == nullptr) co_return std::nullopt;
+    if (!read_ahead_bytes && blocks_.Find({serial, index}) == nullptr) co_return std::nullopt;
     blocks.push_back(StartBlock(file, ticket, index));
   }
   const uint64_t read_ahead_end = std::min(file.size, end_offset + read_ahead_bytes.value_or(0));
@@ -44,10 +44,10 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   co_return data.Slice(range.offset - first_index * kBlockBytes, range.length);
 }
 
-std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uint64_t stamp, ByteRange range) {
+std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uint64_t serial, ByteRange range) {
   if (file.size <= kBlockBytes) return 0;
-  Stream* stream = streams_.Find(stamp);
-  if (stream == nullptr) stream = &streams_.Insert(stamp, {});
+  Stream* stream = streams_.Find(serial);
+  if (stream == nullptr) stream = &streams_.Insert(serial, {});
   const bool is_sequential = std::exchange(stream->next_offset, range.offset + range.length) == range.offset;
   stream->sequential_bytes = is_sequential ? stream->sequential_bytes + range.length : 0;
   // A single small read at the start is usually of a header.
@@ -56,7 +56,7 @@ std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uin
 }
 
 ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index) {
-  const BlockKey key{ticket.subject_stamp, index};
+  const BlockKey key{ticket.subject_serial, index};
   if (const Block* block = blocks_.Find(key)) return *block;
   const uint64_t offset = index * kBlockBytes;
   const ByteRange range{offset, std::min(kBlockBytes, file.size - offset)};
@@ -68,7 +68,7 @@ ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket
 Task<> ReadCache::FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block) {
   const std::optional<BufferList> fetched = co_await fetcher_(inode, range, ticket);
   if (!fetched || fetched->size() != range.length) {
-    blocks_.Erase({ticket.subject_stamp, range.offset / kBlockBytes});
+    blocks_.Erase({ticket.subject_serial, range.offset / kBlockBytes});
     block.Set(std::nullopt);
     co_return;
   }

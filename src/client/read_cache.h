@@ -1,8 +1,8 @@
 // File blocks that a client has read under a lease, and read-ahead. Only small files and sequential reads are cached,
 // so a random read never fetches more than it asks for.
 //
-// A block is keyed by the stamp of the inode's lease. The file cannot have changed while one stamp was held, so blocks
-// with the same stamp are of one version (I6).
+// A block is keyed by the serial number of the inode's lease. The file cannot have changed while one lease was held, so
+// blocks with the same serial number are of one version (I6).
 #pragma once
 
 #include <functional>
@@ -34,7 +34,7 @@ class ReadCache {
   };
 
   // How far past `range` to read; nothing for a random read.
-  std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, uint64_t stamp, ByteRange range);
+  std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, uint64_t serial, ByteRange range);
   Block StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index);
   Task<> FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block);
 

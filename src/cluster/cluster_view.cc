@@ -20,14 +20,38 @@ constexpr Duration kHeartbeatTimeout = 1s;
 // Bounds the rate of requested heartbeats, and is the first interval while the cluster starts.
 constexpr Duration kMinHeartbeatInterval = 10ms;
 constexpr Duration kTopologySaveInterval = 500ms;
-// Leaves half of the 100 ms of I15 for the flush itself.
+// Together they leave 40 of the 100 ms of I15 for the flush itself.
 constexpr Duration kWitnessSaveInterval = 50ms;
+constexpr Duration kWitnessForwardingDelay = 10ms;
 
 using WitnessRecord = std::map<GroupId, CommitPoint>;
 
+// What a replica copies from the main loop's view when it is created.
+struct ReplicatedState {
+  DiskId disk_id;
+
+  Topology topology;
+  bool is_topology_confirmed = false;
+  // Until when the topology counts as recent: the catalog reports a grant as done after waiting this long for a node.
+  TimePoint topology_expiry_time;
+  uint64_t available_bytes = 0;
+  GatewayLoads gateway_loads;
+};
+
 }  // namespace
 
-struct ClusterView::State {
+// The main loop's view knows the replica while this object exists.
+struct ClusterView::ReplicaSeed {
+  ~ReplicaSeed();
+
+  Remote<State> main_view;
+  uint64_t id;
+  NodeInfo self;
+  ClusterViewOptions options;
+  ReplicatedState initial_state;
+};
+
+struct ClusterView::State : ReplicatedState {
   Task<Status> LoadDiskId();
   void RegisterHandlers();
   ServerList ListServers() const;
@@ -38,27 +62,25 @@ struct ClusterView::State {
   Task<> RunHeartbeats();
   NodeReport CreateReport() const;
   Task<Status> SendHeartbeat();
+  Status ApplyHeartbeatResponse(const HeartbeatResponse& response, TimePoint send_time);
   Status ApplyTopologyUpdate(const HeartbeatResponse& response);
   void IndexTopology();
   bool IsClusterStarting() const;
+
+  Task<> UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time);
+  Task<> ForwardWitnessRecord();
+  Task<LoadReport> CollectLoad();
 
   Runtime& runtime;
   RpcClient& rpc_client;
   RpcServer& rpc_server;
   const NodeInfo self;
   const ClusterViewOptions options;
-  DiskId disk_id;
 
-  Topology topology;
-  bool is_topology_confirmed = false;
-  // Until when the topology counts as recent: the catalog reports a grant as done after waiting this long for a node.
-  TimePoint topology_expiry_time;
   WaitQueue topology_changed;
   GrantTable grants;
   size_t enforced_revocation_count = 0;
   std::map<GroupId, GroupClient> group_clients;
-  uint64_t available_bytes = 0;
-  GatewayLoads gateway_loads;
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
@@ -67,12 +89,28 @@ struct ClusterView::State {
   bool is_heartbeat_requested = false;
   WaitQueue heartbeat_requested;
 
+  // By id. A replica is nullopt until its loop has constructed it.
+  std::map<uint64_t, std::optional<Remote<State>>> replicas;
+  uint64_t last_replica_id = 0;
+  WaitQueue replicas_changed;
+  // Null on the main loop.
+  std::shared_ptr<ReplicaSeed> seed;
+  bool is_witness_forwarding_scheduled = false;
+
   VolumeDirectory volumes{GetGroupClient(kCatalogGroup)};
   RecordSaver topology_saver{runtime, "topology", kTopologySaveInterval, [this] { return EncodeToString(topology); }};
   RecordSaver witness_saver{runtime, "witness", kWitnessSaveInterval, [this] { return EncodeToString(witness_record); },
                             RecordSaver::Method::kAlternate};
   TaskGroup tasks;
+  CallReceiver<State> receiver{runtime, *this};
 };
+
+ClusterView::ReplicaSeed::~ReplicaSeed() {
+  main_view.Post([id = id](State& view) {
+    view.replicas.erase(id);
+    view.replicas_changed.NotifyAll();
+  });
+}
 
 Task<Status> ClusterView::State::LoadDiskId() {
   const Result<DiskId> saved = co_await LoadRecord<DiskId>(runtime.disk(), kDiskIdPath);
@@ -97,7 +135,7 @@ void ClusterView::State::RegisterHandlers() {
     co_return ListServers();
   });
   rpc_server.Register<GetLoadRequest>(
-      [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return load_meter.CreateReport(); });
+      [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return co_await CollectLoad(); });
 }
 
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
@@ -130,7 +168,8 @@ void ClusterView::State::ObserveCommitPoint(GroupId group, CommitPoint commit_po
   CommitPoint& recorded = witness_record[group];
   if (commit_point <= recorded) return;
   recorded = commit_point;
-  witness_saver.ScheduleSave();
+  if (seed == nullptr) return witness_saver.ScheduleSave();
+  if (!std::exchange(is_witness_forwarding_scheduled, true)) tasks.Spawn(ForwardWitnessRecord());
 }
 
 Task<> ClusterView::State::RunHeartbeats() {
@@ -170,21 +209,67 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   request.report = CreateReport();
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
-  available_bytes = response.available_bytes.value_or(available_bytes);
-  gateway_loads = response.gateway_loads;
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   for (const auto& [group, commit_point] : response.shard_commit_points) ObserveCommitPoint(group, commit_point);
-  const Status status = ApplyTopologyUpdate(response);
+  const Status status = ApplyHeartbeatResponse(response, send_time);
   if (topology.version != request.topology_version) {
-    IndexTopology();
     topology_saver.ScheduleSave();
     // The catalog waits for the acknowledgement of a version, and the report may depend on it.
     is_heartbeat_requested = true;
   }
+  TaskGroup updates;
+  for (const auto& [id, replica] : replicas) updates.Spawn(UpdateReplica(id, response, send_time));
+  co_await updates.Join();
+  co_return status;
+}
+
+Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& response, TimePoint send_time) {
+  available_bytes = response.available_bytes.value_or(available_bytes);
+  gateway_loads = response.gateway_loads;
+  const LogIndex previous_version = topology.version;
+  const Status status = ApplyTopologyUpdate(response);
+  if (topology.version != previous_version) IndexTopology();
+  if (topology.version != previous_version || !is_topology_confirmed) topology_changed.NotifyAll();
   is_topology_confirmed |= status.ok();
   if (status.ok()) topology_expiry_time = send_time + kTopologyPropagationTimeout;
-  if (topology.version != request.topology_version || request.needs_confirmation) topology_changed.NotifyAll();
-  co_return status;
+  return status;
+}
+
+Task<> ClusterView::State::UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time) {
+  const auto apply = [response = std::move(response), send_time](State& replica) -> Task<Status> {
+    const Status status = replica.ApplyHeartbeatResponse(response, send_time);
+    co_await replica.runtime.WaitForEndOfTurn();  // Lets the tasks that wait for topology_changed run first.
+    co_return status;
+  };
+  for (; replicas.contains(id); co_await replicas_changed.Wait()) {
+    const std::optional<Remote<State>> replica = replicas.at(id);
+    if (!replica) continue;
+    // The replica has this view's topology, so it fails only as this view did, or because it has stopped.
+    std::ignore = co_await replica->Call(runtime, apply);
+    co_return;
+  }
+}
+
+// Requests raise commit points far more often than the main loop should be woken.
+Task<> ClusterView::State::ForwardWitnessRecord() {
+  co_await runtime.Sleep(kWitnessForwardingDelay);
+  is_witness_forwarding_scheduled = false;
+  seed->main_view.Post([record = witness_record](State& main_view) {
+    for (const auto& [group, commit_point] : record) main_view.ObserveCommitPoint(group, commit_point);
+  });
+}
+
+Task<LoadReport> ClusterView::State::CollectLoad() {
+  const auto create_report = [](State& view) -> Task<Result<LoadReport>> { co_return view.load_meter.CreateReport(); };
+  std::vector<Task<Result<LoadReport>>> calls;
+  for (const auto& entry : replicas) {
+    if (const auto& replica = entry.second) calls.push_back(replica->Call(runtime, create_report));
+  }
+  LoadReport sum = load_meter.CreateReport();
+  for (const Result<LoadReport>& part : co_await RunAll(std::move(calls))) {
+    if (part.ok()) AddLoadReport(*part, sum);
+  }
+  co_return sum;
 }
 
 Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response) {
@@ -217,9 +302,26 @@ bool ClusterView::State::IsClusterStarting() const {
 
 ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, NodeInfo self,
                          ClusterViewOptions options)
-    : state_(new State{runtime, rpc_client, rpc_server, std::move(self), std::move(options)}) {}
+    : state_(new State{{}, runtime, rpc_client, rpc_server, std::move(self), std::move(options)}) {}
+
+ClusterView::ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server,
+                         std::shared_ptr<ReplicaSeed> seed)
+    : state_(new State{std::move(seed->initial_state), runtime, rpc_client, rpc_server, seed->self, seed->options}) {
+  seed->main_view.Post([id = seed->id, replica = state_->receiver.remote()](State& main_view) {
+    main_view.replicas.at(id) = replica;
+    main_view.replicas_changed.NotifyAll();
+  });
+  state_->seed = std::move(seed);
+  state_->IndexTopology();
+}
 
 ClusterView::~ClusterView() = default;
+
+std::shared_ptr<ClusterView::ReplicaSeed> ClusterView::CreateReplicaSeed() {
+  const uint64_t id = ++state_->last_replica_id;
+  state_->replicas.emplace(id, std::nullopt);
+  return std::make_shared<ReplicaSeed>(state_->receiver.remote(), id, state_->self, state_->options, *state_);
+}
 
 Task<Status> ClusterView::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->LoadDiskId());
@@ -244,9 +346,14 @@ const GatewayLoads& ClusterView::gateway_loads() const { return state_->gateway_
 uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
 GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }
 
+Task<LoadReport> ClusterView::CollectLoad() { return state_->CollectLoad(); }
+
 void ClusterView::RequestHeartbeat() {
-  state_->is_heartbeat_requested = true;
-  state_->heartbeat_requested.NotifyAll();
+  const auto request_heartbeat = [](State& main_view) {
+    main_view.is_heartbeat_requested = true;
+    main_view.heartbeat_requested.NotifyAll();
+  };
+  state_->seed == nullptr ? request_heartbeat(*state_) : state_->seed->main_view.Post(request_heartbeat);
 }
 
 void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {

@@ -1,5 +1,8 @@
 // A server's link to the rest of the cluster: heartbeats to the catalog, the topology that they bring back (kept on
 // disk, so that a node starts and serves without the catalog), volume locations, and the witness record (I15).
+//
+// The node's main loop has the view that sends heartbeats, and each other loop has a replica. Every replica has applied
+// the answer to a heartbeat before the next heartbeat acknowledges it.
 #pragma once
 
 #include <functional>
@@ -14,6 +17,7 @@
 namespace rowan {
 
 class LoadMeter;
+struct LoadReport;
 
 struct ClusterViewOptions {
   // Used until a topology is known.
@@ -25,9 +29,15 @@ enum class Access : uint8_t { kRead, kWrite };
 
 class ClusterView {
  public:
+  struct ReplicaSeed;
+
   ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, NodeInfo self,
               ClusterViewOptions options);
+  // A replica. Start, CreateReplicaSeed, CollectLoad and the methods for the report are only for the main loop's view.
+  ClusterView(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, std::shared_ptr<ReplicaSeed> seed);
   ~ClusterView();
+
+  std::shared_ptr<ReplicaSeed> CreateReplicaSeed();
 
   // Loads the saved state and starts heartbeats, without waiting for the catalog. Registers GetWitnessRecordRequest,
   // ListServersRequest and GetLoadRequest.
@@ -52,7 +62,9 @@ class ClusterView {
   void SetHttpAddress(Address address);
   // True if a heartbeat has succeeded within the last 2 s.
   bool HasCatalogContact() const;
+  // Of this loop, and the sum over all loops.
   LoadMeter& load_meter();
+  Task<LoadReport> CollectLoad();
   // Logical bytes that the stores can still take, as of the last heartbeat.
   uint64_t GetAvailableBytes() const;
   // As of the last heartbeat; empty except on a gateway.

@@ -27,7 +27,26 @@ LoadCounters& FindCounters(absl::flat_hash_map<Key, LoadCounters>& counters, con
   return may_insert && counters.size() < LoadMeter::kMaxKeyCount ? counters[key] : counters[Key()];
 }
 
+void AddCounters(const LoadCounters& part, LoadCounters& sum) {
+  for (const auto field : {&LoadCounters::read_count, &LoadCounters::read_bytes, &LoadCounters::write_count,
+                           &LoadCounters::written_bytes, &LoadCounters::metadata_count, &LoadCounters::error_count}) {
+    sum.*field += part.*field;
+  }
+}
+
 }  // namespace
+
+void AddLoadReport(const LoadReport& part, LoadReport& sum) {
+  AddCounters(part.total, sum.total);
+  for (const auto& [volume, counters] : part.volumes) AddCounters(counters, sum.volumes[volume]);
+  for (const auto& [client, counters] : part.clients) AddCounters(counters, sum.clients[client]);
+  for (size_t kind = 0; kind < kLoadKindNames.size(); ++kind) {
+    sum.latencies[kind].total_latency += part.latencies[kind].total_latency;
+    for (size_t bucket = 0; bucket < kLatencyBucketCount; ++bucket) {
+      sum.latencies[kind].bucket_counts[bucket] += part.latencies[kind].bucket_counts[bucket];
+    }
+  }
+}
 
 LoadMeter::LoadMeter(Runtime& runtime)
     : runtime_(runtime),

@@ -9,6 +9,9 @@
 
 namespace rowan {
 
+// Adds the counts of `part`, another loop's report, to `sum`.
+void AddLoadReport(const LoadReport& part, LoadReport& sum);
+
 class LoadMeter {
  public:
   static constexpr size_t kMaxKeyCount = 16384;

@@ -19,7 +19,7 @@ std::string AnswerCache::MakeKey(VolumeId volume, const Query& query) {
 void AnswerCache::Insert(VolumeId volume, const Query& query, Entry entry) {
   const auto* lookup = std::get_if<LookupQuery>(&query);
   if (const auto* attributes = lookup ? GetAttributes(entry.answer) : nullptr) {
-    const LeaseTicket inode_ticket{{entry.ticket.keys.subject}, entry.ticket.subject_stamp};
+    const LeaseTicket inode_ticket{{entry.ticket.keys.subject}, entry.ticket.subject_serial};
     const bool is_partial = lookup->is_for_traversal && S_ISDIR(attributes->mode);
     Insert(volume, GetAttributesQuery{attributes->inode, is_partial}, {entry.answer, entry.version, inode_ticket});
   }

@@ -1,6 +1,7 @@
 #include "lease/lease_holder.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace rowan {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 constexpr Duration kWatchTimeout = 4s;
 constexpr size_t kMaxReturnedKeyCount = 64 * 1024;
 
-thread_local uint64_t last_stamp = 0;
+std::atomic<uint64_t> last_serial = 0;
 
 }  // namespace
 
@@ -20,17 +21,22 @@ std::optional<LeaseTicket> LeaseHolder::Accept(const std::optional<LeaseGrant>& 
   if (!id_ || grant->holder != id_ || grant->revocation_count != received_count_ || PrecedesReturn(*grant)) {
     return LeaseTicket{};
   }
-  const auto get_stamp = [&](LeaseKey key) { return key ? stamps_.try_emplace(key, ++last_stamp).first->second : 0; };
-  return LeaseTicket{grant->keys, get_stamp(grant->keys.subject), get_stamp(grant->keys.entry)};
+  const auto get_serial = [&](LeaseKey key) -> uint64_t {
+    if (!key) return 0;
+    uint64_t& serial = serials_[key];
+    if (serial == 0) serial = ++last_serial;
+    return serial;
+  };
+  return LeaseTicket{grant->keys, get_serial(grant->keys.subject), get_serial(grant->keys.entry)};
 }
 
 bool LeaseHolder::Holds(const LeaseTicket& ticket) const {
-  const auto has_stamp = [&](LeaseKey key, uint64_t stamp) {
-    const auto found = stamps_.find(key);
-    return found != stamps_.end() && found->second == stamp;
+  const auto has_serial = [&](LeaseKey key, uint64_t serial) {
+    const auto found = serials_.find(key);
+    return found != serials_.end() && found->second == serial;
   };
-  return has_stamp(ticket.keys.subject, ticket.subject_stamp) &&
-         (!ticket.keys.entry || has_stamp(ticket.keys.entry, ticket.entry_stamp));
+  return has_serial(ticket.keys.subject, ticket.subject_serial) &&
+         (!ticket.keys.entry || has_serial(ticket.keys.entry, ticket.entry_serial));
 }
 
 bool LeaseHolder::PrecedesReturn(const LeaseGrant& grant) const {
@@ -44,7 +50,7 @@ bool LeaseHolder::PrecedesReturn(const LeaseGrant& grant) const {
 
 void LeaseHolder::Drop(LeaseKey key) {
   if (!id_ || !key || returns_.numbers.size() >= kMaxReturnedKeyCount) return;
-  stamps_.erase(key);
+  serials_.erase(key);
   const uint64_t number = returns_.count + 1;
   if (std::exchange(returns_.numbers[key], number) != number) returns_.unsent_keys.push_back(key);
 }
@@ -82,7 +88,7 @@ Task<> LeaseHolder::Close() {
 
 void LeaseHolder::Reset(LeaseHolderId id) {
   watch_.Cancel();
-  stamps_.clear();
+  serials_.clear();
   id_ = id;
   received_count_ = 0;
   returns_ = {};
@@ -98,8 +104,8 @@ void LeaseHolder::ApplyUpdate(const LeaseUpdate& update) {
     keys.assign(update.revoked_keys.end() - static_cast<ptrdiff_t>(new_count), update.revoked_keys.end());
   }
   for (const LeaseKey key : keys) {
-    if (key == kAllLeaseKeys) stamps_.clear();
-    stamps_.erase(key);
+    if (key == kAllLeaseKeys) serials_.clear();
+    serials_.erase(key);
   }
   std::optional<Task<>> revocation;
   if (on_revocation_) revocation = on_revocation_(std::move(keys));

@@ -16,10 +16,10 @@ namespace rowan {
 
 struct LeaseTicket {
   LeaseKeys keys;
-  // Each identifies one uninterrupted lease of the key, among all holders of this thread: a gateway's caches outlive a
+  // Each identifies one uninterrupted lease of the key, among all holders of this process: a gateway's caches outlive a
   // volume's move to another shard's holder.
-  uint64_t subject_stamp = 0;
-  uint64_t entry_stamp = 0;
+  uint64_t subject_serial = 0;
+  uint64_t entry_serial = 0;
 };
 
 class LeaseHolder {
@@ -36,7 +36,7 @@ class LeaseHolder {
   std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
   // True if no revocation has arrived. Whether a term still lasts is the client's question.
   bool Holds(const LeaseTicket& ticket) const;
-  bool Holds(LeaseKey key) const { return stamps_.contains(key); }
+  bool Holds(LeaseKey key) const { return serials_.contains(key); }
 
   // Stops using `key`, and refuses its grants until the grantor has received the next return.
   void Drop(LeaseKey key);
@@ -72,7 +72,7 @@ class LeaseHolder {
   RevocationHandler on_revocation_;
   LeaseHolderId id_;
   uint64_t received_count_ = 0;
-  absl::flat_hash_map<LeaseKey, uint64_t> stamps_;
+  absl::flat_hash_map<LeaseKey, uint64_t> serials_;
   Returns returns_;
   // An acknowledgement covers all earlier revocations, so they complete in order.
   Semaphore acknowledgement_order_{1};

@@ -107,6 +107,11 @@ HttpServer::HttpServer(PosixRuntime& runtime, FileDescriptor listener, Address a
 }
 
 void HttpServer::AddHandler(std::string path, std::function<HttpResponse()> handler) {
+  AddAsynchronousHandler(std::move(path),
+                         [handler = std::move(handler)]() -> Task<HttpResponse> { co_return handler(); });
+}
+
+void HttpServer::AddAsynchronousHandler(std::string path, std::function<Task<HttpResponse>()> handler) {
   handlers_[std::move(path)] = std::move(handler);
 }
 
@@ -137,7 +142,7 @@ Task<Status> HttpServer::ExchangeMessages(int socket) {
   if (!request.ok()) {
     response = {.status_code = 400, .body = request.status().message + "\n"};
   } else if (is_head || request->method() == http::verb::get) {
-    response = Route((*request)[http::field::host], request->target());
+    response = co_await Route((*request)[http::field::host], request->target());
   }
   const std::string message = FormatResponse(std::move(response), !is_head);
   for (std::string_view unsent = message; !unsent.empty();) {
@@ -153,13 +158,14 @@ Task<Status> HttpServer::ExchangeMessages(int socket) {
   co_return Status();
 }
 
-HttpResponse HttpServer::Route(std::string_view host, std::string_view target) const {
+Task<HttpResponse> HttpServer::Route(std::string_view host, std::string_view target) const {
   // Otherwise any web page could read a loopback server, through a host name that resolves to 127.0.0.1.
   if (is_loopback_ && !host.empty() && !IsLoopbackHost(SplitAddress(host).first)) {
-    return {.status_code = 403, .body = "this server listens on loopback, so the Host header must name loopback\n"};
+    co_return {.status_code = 403, .body = "this server listens on loopback, so the Host header must name loopback\n"};
   }
   const auto found = handlers_.find(target.substr(0, target.find('?')));
-  return found != handlers_.end() ? found->second() : HttpResponse{.status_code = 404, .body = "no such path\n"};
+  if (found != handlers_.end()) co_return co_await found->second();
+  co_return HttpResponse{.status_code = 404, .body = "no such path\n"};
 }
 
 }  // namespace rowan

@@ -27,8 +27,10 @@ class HttpServer {
   HttpServer(PosixRuntime& runtime, FileDescriptor listener, Address address, bool is_loopback);
 
   void AddHandler(std::string path, std::function<HttpResponse()> handler);
+  void AddAsynchronousHandler(std::string path, std::function<Task<HttpResponse>()> handler);
   // Numeric, with the actual port.
   const Address& address() const { return address_; }
+  PosixRuntime& runtime() const { return runtime_; }
 
  private:
   static constexpr size_t kMaxConnectionCount = 64;
@@ -36,13 +38,13 @@ class HttpServer {
   Task<> AcceptConnections();
   Task<> ServeConnection(FileDescriptor socket, Semaphore::Permit permit);
   Task<Status> ExchangeMessages(int socket);
-  HttpResponse Route(std::string_view host, std::string_view target) const;
+  Task<HttpResponse> Route(std::string_view host, std::string_view target) const;
 
   PosixRuntime& runtime_;
   FileDescriptor listener_;
   Address address_;
   bool is_loopback_;
-  std::map<std::string, std::function<HttpResponse()>, std::less<>> handlers_;
+  std::map<std::string, std::function<Task<HttpResponse>()>, std::less<>> handlers_;
   Semaphore connection_slots_{kMaxConnectionCount};
   TaskGroup tasks_;
 };

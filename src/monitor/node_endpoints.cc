@@ -27,8 +27,8 @@ std::vector<std::string> ListProblems(ClusterView& cluster, const NodeReport& re
 }
 
 // A key is NAME or NAME{LABEL="VALUE"}, and comes from the source code.
-void AddRuntimeMetrics(const Metrics& source, MetricSet& metrics) {
-  for (const auto& [key, value] : source.values()) {
+void AddRuntimeMetrics(const Metrics::Values& values, MetricSet& metrics) {
+  for (const auto& [key, value] : values) {
     const std::vector<std::string> words = absl::StrSplit(key, absl::ByAnyChar("{=\",}"), absl::SkipEmpty());
     MetricSet::Labels labels;
     for (size_t index = 1; index + 1 < words.size(); index += 2) labels[words[index]] = words[index + 1];
@@ -36,8 +36,7 @@ void AddRuntimeMetrics(const Metrics& source, MetricSet& metrics) {
   }
 }
 
-void AddLoadMetrics(ClusterView& cluster, MetricSet& metrics) {
-  const LoadReport load = cluster.load_meter().CreateReport();
+void AddLoadMetrics(const LoadReport& load, MetricSet& metrics) {
   for (size_t index = 0; index < kLoadKindNames.size(); ++index) {
     metrics.AddHistogram("request_duration_seconds", {{"operation", std::string(kLoadKindNames[index])}},
                          load.latencies[index]);
@@ -58,8 +57,7 @@ void AddReportMetrics(const NodeReport& report, MetricSet& metrics) {
   }
 }
 
-HttpResponse CreateMetricsResponse(NodeContext context, bool is_started) {
-  ClusterView& cluster = context.cluster;
+Task<HttpResponse> CreateMetricsResponse(PosixRuntime& runtime, ClusterView& cluster, bool is_started) {
   const NodeInfo& self = cluster.self();
   const NodeReport report = cluster.CreateReport();
   MetricSet metrics;
@@ -68,9 +66,11 @@ HttpResponse CreateMetricsResponse(NodeContext context, bool is_started) {
                    1);
   metrics.AddValue("node_ready", {}, ListProblems(cluster, report, is_started).empty());
   AddReportMetrics(report, metrics);
-  if (self.kind == NodeKind::kGateway || self.kind == NodeKind::kSite) AddLoadMetrics(cluster, metrics);
-  AddRuntimeMetrics(context.runtime.metrics(), metrics);
-  return metrics.CreateResponse();
+  if (self.kind == NodeKind::kGateway || self.kind == NodeKind::kSite) {
+    AddLoadMetrics(co_await cluster.CollectLoad(), metrics);
+  }
+  AddRuntimeMetrics(co_await runtime.CollectMetrics(), metrics);
+  co_return metrics.CreateResponse();
 }
 
 // Others reach a wildcard address at the node's own host.
@@ -85,7 +85,9 @@ void AddNodeEndpoints(HttpServer& server, NodeContext context, const bool& is_st
   const Address address = GetAdvertisedAddress(server.address(), context.cluster.self().address);
   context.cluster.SetHttpAddress(address);
   LogInfo("metrics are at http://{}/metrics", address);
-  server.AddHandler("/metrics", [context, &is_started] { return CreateMetricsResponse(context, is_started); });
+  server.AddAsynchronousHandler("/metrics", [&server, context, &is_started] {
+    return CreateMetricsResponse(server.runtime(), context.cluster, is_started);
+  });
   server.AddHandler("/health", [] { return HttpResponse{.body = "ok\n"}; });
   server.AddHandler("/ready", [&cluster = context.cluster, &is_started]() -> HttpResponse {
     const std::vector<std::string> problems = ListProblems(cluster, cluster.CreateReport(), is_started);

@@ -62,5 +62,6 @@ TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
 }
 
 Runtime& RpcClient::runtime() const { return state_->runtime; }
+const RpcClientOptions& RpcClient::options() const { return state_->options; }
 
 }  // namespace rowan

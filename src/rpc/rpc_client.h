@@ -52,6 +52,7 @@ class RpcClient {
   TimePoint GetLastReceiveTime(const Address& address) const;
 
   Runtime& runtime() const;
+  const RpcClientOptions& options() const;
 
   template <typename Response>
   static Task<Result<Response>> DecodeResponse(Task<Result<Buffer>> call) {

@@ -25,12 +25,16 @@ struct RpcServer::State {
   Task<> AcceptConnections(std::unique_ptr<Listener> listener);
   Task<Semaphore::Permit> AcquireHandshakePermit();
   Task<> ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit);
-  Task<Status> RunEvictableHandshake(Connection& connection, Semaphore::Permit permit);
-  Task<Status> RunHandshake(Connection& connection);
+  Task<> RunSession(std::unique_ptr<Connection> connection);
+  // Both set `preamble` to the client's.
+  Task<Status> RunEvictableHandshake(Connection& connection, Semaphore::Permit permit, Preamble& preamble);
+  Task<Status> RunHandshake(Connection& connection, Preamble& preamble);
   ServerContext::RegisteredMethod& AddMethod(Method method);
   bool IsRejected(const PeerIdentity& peer) const { return rejection_predicate && rejection_predicate(peer); }
 
   ServerContext context;
+  CallReceiver<RpcServer> receiver;
+  ConnectionRouter router;
   std::function<bool(const PeerIdentity&)> rejection_predicate;
   uint64_t version_mismatch_count = 0;
   Semaphore handshake_permits{context.options.max_handshakes};
@@ -67,7 +71,8 @@ Task<Semaphore::Permit> RpcServer::State::AcquireHandshakePermit() {
 }
 
 Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit) {
-  const Status status = co_await RunEvictableHandshake(*connection, std::move(permit));
+  Preamble preamble;
+  const Status status = co_await RunEvictableHandshake(*connection, std::move(permit), preamble);
   if (!status.ok()) {
     ++context.runtime.metrics().GetValue("rpc_handshake_failures_total");
     // Clients retry several times per second, so only refusals number 1, 2, 4, 8, ... are warnings.
@@ -78,23 +83,34 @@ Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection,
     }
     co_return;
   }
+  const std::optional<Remote<RpcServer>> target = router ? router(connection->peer(), preamble) : std::nullopt;
+  if (!target) co_return co_await RunSession(std::move(connection));
+  connection->Detach();
+  target->Post([connection = std::move(connection)](RpcServer& server) mutable {
+    connection->Attach(server.state_->context.runtime.network());
+    server.state_->tasks.Spawn(server.state_->RunSession(std::move(connection)));
+  });
+}
+
+Task<> RpcServer::State::RunSession(std::unique_ptr<Connection> connection) {
   if (IsRejected(connection->peer())) co_return;  // The predicate may have changed since the handshake.
   ServerSession session(context, std::move(connection));
   sessions.push_back(session);
   co_await session.Run();
 }
 
-Task<Status> RpcServer::State::RunEvictableHandshake(Connection& connection, Semaphore::Permit permit) {
+Task<Status> RpcServer::State::RunEvictableHandshake(Connection& connection, Semaphore::Permit permit,
+                                                     Preamble& preamble) {
   PendingHandshake handshake{{}, std::move(permit), context.runtime.Now()};
   handshakes.push_back(handshake);
   co_return co_await RunUntilFirstCompletes(
-      RunWithTimeout(context.runtime, context.options.handshake_timeout, RunHandshake(connection)),
+      RunWithTimeout(context.runtime, context.options.handshake_timeout, RunHandshake(connection, preamble)),
       handshake.eviction.Get());
 }
 
-Task<Status> RpcServer::State::RunHandshake(Connection& connection) {
+Task<Status> RpcServer::State::RunHandshake(Connection& connection, Preamble& preamble) {
   ROWAN_CO_RETURN_IF_ERROR(co_await connection.CompleteHandshake());
-  ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadPreamble(connection));
+  ROWAN_CO_ASSIGN_OR_RETURN(preamble, co_await ReadPreamble(connection));
   // A refused client gets the preamble too, and so can report the reason.
   const bool is_rejected = IsRejected(connection.peer());
   ROWAN_CO_RETURN_IF_ERROR(co_await WritePreamble(connection, {.is_rejected = is_rejected}));
@@ -111,9 +127,10 @@ ServerContext::RegisteredMethod& RpcServer::State::AddMethod(Method method) {
   return registered = {method, nullptr, nullptr, get_counter("rpc_requests_total"), get_counter("rpc_errors_total")};
 }
 
-RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options) : state_(new State{{runtime, options}}) {}
+RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options)
+    : state_(new State{{runtime, options}, {runtime, *this}}) {}
 
-RpcServer::~RpcServer() = default;
+RpcServer::~RpcServer() { Stop(); }
 
 Status RpcServer::Listen(const Address& address) {
   ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, state_->context.runtime.network().Listen(address));
@@ -121,7 +138,10 @@ Status RpcServer::Listen(const Address& address) {
   return {};
 }
 
-void RpcServer::Stop() { state_->tasks.Cancel(); }
+void RpcServer::Stop() {
+  state_->receiver.Close();
+  state_->tasks.Cancel();
+}
 
 void RpcServer::RefuseRequests(Method exempt_method) { state_->context.only_admitted_method_id = exempt_method.id; }
 
@@ -139,6 +159,27 @@ void RpcServer::SetRejectionPredicate(std::function<bool(const PeerIdentity&)> p
     if (state_->IsRejected(session.peer())) session.Close(MakeError(ErrorCode::kPermissionDenied));
   }
 }
+
+Remote<RpcServer> RpcServer::remote() const { return state_->receiver.remote(); }
+
+void RpcServer::SetConnectionRouter(ConnectionRouter router) { state_->router = std::move(router); }
+
+void RpcServer::ForwardMethod(Method method, Remote<RpcServer> server) {
+  RegisterEncoded(method, [this, id = method.id, server = std::move(server)](const PeerIdentity& peer, Buffer request) {
+    return server.Call(state_->context.runtime, [id, peer, request = std::move(request)](RpcServer& target) {
+      return target.state_->context.methods.at(id).handler(peer, request);
+    });
+  });
+}
+
+std::vector<Method> RpcServer::ListMethods() const {
+  std::vector<Method> methods;
+  for (const auto& [id, registered] : state_->context.methods) methods.push_back(registered.method);
+  std::ranges::sort(methods, {}, &Method::id);
+  return methods;
+}
+
+const RpcServerOptions& RpcServer::options() const { return state_->context.options; }
 
 void RpcServer::RegisterEncoded(Method method, EncodedHandler handler) {
   state_->AddMethod(method).handler = std::move(handler);

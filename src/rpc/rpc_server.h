@@ -7,11 +7,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <vector>
 
+#include "rpc/frame.h"
 #include "rpc/method.h"
 #include "rpc/rpc_options.h"
 #include "rpc/rpc_reply.h"
-#include "runtime/runtime.h"
+#include "runtime/cross_loop.h"
 
 namespace rowan {
 
@@ -20,6 +23,8 @@ class RpcServer {
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
   using InlineHandler = std::function<void(const Buffer& request, RpcReply reply)>;
+  // Returns the server of another event loop that shall serve a new connection, or nullopt to keep it.
+  using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Preamble&)>;
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
   ~RpcServer();
@@ -34,6 +39,15 @@ class RpcServer {
   Task<> WaitUntilIdle();
   // Closes the connections whose peer satisfies `predicate`, and from now on refuses such peers.
   void SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate);
+
+  // For a node with several event loops, each of which has a server.
+  Remote<RpcServer> remote() const;
+  void SetConnectionRouter(ConnectionRouter router);
+  // Lets the handler that `server` has registered answer this server's requests for `method`.
+  void ForwardMethod(Method method, Remote<RpcServer> server);
+  // Sorted by id.
+  std::vector<Method> ListMethods() const;
+  const RpcServerOptions& options() const;
 
   // `handler` is callable as Task<Result<Request::Response>>(const PeerIdentity&, Request).
   template <typename Request, typename Handler>

@@ -23,6 +23,8 @@ struct PeerIdentity {
   std::string certificate_serial;
 };
 
+class Network;
+
 // Destroying a Connection closes it. One Read and one Write may be pending at a time.
 class Connection {
  public:
@@ -38,6 +40,11 @@ class Connection {
   virtual Task<Result<size_t>> Read(std::span<char> destination) = 0;
   // Completes when the transport has accepted every byte.
   virtual Task<Status> Write(BufferList data) = 0;
+
+  // These move the connection to another loop of the process: Detach on the old loop, with no operation pending, and
+  // then Attach on the new one, with that loop's `network`. In between, any thread may destroy the connection.
+  virtual void Detach() {}
+  virtual void Attach(Network& /*network*/) {}
 };
 
 class Listener {

@@ -1,11 +1,17 @@
 #include "runtime/posix_runtime.h"
 
+#include <pthread.h>
 #include <sys/resource.h>
 
+#include <list>
 #include <random>
+#include <system_error>
+#include <thread>
 
 #include "base/codec.h"
+#include "runtime/cross_loop.h"
 #include "runtime/posix/event_loop.h"
+#include "runtime/posix/poll_policy.h"
 #include "runtime/posix/posix_disk.h"
 #include "runtime/posix/posix_network.h"
 #include "runtime/posix/worker_pool.h"
@@ -14,6 +20,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxBlockingThreadCount = 64;
+constexpr size_t kMaxThreadNameLength = 15;
+constexpr Duration kMetricsTimeout = 1s;
 
 // The usual soft limit of 1,024 is below a node's connection count.
 void RaiseDescriptorLimit() {
@@ -32,6 +40,8 @@ std::mt19937_64 CreateRandomGenerator() {
 
 class LinuxRuntime final : public PosixRuntime {
  public:
+  explicit LinuxRuntime(std::unique_ptr<EventLoop> loop) : loop_(std::move(loop)) {}
+
   Status Initialize(const PosixRuntimeOptions& options) {
     if (options.tls) {
       ROWAN_ASSIGN_OR_RETURN(network_, CreatePosixNetwork(*loop_, *options.tls));
@@ -54,6 +64,13 @@ class LinuxRuntime final : public PosixRuntime {
     ROWAN_CHECK(disk_ != nullptr);
     return *disk_;
   }
+  Metrics& metrics() override { return metrics_; }
+  Task<Metrics::Values> CollectMetrics() override;
+
+  Result<std::unique_ptr<ChildLoop>> StartLoop(const std::string& thread_name) override;
+  std::shared_ptr<Mailbox> mailbox() const override { return loop_->mailbox(); }
+  size_t GetCoreCount() override { return CountUsableCores(); }
+  Duration GetBusyTime() override { return loop_->GetBusyTime(); }
 
   TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return loop_->StartTimer(deadline, std::move(callback));
@@ -63,7 +80,10 @@ class LinuxRuntime final : public PosixRuntime {
   Task<> WaitForEndOfTurn() override { return loop_->WaitForEndOfTurn(); }
 
   void Run(Task<> task) override { loop_->Run(std::move(task)); }
-  void EnablePolling() override { loop_->EnablePolling(); }
+  void EnablePolling() override {
+    is_polling_enabled_ = true;
+    loop_->EnablePolling();
+  }
   std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override { return loop_->Watch(descriptor); }
   Task<int> WaitForTerminationSignal() override { return loop_->WaitForTerminationSignal(); }
 
@@ -74,18 +94,102 @@ class LinuxRuntime final : public PosixRuntime {
   }
 
  private:
-  const std::unique_ptr<EventLoop> loop_ = EventLoop::Create();
+  class LoopThread;
+
+  struct Child {
+    Remote<LinuxRuntime> runtime;
+    Metrics::Values last_values;
+  };
+
+  const std::unique_ptr<EventLoop> loop_;
+  Metrics metrics_;
+  std::list<Child> children_;
+  bool is_polling_enabled_ = false;
   std::mt19937_64 random_generator_ = CreateRandomGenerator();
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   WorkerPool blocking_workers_{*loop_, "blocking", kMaxBlockingThreadCount};
+  CallReceiver<LinuxRuntime> receiver_{*this, *this};
 };
+
+class LinuxRuntime::LoopThread final : public ChildLoop {
+ public:
+  LoopThread(std::unique_ptr<LinuxRuntime> runtime, Child& entry) : runtime_(std::move(runtime)), entry_(entry) {}
+
+  Status Start(const std::string& name) {
+    try {
+      thread_ = std::thread([this, name] {
+        pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameLength).c_str());
+        runtime_->PosixRuntime::Run(stop_requested_.Get());
+        runtime_.reset();
+      });
+    } catch (const std::system_error& error) {
+      return MakeSystemError(error.code().value(), fmt::format("cannot start thread {:?}", name));
+    }
+    return {};
+  }
+
+  Runtime& runtime() override { return *runtime_; }
+
+  void Stop(absl::AnyInvocable<void()> clean_up) override {
+    runtime_->mailbox()->Post([&] {
+      clean_up();
+      stop_requested_.Set({});
+    });
+    thread_.join();
+    // The loop's gauges end with it, but a sum of counters must not decrease.
+    std::erase_if(entry_.last_values,
+                  [](const auto& value) { return value.first.find("_total") == std::string::npos; });
+  }
+
+ private:
+  std::unique_ptr<LinuxRuntime> runtime_;
+  Child& entry_;
+  Future<Empty> stop_requested_;
+  std::thread thread_;
+};
+
+Result<std::unique_ptr<ChildLoop>> LinuxRuntime::StartLoop(const std::string& thread_name) {
+  ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
+  auto child = std::make_unique<LinuxRuntime>(std::move(loop));
+  if (network_ != nullptr) child->network_ = SharePosixNetwork(*child->loop_, *network_);
+  if (disk_ != nullptr) {
+    ROWAN_ASSIGN_OR_RETURN(child->disk_, SharePosixDisk(*child->loop_, *disk_));
+  }
+  if (is_polling_enabled_) child->EnablePolling();
+  Child& entry = children_.emplace_back(child->receiver_.remote());
+  auto thread = std::make_unique<LoopThread>(std::move(child), entry);
+  if (const Status status = thread->Start(thread_name); !status.ok()) {
+    children_.pop_back();
+    return status;
+  }
+  return std::unique_ptr<ChildLoop>(std::move(thread));
+}
+
+Task<Metrics::Values> LinuxRuntime::CollectMetrics() {
+  const auto collect = [](LinuxRuntime& child) -> Task<Result<Metrics::Values>> {
+    co_return co_await child.CollectMetrics();
+  };
+  const auto refresh = [&](Child& child) -> Task<> {
+    Result<Metrics::Values> values = co_await child.runtime.Call(*this, collect);
+    if (values.ok()) child.last_values = *std::move(values);
+  };
+  TaskGroup refreshes;
+  for (Child& child : children_) refreshes.Spawn(refresh(child));
+  co_await JoinWithTimeout(*this, refreshes, kMetricsTimeout);
+  Metrics::Values sums = metrics_.values();
+  for (const Child& child : children_) {
+    for (const auto& [name, value] : child.last_values) sums[name] += value;
+  }
+  co_return sums;
+}
 
 }  // namespace
 
 Result<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(const PosixRuntimeOptions& options) {
   RaiseDescriptorLimit();
-  auto runtime = std::make_unique<LinuxRuntime>();
+  ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
+  auto runtime = std::make_unique<LinuxRuntime>(std::move(loop));
   ROWAN_RETURN_IF_ERROR(runtime->Initialize(options));
   return std::unique_ptr<PosixRuntime>(std::move(runtime));
 }

@@ -53,11 +53,15 @@ class PosixRuntime : public Runtime {
   // spends CPU time to spare its peers a wake-up (journal/polling.md).
   virtual void EnablePolling() = 0;
 
+  // The sums over this loop and those that it has started. A loop that has ended, or that does not answer within 1 s,
+  // contributes the values of its last answer.
+  virtual Task<Metrics::Values> CollectMetrics() = 0;
+
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   // Runs `function` on a worker thread. It continues if the task is cancelled, so it must own what it uses.
   virtual Task<> RunBlocking(std::function<void()> function) = 0;
   // Completes with the signal number at the next SIGINT or SIGTERM. From the first call on, these signals no longer
-  // end the process, and one that arrives between calls completes the next call.
+  // end the process, and one that arrives between calls completes the next call. Only for a process's first loop.
   virtual Task<int> WaitForTerminationSignal() = 0;
 };
 

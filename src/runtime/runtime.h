@@ -1,5 +1,6 @@
 // Everything nondeterministic that a node can observe: clock, randomness, network and disk. PosixRuntime implements it
-// on the operating system and SimulatedRuntime from a seed. One Runtime belongs to one node and one thread.
+// on the operating system and SimulatedRuntime from a seed. One Runtime belongs to one event loop, and so to one
+// thread; runtime/cross_loop.h connects the loops of a process.
 //
 // Code above this interface stays deterministic: it uses no other clock or random source, and never lets the iteration
 // order of a hash table (which Abseil seeds per process) decide the order of messages or log entries.
@@ -8,14 +9,18 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 
+#include "base/status.h"
 #include "base/units.h"
 #include "runtime/metrics.h"
 #include "runtime/task.h"
 
 namespace rowan {
 
+class ChildLoop;
 class Disk;
+class Mailbox;
 class Network;
 
 class Runtime {
@@ -32,7 +37,18 @@ class Runtime {
   virtual Network& network() = 0;
   // Paths are relative to the node's data directory.
   virtual Disk& disk() = 0;
-  Metrics& metrics() { return metrics_; }
+  // Of this loop. A node reports the sums over its loops.
+  virtual Metrics& metrics() = 0;
+
+  // Prefer LoopOwner. The new loop has the same credentials and data directory, and must be stopped before this
+  // Runtime is destroyed. Fails if the process cannot have another thread or more file descriptors.
+  virtual Result<std::unique_ptr<ChildLoop>> StartLoop(const std::string& thread_name) = 0;
+  // Any thread may call it.
+  virtual std::shared_ptr<Mailbox> mailbox() const = 0;
+  // The number of cores on which the process may run.
+  virtual size_t GetCoreCount() = 0;
+  // The CPU time that this loop has spent on work, which excludes polling for events.
+  virtual Duration GetBusyTime() = 0;
 
   // Prefer Timer. CancelTimer ignores a timer that has fired.
   virtual TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
@@ -43,7 +59,7 @@ class Runtime {
   virtual Task<> Yield() = 0;
   // Resumes before the loop looks for events again, after those that it has found: the point at which output is sent.
   // Unlike Yield, it lets no new event in, so a task must not repeat it without waiting for something else.
-  virtual Task<> WaitForEndOfTurn() { return Yield(); }
+  virtual Task<> WaitForEndOfTurn() = 0;
   Task<> Sleep(Duration duration);
   // Now() + `timeout`, without overflow, so that Duration::max() means never.
   TimePoint GetDeadline(Duration timeout);
@@ -51,9 +67,6 @@ class Runtime {
   // Uniform in [0, bound); 0 if bound is 0.
   uint64_t GetRandomBelow(uint64_t bound) { return bound == 0 ? 0 : GetRandom() % bound; }
   Duration GetRandomDuration(Duration bound) { return Duration(GetRandomBelow(bound.count())); }
-
- private:
-  Metrics metrics_;
 };
 
 // Calls `callback` at `deadline`, unless it is destroyed first.

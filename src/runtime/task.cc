@@ -15,9 +15,11 @@ void Waiter::Schedule() {
 void RunReadyTasks() {
   while (!ready_queue.empty()) {
     const std::coroutine_handle<> handle = ready_queue.front().handle;
+    current_task_context = ready_queue.front().context;
     ready_queue.pop_front();
     handle.resume();
   }
+  current_task_context = 0;
 }
 
 // The root coroutine of a spawned task. It destroys itself when the task completes.

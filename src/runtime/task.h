@@ -107,12 +107,17 @@ Task<> StoreResult(Task<T> task, std::optional<T>& result) {
 
 }  // namespace internal
 
+// A value that follows the running task: the tasks that it spawns inherit it, and it is restored after each suspension.
+// It is 0 outside tasks.
+inline thread_local uint64_t current_task_context = 0;
+
 // A suspended coroutine, linked into a WaitQueue, into the ready queue, or into neither.
 struct Waiter : internal::ListHook {
   // Moves the waiter to the back of the ready queue.
   void Schedule();
 
   std::coroutine_handle<> handle;
+  uint64_t context = current_task_context;
 };
 
 // Resumes ready coroutines until none is left. The event loop calls it after each event.
@@ -138,6 +143,10 @@ class WaitQueue {
   Awaiter Wait() { return Awaiter(*this); }
   void NotifyAll() {
     while (!waiters_.empty()) waiters_.front().Schedule();
+  }
+  // Wakes the task that has waited longest, if any.
+  void NotifyOne() {
+    if (!waiters_.empty()) waiters_.front().Schedule();
   }
   bool empty() const { return waiters_.empty(); }
 

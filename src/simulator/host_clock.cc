@@ -7,8 +7,6 @@
 namespace rowan::simulator {
 namespace {
 
-// Time passes even in a loop over expired timers, as it does on a real machine.
-constexpr Duration kExpiredTimerDelay = 1us;
 // Keeps the arithmetic on a deadline such as TimePoint::max() in range.
 constexpr Duration kMaxTimerDelay = 1000h;
 
@@ -18,7 +16,17 @@ HostClock::HostClock(Scheduler& scheduler, std::string host_name, TimePoint init
     : scheduler_(scheduler),
       host_name_(std::move(host_name)),
       base_reading_(initial_time),
-      base_time_(scheduler.now()) {}
+      base_time_(scheduler.now()) {
+  AddLoop();
+}
+
+HostClock::~HostClock() {
+  first_loop()->Stop([] {});
+}
+
+std::shared_ptr<SimulatedLoop> HostClock::AddLoop() {
+  return loops_.emplace_back(std::make_shared<SimulatedLoop>(process_));
+}
 
 TimePoint HostClock::Now() const {
   if (is_frozen_) return base_reading_;
@@ -37,9 +45,9 @@ void HostClock::SetRate(double rate) {
   RescheduleTimers();
 }
 
-Runtime::TimerId HostClock::StartTimer(TimePoint deadline, std::function<void()> callback) {
+Runtime::TimerId HostClock::StartTimer(SimulatedLoop& loop, TimePoint deadline, std::function<void()> callback) {
   const Runtime::TimerId id = ++last_timer_id_;
-  ScheduleTimer(id, timers_.emplace(id, PendingTimer{deadline, std::move(callback)}).first->second);
+  ScheduleTimer(id, timers_.emplace(id, PendingTimer{&loop, deadline, std::move(callback)}).first->second);
   return id;
 }
 
@@ -49,10 +57,11 @@ void HostClock::CancelTimer(Runtime::TimerId id) {
 
 void HostClock::ScheduleTimer(Runtime::TimerId id, PendingTimer& timer) {
   const TimePoint now = Now();
-  const Duration delay = timer.deadline <= now
-                             ? kExpiredTimerDelay
-                             : std::chrono::ceil<Duration>(std::min(timer.deadline - now, kMaxTimerDelay) / rate_);
-  timer.event = scheduler_.Schedule(scheduler_.now() + delay, host_name_, [this, id] { FireTimer(id); });
+  if (timer.deadline <= now) return timer.loop->AddExpiredTimer([this, id] { FireTimer(id); });
+  const Duration delay = std::chrono::ceil<Duration>(std::min(timer.deadline - now, kMaxTimerDelay) / rate_);
+  timer.event = scheduler_.Schedule(scheduler_.now() + delay, host_name_, [this, id] {
+    if (!process_.is_paused) ScheduleTimer(id, timers_.at(id));  // Otherwise Resume reschedules it.
+  });
 }
 
 void HostClock::RescheduleTimers() {
@@ -67,26 +76,22 @@ void HostClock::RescheduleTimers() {
 }
 
 void HostClock::FireTimer(Runtime::TimerId id) {
-  if (is_paused_) return;  // Resume reschedules it.
-  const auto timer = timers_.find(id);
-  if (Now() < timer->second.deadline) return ScheduleTimer(id, timer->second);
-  timers_.extract(timer).mapped().callback();
+  // It may have been cancelled while it waited for its turn.
+  if (const auto timer = timers_.extract(id)) timer.mapped().callback();
 }
 
 void HostClock::Pause(bool freezes_clock) {
   RebaseClock();
-  is_paused_ = true;
+  process_.is_paused = true;
   is_frozen_ = freezes_clock;
 }
 
 void HostClock::Resume() {
-  if (!is_paused_) return;
+  if (!process_.is_paused) return;
   RebaseClock();
-  is_paused_ = is_frozen_ = false;
-  // A process that wakes may see either its expired timers or its completed I/O first.
-  const Duration io_delay = scheduler_.DrawBoolean(0.5) ? 0us : 2 * kExpiredTimerDelay;
-  scheduler_.Schedule(scheduler_.now() + io_delay, host_name_, [this] { resumed_.NotifyAll(); });
+  process_.is_paused = is_frozen_ = false;
   RescheduleTimers();
+  for (const auto& loop : loops_) loop->Resume();
 }
 
 Task<> HostClock::Delay(Duration delay) {
@@ -95,16 +100,18 @@ Task<> HostClock::Delay(Duration delay) {
     Scheduler::EventId id;
     ~ScopedEvent() { scheduler.Cancel(id); }
   };
+  SimulatedLoop& loop = GetCallingLoop();
   WaitQueue elapsed;
   const ScopedEvent event{
       scheduler_, scheduler_.Schedule(scheduler_.now() + delay, host_name_, [&elapsed] { elapsed.NotifyAll(); })};
   co_await elapsed.Wait();
-  while (is_paused_) co_await resumed_.Wait();
+  co_await loop.WaitForIoDispatch();
 }
 
 Task<> HostClock::WaitForNotification(WaitQueue& queue) {
+  SimulatedLoop& loop = GetCallingLoop();
   co_await queue.Wait();
-  while (is_paused_) co_await resumed_.Wait();
+  co_await loop.WaitForIoDispatch();
 }
 
 }  // namespace rowan::simulator

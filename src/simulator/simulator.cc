@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_network.h"
+#include "simulator/simulated_runtime.h"
 
 namespace rowan {
 namespace simulator {
@@ -16,21 +17,22 @@ constexpr WallTime kInitialWallTime = 1'800'000'000s;
 // Hosts have booted at different times, so code that compares the clocks of two hosts fails.
 constexpr Duration kMinUptime = 1h;
 constexpr Duration kMaxExtraUptime = 100h;
-constexpr Duration kYieldDelay = 1us;
 
-class Host final : public SimulatedHost, private Runtime {
+class Host final : public SimulatedHost {
  public:
   Host(NetworkFabric& fabric, const std::string& name, Role role)
       : scheduler_(fabric.scheduler),
         clock_(scheduler_, name, TimePoint(kMinUptime + Duration(scheduler_.GetRandomBelow(kMaxExtraUptime.count())))),
-        wall_time_offset_(kInitialWallTime + scheduler_.now() - clock_.Now().time_since_epoch()),
         network_(fabric, clock_, role),
-        disk_(scheduler_, clock_) {}
+        disk_(scheduler_, clock_),
+        runtime_({scheduler_, clock_, kInitialWallTime + scheduler_.now() - clock_.Now().time_since_epoch(), network_,
+                  disk_, metrics_},
+                 clock_.first_loop()) {}
 
   const std::string& name() const override { return clock_.host_name(); }
   bool is_running() const override { return process_.size() > 0; }
-  Runtime& runtime() override { return *this; }
-  SimulatedNetwork& network() override { return network_; }
+  Runtime& runtime() override { return runtime_; }
+  SimulatedNetwork& network() { return network_; }
 
   void Start(Program program) override {
     ROWAN_CHECK(!is_running());
@@ -60,19 +62,9 @@ class Host final : public SimulatedHost, private Runtime {
   void SetDiskLatency(Duration max_latency) override { disk_.SetLatency(max_latency); }
 
  private:
-  TimePoint Now() override { return clock_.Now(); }
-  WallTime GetWallTime() override { return clock_.Now().time_since_epoch() + wall_time_offset_; }
-  uint64_t GetRandom() override { return scheduler_.GetRandom(); }
-  Disk& disk() override { return disk_; }
-  TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
-    return clock_.StartTimer(deadline, std::move(callback));
-  }
-  void CancelTimer(TimerId id) override { clock_.CancelTimer(id); }
-  Task<> Yield() override { return clock_.Delay(kYieldDelay); }
-
   Task<> RunProgram(Program program) {
     co_await clock_.Delay(0s);  // Starts in an event of this host, not in the caller's.
-    co_await program(*this);
+    co_await program(runtime_);
   }
   SimulatedDisk& GetIdleDisk() {
     ROWAN_CHECK(!is_running());
@@ -81,9 +73,10 @@ class Host final : public SimulatedHost, private Runtime {
 
   Scheduler& scheduler_;
   HostClock clock_;
-  Duration wall_time_offset_;
   SimulatedNetwork network_;
   SimulatedDisk disk_;
+  Metrics metrics_;
+  SimulatedRuntime runtime_;
   TaskGroup process_;
 };
 

@@ -2,21 +2,19 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <ctime>
-#include <mutex>
 #include <span>
 #include <tuple>
 
 #include "runtime/file_descriptor.h"
 #include "runtime/posix/poll_policy.h"
+#include "runtime/posix/posix_mailbox.h"
 #include "runtime/posix/timer_queue.h"
 
 namespace rowan {
@@ -45,18 +43,28 @@ void SetTerminationHandler(void (*handler)(int)) {
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 }
 
+Duration ReadClock(clockid_t clock) {
+  timespec reading{};
+  clock_gettime(clock, &reading);
+  return std::chrono::seconds(reading.tv_sec) + Duration(reading.tv_nsec);
+}
+
 class EpollEventLoop final : public EventLoop {
  public:
-  EpollEventLoop() {
-    // These two only end a sleep. Being edge-triggered, they need no read.
-    for (const int descriptor : {wake_event_.get(), system_timer_.get()}) {
-      epoll_event event{.events = EPOLLIN | EPOLLET};
-      ROWAN_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
-    }
-  }
-
   ~EpollEventLoop() override {
     if (signal_watcher_) SetTerminationHandler(SIG_DFL);
+    mailbox_->Close();
+  }
+
+  Status Initialize() {
+    // These two only end a sleep. Being edge-triggered, they need no read.
+    for (const int descriptor : {mailbox_->wake_descriptor(), system_timer_.get()}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET};
+      if (!epoll_.is_valid() || descriptor < 0 || epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+        return MakeSystemError(errno, "cannot create an event loop");
+      }
+    }
+    return {};
   }
 
   void Run(Task<> task) override {
@@ -99,14 +107,9 @@ class EpollEventLoop final : public EventLoop {
     co_return signal_numbers[0];
   }
 
-  void Post(std::function<void()> callback) override {
-    {
-      const std::lock_guard lock(posted_mutex_);
-      posted_.push_back(std::move(callback));
-      has_posted_ = true;
-    }
-    if (is_sleeping_.exchange(false)) eventfd_write(wake_event_.get(), 1);
-  }
+  std::shared_ptr<Mailbox> mailbox() const override { return mailbox_; }
+
+  Duration GetBusyTime() override { return ReadClock(CLOCK_THREAD_CPUTIME_ID) - poll_policy_.polled_time(); }
 
   bool ChargeInlineIo(size_t byte_count) override {
     const bool is_over_budget = inline_byte_count_ >= kMaxInlineBytesPerEvent;
@@ -218,7 +221,7 @@ class EpollEventLoop final : public EventLoop {
   bool CollectEvents(int timeout_milliseconds) {
     const int count = epoll_wait(epoll_.get(), events_.data(), kMaxEventsPerTurn, timeout_milliseconds);
     unhandled_events_ = std::span(events_).first(std::max(count, 0));
-    return count > 0 || has_posted_;
+    return count > 0 || mailbox_->has_callbacks();
   }
 
   void WaitForEvents() {
@@ -230,9 +233,9 @@ class EpollEventLoop final : public EventLoop {
     }
     if (!poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
       ArmSystemTimer(start_time, deadline);
-      is_sleeping_ = true;
-      CollectEvents(has_posted_ ? 0 : -1);
-      is_sleeping_ = false;
+      mailbox_->SetSleeping(true);
+      CollectEvents(mailbox_->has_callbacks() ? 0 : -1);
+      mailbox_->SetSleeping(false);
     }
     poll_policy_.RecordWait(start_time);
   }
@@ -247,14 +250,8 @@ class EpollEventLoop final : public EventLoop {
   }
 
   void RunPosted() {
-    if (!has_posted_) return;
-    std::vector<std::function<void()>> callbacks;
-    {
-      const std::lock_guard lock(posted_mutex_);
-      callbacks.swap(posted_);
-      has_posted_ = false;
-    }
-    for (std::function<void()>& callback : callbacks) {
+    if (!mailbox_->has_callbacks()) return;
+    for (absl::AnyInvocable<void()>& callback : mailbox_->TakeCallbacks()) {
       std::exchange(callback, nullptr)();
       FinishEvent();
     }
@@ -270,7 +267,7 @@ class EpollEventLoop final : public EventLoop {
   }
 
   const FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  const FileDescriptor wake_event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  const std::shared_ptr<PosixMailbox> mailbox_ = std::make_shared<PosixMailbox>();
   const FileDescriptor system_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   std::array<epoll_event, kMaxEventsPerTurn> events_{};
   std::span<epoll_event> unhandled_events_;
@@ -282,23 +279,17 @@ class EpollEventLoop final : public EventLoop {
   internal::IntrusiveList<Waiter> yielded_;
   WaitQueue turn_ended_;
 
-  std::mutex posted_mutex_;
-  std::vector<std::function<void()>> posted_;
-  // Each side sets its flag before it reads the other's, so a callback is never left with a sleeping loop.
-  std::atomic<bool> has_posted_ = false;
-  std::atomic<bool> is_sleeping_ = false;
-
   std::unique_ptr<DescriptorWatcher> signal_watcher_;
 };
 
 }  // namespace
 
-std::unique_ptr<EventLoop> EventLoop::Create() { return std::make_unique<EpollEventLoop>(); }
-
-TimePoint EventLoop::Now() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return TimePoint(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
+  auto loop = std::make_unique<EpollEventLoop>();
+  ROWAN_RETURN_IF_ERROR(loop->Initialize());
+  return std::unique_ptr<EventLoop>(std::move(loop));
 }
+
+TimePoint EventLoop::Now() { return TimePoint(ReadClock(CLOCK_BOOTTIME)); }
 
 }  // namespace rowan

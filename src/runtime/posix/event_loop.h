@@ -1,10 +1,11 @@
-// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one epoll instance. Only Post may be
-// called from another thread. Ready tasks run after every event.
+// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one epoll instance. Only Post and
+// mailbox may be called from another thread. Ready tasks run after every event.
 #pragma once
 
 #include <functional>
 #include <memory>
 
+#include "runtime/loop.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
@@ -12,7 +13,7 @@ namespace rowan {
 // Methods without a comment are as in PosixRuntime.
 class EventLoop {
  public:
-  static std::unique_ptr<EventLoop> Create();
+  static Result<std::unique_ptr<EventLoop>> Create();
   static TimePoint Now();
 
   virtual ~EventLoop() = default;
@@ -26,9 +27,11 @@ class EventLoop {
   // Waits are level-triggered: they also complete if the descriptor was ready before the call.
   virtual std::unique_ptr<DescriptorWatcher> Watch(int descriptor) = 0;
   virtual Task<int> WaitForTerminationSignal() = 0;
+  virtual std::shared_ptr<Mailbox> mailbox() const = 0;
+  virtual Duration GetBusyTime() = 0;
 
   // Runs `callback` on the loop's thread.
-  virtual void Post(std::function<void()> callback) = 0;
+  void Post(absl::AnyInvocable<void()> callback) const { mailbox()->Post(std::move(callback)); }
   // Accounts for I/O that completes without suspending. Returns true if the current event has done so much of it that
   // the caller must Yield, so that a task which streams cached data cannot starve the others.
   virtual bool ChargeInlineIo(size_t byte_count) = 0;

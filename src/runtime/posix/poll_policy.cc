@@ -45,6 +45,7 @@ bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> h
       Suspend(now);
       break;
     }
+    polled_time_ += now - previous_time;
   }
   return false;
 }

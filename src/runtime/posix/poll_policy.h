@@ -28,6 +28,8 @@ class PollPolicy {
   bool Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event);
   // Call it at the end of every wait, polled or not.
   void RecordWait(TimePoint start_time);
+  // The total time spent in Poll, without long preemptions.
+  Duration polled_time() const { return polled_time_; }
 
  private:
   void Suspend(TimePoint now);
@@ -41,6 +43,7 @@ class PollPolicy {
   Duration typical_work_{};
   TimePoint resume_time_;
   Duration suspension_{};
+  Duration polled_time_{};
 };
 
 }  // namespace rowan

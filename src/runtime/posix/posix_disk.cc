@@ -114,6 +114,12 @@ class PosixDisk final : public Disk {
   PosixDisk(EventLoop& loop, Path root, FileDescriptor lock, FileDescriptor write_lock)
       : root_(std::move(root)), lock_(std::move(lock)), workers_{loop, std::move(write_lock)} {}
 
+  Result<std::unique_ptr<Disk>> Share(EventLoop& loop) const {
+    FileDescriptor write_lock(fcntl(workers_.write_lock.get(), F_DUPFD_CLOEXEC, 0));
+    if (!write_lock.is_valid()) return DescribeError(errno, "share data directory", root_);
+    return std::unique_ptr<Disk>(std::make_unique<PosixDisk>(loop, root_, FileDescriptor(), std::move(write_lock)));
+  }
+
   Task<Result<std::unique_ptr<File>>> OpenFile(std::string path, OpenMode mode) override {
     const Path full_path = ResolvePath(path);
     ROWAN_CO_ASSIGN_OR_RETURN(FileDescriptor descriptor,
@@ -170,6 +176,10 @@ Result<std::unique_ptr<Disk>> OpenPosixDisk(EventLoop& loop, const std::string& 
   }
   ROWAN_ASSIGN_OR_RETURN(FileDescriptor write_lock, AcquireWriteLock(root));
   return std::unique_ptr<Disk>(std::make_unique<PosixDisk>(loop, root, std::move(lock), std::move(write_lock)));
+}
+
+Result<std::unique_ptr<Disk>> SharePosixDisk(EventLoop& loop, const Disk& original) {
+  return static_cast<const PosixDisk&>(original).Share(loop);
 }
 
 }  // namespace rowan

@@ -107,10 +107,12 @@ class PosixListener final : public Listener {
   const Address address_;
 };
 
-class PosixNetwork final : public Network {
+class PosixNetwork final : public TlsNetwork {
  public:
   PosixNetwork(EventLoop& loop, TlsContext context)
       : environment_{loop, std::move(context)}, resolvers_(loop, "resolver", kResolverThreadCount) {}
+
+  TlsEnvironment& environment() override { return environment_; }
 
   Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
     ROWAN_CO_ASSIGN_OR_RETURN(const Endpoints endpoints, co_await Resolve(address));
@@ -177,6 +179,10 @@ class PosixNetwork final : public Network {
 Result<std::unique_ptr<Network>> CreatePosixNetwork(EventLoop& loop, const TlsFiles& files) {
   ROWAN_ASSIGN_OR_RETURN(TlsContext context, TlsContext::Load(files));
   return std::unique_ptr<Network>(std::make_unique<PosixNetwork>(loop, std::move(context)));
+}
+
+std::unique_ptr<Network> SharePosixNetwork(EventLoop& loop, Network& original) {
+  return std::make_unique<PosixNetwork>(loop, static_cast<PosixNetwork&>(original).environment().context);
 }
 
 }  // namespace rowan

@@ -9,5 +9,7 @@
 namespace rowan {
 
 Result<std::unique_ptr<Network>> CreatePosixNetwork(EventLoop& loop, const TlsFiles& files);
+// A Network for another `loop`, with the credentials of `original`. Call it on the loop of `original`.
+std::unique_ptr<Network> SharePosixNetwork(EventLoop& loop, Network& original);
 
 }  // namespace rowan

@@ -91,7 +91,7 @@ class RecordSplitter {
 class TlsConnection final : public Connection {
  public:
   TlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side, Address peer_address)
-      : environment_(environment),
+      : environment_(&environment),
         socket_(std::move(socket)),
         watcher_(environment.loop.Watch(socket_.get())),
         side_(side),
@@ -144,10 +144,20 @@ class TlsConnection final : public Connection {
     for (RecordSplitter records(data); !records.is_finished() && status_.ok();) {
       const size_t size = Encrypt(records);
       while (!TrySendOutput()) co_await watcher_->WaitUntilWritable();
-      if (environment_.loop.ChargeInlineIo(size)) co_await environment_.loop.Yield();
+      if (environment_->loop.ChargeInlineIo(size)) co_await environment_->loop.Yield();
     }
     is_writing_ = false;
     co_return status_;
+  }
+
+  void Detach() override {
+    watcher_.reset();
+    environment_ = nullptr;
+  }
+
+  void Attach(Network& network) override {
+    environment_ = &static_cast<TlsNetwork&>(network).environment();
+    watcher_ = environment_->loop.Watch(socket_.get());
   }
 
  private:
@@ -166,7 +176,7 @@ class TlsConnection final : public Connection {
 
   // Requires empty input. Receives into the shared buffer, so RetainInput must follow before any suspension.
   void Receive(size_t expected_size) {
-    Buffer& shared = environment_.received_ciphertext;
+    Buffer& shared = environment_->received_ciphertext;
     if (shared.empty()) shared = Buffer::Allocate(kTransferSize);
     const size_t capacity = std::clamp(expected_size, 2 * kRecordSize, kTransferSize);
     const ssize_t count = recv(socket_.get(), shared.mutable_span().data(), capacity, 0);
@@ -198,12 +208,12 @@ class TlsConnection final : public Connection {
   // Returns the number of bytes that it added to the output.
   size_t Encrypt(RecordSplitter& records) {
     std::string& output = ciphertext_.output;
-    if (output.empty()) output.swap(environment_.spare_output);
+    if (output.empty()) output.swap(environment_->spare_output);
     if (bytes_under_key_ >= kMaxBytesPerKey && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
       bytes_under_key_ = 0;
     }
     while (status_.ok() && !records.is_finished() && output.size() < kTransferSize) {
-      const std::string_view record = records.TakeRecord(environment_.coalesced_plaintext);
+      const std::string_view record = records.TakeRecord(environment_->coalesced_plaintext);
       if (SSL_write(session_.get(), record.data(), static_cast<int>(record.size())) <= 0) RecordTlsError();
     }
     bytes_under_key_ += output.size();
@@ -221,7 +231,7 @@ class TlsConnection final : public Connection {
     }
     sent_size_ = 0;
     output.clear();
-    if (output.capacity() > environment_.spare_output.capacity()) output.swap(environment_.spare_output);
+    if (output.capacity() > environment_->spare_output.capacity()) output.swap(environment_->spare_output);
     output.shrink_to_fit();
     return true;
   }
@@ -251,9 +261,10 @@ class TlsConnection final : public Connection {
     return status_;
   }
 
-  TlsEnvironment& environment_;
+  // It and `watcher_` are null between Detach and Attach.
+  TlsEnvironment* environment_;
   const FileDescriptor socket_;
-  const std::unique_ptr<DescriptorWatcher> watcher_;
+  std::unique_ptr<DescriptorWatcher> watcher_;
   const TlsSide side_;
   const Address peer_address_;
   Ciphertext ciphertext_;

@@ -23,6 +23,12 @@ struct TlsEnvironment {
   std::string spare_output;
 };
 
+// The kind of Network to which a TLS connection can be attached.
+class TlsNetwork : public Network {
+ public:
+  virtual TlsEnvironment& environment() = 0;
+};
+
 enum class TlsSide : uint8_t { kConnecting, kAccepting };
 
 // `socket` is connected and non-blocking. The caller completes the handshake. `peer_address` is for error messages.

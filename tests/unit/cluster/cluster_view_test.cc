@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/loop_context.h"
 #include "rpc/schema/catalog.h"
 #include "runtime/synchronization.h"
 #include "simulator/simulator.h"
@@ -29,6 +30,7 @@ class ClusterViewTest : public testing::Test {
     RpcServer rpc_server(runtime);
     ClusterView view(runtime, rpc_client, rpc_server, {.id = NodeId(1), .name = "gateway"}, {{"catalog:1"}});
     view_ = &view;
+    context_.emplace(runtime, rpc_client, rpc_server, view);
     EXPECT_TRUE((co_await view.Start()).ok());
     EXPECT_TRUE(rpc_server.Listen("gateway:1").ok());
     co_await Future<Empty>().Get();
@@ -60,6 +62,7 @@ class ClusterViewTest : public testing::Test {
   int confirmation_count_ = 0;
   int lookup_count_ = 0;
   ClusterView* view_ = nullptr;
+  std::optional<NodeContext> context_;
   Simulator simulator_{1};
   SimulatedHost& catalog_host_ = simulator_.AddHost("catalog");
   SimulatedHost& gateway_host_ = simulator_.AddHost("gateway");
@@ -130,6 +133,56 @@ TEST_F(ClusterViewTest, NamedGrantOverridesTheWildcard) {
   EXPECT_TRUE(view_->CheckAccess({"admin", Role::kAdmin}, GrantScope::kChannel, "assets", Access::kWrite).ok());
   EXPECT_TRUE(view_->IsRootSquashed(peer, "assets"));
   EXPECT_FALSE(view_->IsRootSquashed(peer, "shots"));
+}
+
+class ClusterViewReplicaTest : public ClusterViewTest {
+ protected:
+  ClusterViewReplicaTest() {
+    ROWAN_CHECK(context_.has_value());
+    loop_ = *LoopOwner<LoopContext>::Start(context_->runtime, "worker",
+                                           [this, seed = LoopContext::CreateSeed(*context_)](Runtime& runtime) {
+                                             auto context = std::make_unique<LoopContext>(runtime, seed);
+                                             replica_ = context.get();
+                                             return context;
+                                           });
+    simulator_.RunFor(1ms);
+    context_->rpc_server.SetConnectionRouter(
+        [this](const PeerIdentity&, const Preamble&) { return replica_->Get().rpc_server.remote(); });
+  }
+
+  std::unique_ptr<LoopOwner<LoopContext>> loop_;
+  LoopContext* replica_ = nullptr;
+};
+
+TEST_F(ClusterViewReplicaTest, FollowsGrantsAndRevocations) {
+  const auto check_access = [&] {
+    return replica_->Get()
+        .cluster.CheckAccess({"host", Role::kClient}, GrantScope::kVolume, "shots", Access::kRead)
+        .code;
+  };
+  RpcClient client(simulator_.runtime());
+  const auto call = [&] { return simulator_.Run(client.Call("gateway:1", GetWitnessRecordRequest{kShard}, 1s)); };
+  EXPECT_EQ(check_access(), ErrorCode::kOk);
+  EXPECT_TRUE(call().ok());
+  topology_ = {.version = LogIndex(6), .revoked_certificate_serials = {"controller"}};
+  simulator_.RunFor(1s);
+  EXPECT_EQ(check_access(), ErrorCode::kPermissionDenied);
+  EXPECT_FALSE(call().ok());
+}
+
+TEST_F(ClusterViewReplicaTest, RaisesTheWitnessRecordOfTheMainLoop) {
+  const CommitPoint commit_point{Term(3), LogIndex(10)};
+  loop_->remote().Post([&](LoopContext& context) { context.Get().cluster.ObserveCommitPoint(kShard, commit_point); });
+  simulator_.RunFor(20ms);
+  EXPECT_EQ(ReadWitnessRecord(), commit_point);
+}
+
+TEST_F(ClusterViewReplicaTest, HeartbeatsContinueAfterTheReplicaHasStopped) {
+  loop_.reset();
+  simulator_.RunFor(1s);
+  topology_.version = LogIndex(6);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(view_->topology().version, topology_.version);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "runtime/certificates.h"
+#include "runtime/cross_loop.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/posix/openssl_support.h"
 #include "unit/runtime/posix_fixture.h"
@@ -252,6 +253,27 @@ TEST_F(NetworkTest, ErrorsNameTheAddressOrFile) {
   TlsFiles files = WriteTlsFiles("client", Issue("host", Role::kClient));
   files.private_key = GetPath("missing.key");
   EXPECT_THAT(PosixRuntime::Create({.tls = files}).status().message, HasSubstr("missing.key\": No such file"));
+}
+
+TEST_F(NetworkTest, ConnectionKeepsItsBufferedInputOnAnotherLoop) {
+  ConnectPair(address_);
+  const std::string bytes = GenerateBytes(40 * kKiB);
+  ASSERT_TRUE(RunTask(client().Write(Buffer::Copy(bytes))).ok());
+  ASSERT_EQ(*RunTask(ReadExactly(server(), 10)), bytes.substr(0, 10));
+  struct Worker {
+    Runtime& runtime;
+  };
+  const auto worker =
+      *LoopOwner<Worker>::Start(*runtime_, "worker", [](Runtime& loop) { return std::make_unique<Worker>(loop); });
+  server().Detach();
+  auto echo = [connection = *std::move(server_), size = bytes.size() - 10](Worker& self) mutable -> Task<Status> {
+    const std::unique_ptr<Connection> attached = std::move(connection);
+    attached->Attach(self.runtime.network());
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string rest, co_await ReadExactly(*attached, size));
+    co_return co_await attached->Write(Buffer::Copy(rest));
+  };
+  ASSERT_TRUE(RunTask(worker->remote().Call(*runtime_, std::move(echo))).ok());
+  EXPECT_EQ(*RunTask(ReadExactly(client(), bytes.size() - 10)), bytes.substr(10));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "runtime/disk.h"
+#include "runtime/loop.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -29,6 +30,26 @@ TEST_F(SimulatorTest, FiresTimersInDeadlineOrderUnlessCancelled) {
   }
   simulator_.RunFor(2000h);
   EXPECT_THAT(order, ElementsAre(1, 2, 3));
+}
+
+TEST_F(SimulatorTest, OrdersATurnAsTheRealEventLoopDoes) {
+  std::vector<std::string> order;
+  const auto record_after = [&](Task<> wait, std::string name) -> Task<> {
+    co_await wait;
+    order.push_back(name);
+  };
+  TaskGroup tasks;
+  const Timer first_turn(runtime_, runtime_.Now() + 1s, [&] {
+    tasks.Spawn(record_after(runtime_.Yield(), "yield"));
+    runtime_.StartTimer(runtime_.Now(), [&] { order.emplace_back("timer"); });
+    runtime_.mailbox()->Post([&] {
+      order.emplace_back("post");
+      tasks.Spawn(record_after(runtime_.WaitForEndOfTurn(), "second end"));
+    });
+    tasks.Spawn(record_after(runtime_.WaitForEndOfTurn(), "first end"));
+  });
+  simulator_.RunFor(2s);
+  EXPECT_THAT(order, ElementsAre("first end", "post", "timer", "yield", "second end"));
 }
 
 TEST_F(SimulatorTest, AppliesTheClockRateToRunningTimers) {
