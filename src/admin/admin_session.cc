@@ -71,7 +71,7 @@ Status AdminSession::DescribeFailure(GroupId group, const Status& error) {
 }
 
 GroupClient& AdminSession::GetGroupClient(GroupId group) {
-  return group_clients_.try_emplace(group, *connection_->rpc_client, std::vector<Address>()).first->second;
+  return group_clients_.try_emplace(group, *connection_->rpc_client, group, std::vector<Address>()).first->second;
 }
 
 std::vector<GroupId> AdminSession::ListShards() const {

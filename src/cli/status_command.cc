@@ -18,22 +18,18 @@ struct StatusArguments {
   }
 };
 
-// Lines about states that are deliberate or that end by themselves.
-std::string FormatNotes(const ClusterStatus& status) {
-  std::string notes;
-  if (status.changing_placement_group_count > 0) {
-    notes += fmt::format("The stores are copying {} of {} placement groups, to repair or rebalance them.\n",
-                         status.changing_placement_group_count, status.placement_group_count);
-  }
-  for (const NodeStatus& node : status.nodes) {
-    if (node.is_fenced) {
-      notes += fmt::format("{0} accepts no writes until you run `rowan gateway unfence {0}`.\n", node.info.name);
-    }
-    if (node.info.state == NodeState::kDraining && node.placement_group_count == 0) {
-      notes += fmt::format("{0} has been taken out of service; finish with `rowan node remove {0}`.\n", node.info.name);
+// The problems come last, where they stay visible below a long table.
+std::string FormatVerdict(const ClusterStatus& status) {
+  std::string notices;
+  std::string problems;
+  for (const Problem& problem : ListFindings(status)) {
+    if (problem.severity == Severity::kNotice) {
+      notices += fmt::format("Note: {}.\n", problem.description);
+    } else {
+      problems += fmt::format("\n- [{}] {}", GetSeverityName(problem.severity), problem.description);
     }
   }
-  return notes;
+  return notices + (status.is_healthy ? "The cluster is healthy." : "The cluster needs attention:" + problems);
 }
 
 std::string FormatStatus(const ClusterStatus& status) {
@@ -51,13 +47,9 @@ std::string FormatStatus(const ClusterStatus& status) {
                       fmt::to_string(fmt::join(GetNodeNames(status, group.status.voters), " ")),
                       group.info.id == kCatalogGroup ? "" : std::to_string(group.volume_count)});
   }
-  // The verdict comes last, where it stays visible below a long table.
-  const std::string verdict =
-      status.is_healthy ? "The cluster is healthy."
-                        : fmt::format("The cluster needs attention:\n- {}", fmt::join(status.problems, "\n- "));
-  return fmt::format("{}\n\n{}\n\nThe stores use {} of {}, and have room for {} of new data.\n{}{}", FormatTable(nodes),
+  return fmt::format("{}\n\n{}\n\nThe stores use {} of {}, and have room for {} of new data.\n{}", FormatTable(nodes),
                      FormatTable(groups), FormatSize(status.used_bytes), FormatSize(status.capacity_bytes),
-                     FormatSize(status.available_bytes), FormatNotes(status), verdict);
+                     FormatSize(status.available_bytes), FormatVerdict(status));
 }
 
 // The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
@@ -73,7 +65,8 @@ void WarnOfCertificateExpiry(AdminSession& session) {
 
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
+  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
+                         session->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
   PrintResult(options, ConvertToJson(status), FormatStatus(status));
   WarnOfCertificateExpiry(*session);
   if (!arguments.requires_health || status.problems.empty()) return {};

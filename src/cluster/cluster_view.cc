@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "cluster/grant_table.h"
 #include "cluster/load_meter.h"
+#include "cluster/node_checker.h"
 #include "cluster/record_saver.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
@@ -84,6 +85,7 @@ struct ClusterView::State : ReplicatedState {
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
+  std::optional<NodeChecker> checker;  // From Start on.
   Address http_address;
   LoadMeter load_meter{runtime};
   bool is_heartbeat_requested = false;
@@ -151,7 +153,7 @@ ServerList ClusterView::State::ListServers() const {
 
 GroupClient& ClusterView::State::GetGroupClient(GroupId group) {
   if (const auto found = group_clients.find(group); found != group_clients.end()) return found->second;
-  return group_clients.try_emplace(group, rpc_client, GetGroupAddresses(group)).first->second;
+  return group_clients.try_emplace(group, rpc_client, group, GetGroupAddresses(group)).first->second;
 }
 
 std::vector<Address> ClusterView::State::GetGroupAddresses(GroupId group) const {
@@ -196,7 +198,10 @@ NodeReport ClusterView::State::CreateReport() const {
   if (fill_report) fill_report(report);
   report.node = self.id;
   report.disk = disk_id;
-  if (!witness_saver.status().ok()) {
+  if (const std::optional<Problem> problem = checker ? checker->FindDiskProblem() : std::nullopt) {
+    report.AddProblem(problem->severity, problem->description);
+    report.is_disk_unwritable = true;
+  } else if (!witness_saver.status().ok()) {
     report.problems.push_back(
         fmt::format("cannot save the witness record ({}); check the disk", witness_saver.status()));
   }
@@ -329,6 +334,7 @@ Task<Status> ClusterView::Start() {
   ROWAN_CO_ASSIGN_OR_RETURN(state_->witness_record, co_await state_->witness_saver.Load<WitnessRecord>());
   state_->IndexTopology();
   state_->RegisterHandlers();
+  state_->checker.emplace(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
   state_->tasks.Spawn(state_->RunHeartbeats());
   co_return Status();
 }
@@ -359,6 +365,11 @@ void ClusterView::RequestHeartbeat() {
 void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {
   state_->fill_report = std::move(filler);
   RequestHeartbeat();
+}
+
+void ClusterView::SetReportRefresher(std::function<Task<>()> refresher) {
+  ROWAN_CHECK(state_->checker.has_value());
+  state_->checker->SetRoleRefresher(std::move(refresher));
 }
 
 const VolumeInfo* ClusterView::FindCachedVolume(VolumeId volume) { return state_->volumes.FindCachedVolume(volume); }

@@ -56,6 +56,8 @@ class ClusterView {
   void RequestHeartbeat();
   // Called for each heartbeat.
   void SetReportFiller(std::function<void(NodeReport&)> filler);
+  // `refresher` runs before the report that answers a CheckNodeRequest, and completes within kNodeCheckDuration.
+  void SetReportRefresher(std::function<Task<>()> refresher);
   // What the next heartbeat would say.
   NodeReport CreateReport() const;
   // Sets NodeReport::http_address.

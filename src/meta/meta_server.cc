@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "meta/call_relay.h"
 #include "meta/shard_service.h"
 
 namespace rowan {
@@ -100,9 +101,8 @@ struct MetaServer::State {
   void FillReport(NodeReport& report) {
     for (const auto& [id, group] : groups) report.groups.push_back(group->GetStatus());
     report.problems.insert(report.problems.end(), open_errors.begin(), open_errors.end());
-    if (std::ranges::any_of(groups, [](const auto& entry) { return entry.second->IsSpaceLow(); })) {
-      report.problems.emplace_back(
-          "its disk is nearly full, so the shards that it leads refuse writes; free disk space");
+    if (raft_host.GetCondition().is_space_low) {
+      report.problems.emplace_back("its disk is nearly full, and writes fail once a quorum needs it; free disk space");
     }
     report.fenced_nodes = shard_service.ListFencedNodes();
   }
@@ -110,6 +110,7 @@ struct MetaServer::State {
   NodeContext context;
   MetaOptions options;
   RaftHost raft_host;
+  CallRelay relay{context, raft_host};
   std::unique_ptr<CatalogService> catalog;
   ShardService shard_service;
   std::map<GroupId, RaftGroup*> groups;

@@ -10,7 +10,7 @@ constexpr Duration kLoadTimeout = 900ms;
 }  // namespace
 
 ClusterSampler::ClusterSampler(RpcClient& rpc_client, std::vector<Address> catalog_addresses)
-    : rpc_client_(rpc_client), catalog_(rpc_client, std::move(catalog_addresses)) {}
+    : rpc_client_(rpc_client), catalog_(rpc_client, kCatalogGroup, std::move(catalog_addresses)) {}
 
 Task<> ClusterSampler::Update() {
   sample_.catalog_error = co_await ReadCatalog();

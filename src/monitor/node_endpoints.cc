@@ -13,7 +13,10 @@ namespace {
 
 std::vector<std::string> ListProblems(ClusterView& cluster, const NodeReport& report, bool is_started) {
   if (!is_started) return {"the node is recovering its data"};
-  std::vector<std::string> problems = report.problems;
+  std::vector<std::string> problems;
+  for (const Problem& problem : CombineProblems(report.problems, report.problem_severities)) {
+    if (problem.severity > Severity::kNotice) problems.push_back(problem.description);
+  }
   if (!cluster.HasCatalogContact()) problems.emplace_back("the node has no contact with the catalog");
   for (const GroupStatus& group : report.groups) {
     const std::string name = GetGroupName(group.group);

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "rpc/schema/relay.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
 
-// Below the election timeout, so that the search for a paused leader's successor has begun when it is elected.
-constexpr Duration kSilenceTimeout = 400ms;
-constexpr Duration kSilentMemberPenalty = 1500ms;
+constexpr Duration kMinProbeInterval = 100ms;
+constexpr Duration kMaxProbeInterval = 1s;
 
 bool IsRoutingError(ErrorCode code) {
   return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown;
@@ -17,13 +17,14 @@ bool IsRoutingError(ErrorCode code) {
 
 }  // namespace
 
-GroupClient::GroupClient(RpcClient& rpc_client, std::vector<Address> members) : rpc_client_(rpc_client) {
+GroupClient::GroupClient(RpcClient& rpc_client, GroupId group, std::vector<Address> members)
+    : rpc_client_(rpc_client), group_(group) {
   SetMembers(std::move(members));
 }
 
 void GroupClient::SetMembers(std::vector<Address> members) {
   members_ = std::move(members);
-  if (std::ranges::find(members_, leader_) == members_.end()) leader_ = members_.empty() ? Address() : members_.front();
+  if (std::ranges::count(members_, route_.leader) == 0) route_ = {members_.empty() ? Address() : members_.front()};
 }
 
 Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, Duration timeout,
@@ -34,15 +35,20 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
   Status error = MakeError(ErrorCode::kUnavailable, "no member is known");
   bool is_outcome_unknown = false;
   for (size_t attempt = 0; runtime.Now() < deadline; ++attempt) {
-    if (const Address address = leader_; !address.empty()) {
-      Result<Buffer> response =
-          co_await rpc_client_.CallEncoded(address, method, request, deadline - runtime.Now(), kSilenceTimeout);
+    if (const Route route = route_; !route.leader.empty()) {
+      const Duration remaining = deadline - runtime.Now();
+      Task<Result<Buffer>> call =
+          route.relay.empty()
+              ? rpc_client_.CallEncoded(route.leader, method, request, remaining, kSilenceTimeout)
+              : rpc_client_.Call(route.relay, RelayRequest{group_, route.leader, method.id, request, remaining},
+                                 remaining, kSilenceTimeout);
+      Result<Buffer> response = co_await call;
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
       // An attempt that the deadline cut short says less about the cause than the one before it.
       if (attempt == 0 || runtime.Now() < deadline) error = response.status();
       is_outcome_unknown |= response.code() == ErrorCode::kOutcomeUnknown;
       if (has_lost_attempt != nullptr) *has_lost_attempt = is_outcome_unknown;
-      HandleFailure(address, response.status());
+      HandleFailure(route, response.status());
     }
     // The first retry usually follows a redirect, and needs no delay.
     if (attempt > 0) co_await backoff.Wait();
@@ -52,29 +58,46 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
                       error);
 }
 
-void GroupClient::HandleFailure(const Address& failed_address, const Status& error) {
+void GroupClient::HandleFailure(const Route& failed_route, const Status& error) {
   const TimePoint now = rpc_client_.runtime().Now();
-  if (error.code != ErrorCode::kNotLeader && now - rpc_client_.GetLastReceiveTime(failed_address) >= kSilenceTimeout) {
-    silent_address_ = failed_address;
-    silent_since_ = now;
+  const Address& first_hop = failed_route.GetFirstHop();
+  if (error.code != ErrorCode::kNotLeader && now - rpc_client_.GetLastReceiveTime(first_hop) >= kSilenceTimeout &&
+      failure_times_.insert_or_assign(first_hop, now).second) {
+    tasks_.Spawn(MonitorUnreachableMember(first_hop));
   }
-  if (failed_address != leader_) return;  // A concurrent call has already moved on.
+  if (failed_route != route_) return;  // A concurrent call has already moved on.
+  if (error.leader_address) {
+    route_ = {*error.leader_address, IsUnreachable(*error.leader_address) ? first_hop : Address()};
+  } else {
+    route_ = {ChooseNextMember(first_hop)};
+  }
+}
 
-  const auto is_silent = [&](const Address& address) {
-    return address == silent_address_ && now - silent_since_ < kSilentMemberPenalty &&
-           rpc_client_.GetLastReceiveTime(address) < silent_since_;
-  };
-  if (error.leader_address && !is_silent(*error.leader_address)) {
-    leader_ = *error.leader_address;
-    return;
-  }
-  for (size_t count = 0; count < members_.size(); ++count) {
+Address GroupClient::ChooseNextMember(const Address& failed_member) {
+  for (size_t count = 0; !members_.empty(); ++count) {
     const Address& candidate = members_[next_member_index_++ % members_.size()];
-    if (candidate != failed_address && !is_silent(candidate)) {
-      leader_ = candidate;
-      return;
+    if ((candidate != failed_member && !IsUnreachable(candidate)) || count == members_.size()) return candidate;
+  }
+  return {};
+}
+
+bool GroupClient::IsUnreachable(const Address& member) const {
+  const auto found = failure_times_.find(member);
+  return found != failure_times_.end() && rpc_client_.GetLastReceiveTime(member) < found->second;
+}
+
+Task<> GroupClient::MonitorUnreachableMember(Address member) {
+  Backoff backoff(rpc_client_.runtime(), kMinProbeInterval, kMaxProbeInterval);
+  while (member == route_.leader || std::ranges::count(members_, member) > 0) {
+    co_await backoff.Wait();
+    std::ignore = co_await rpc_client_.Call(member, ProbeRequest{}, kSilenceTimeout);
+    if (!IsUnreachable(member)) break;
+    for (const Address& other : members_) {
+      if (!IsUnreachable(other)) rpc_client_.Send(other, UnreachableReport{member});
     }
   }
+  failure_times_.erase(member);
+  if (route_.leader == member) route_.relay.clear();
 }
 
 }  // namespace rowan

@@ -1,6 +1,10 @@
 // Calls the leader of one Raft group, wherever it is.
+//
+// A member that has not answered counts as unreachable until a background probe gets through. If the other members
+// name it as their leader, calls go through one of them (rpc/schema/relay.h).
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "rpc/rpc_client.h"
@@ -10,7 +14,10 @@ namespace rowan {
 
 class GroupClient {
  public:
-  GroupClient(RpcClient& rpc_client, std::vector<Address> members);
+  // Below the election timeout, so that the search for a paused leader's successor has begun when it is elected.
+  static constexpr Duration kSilenceTimeout = 400ms;
+
+  GroupClient(RpcClient& rpc_client, GroupId group, std::vector<Address> members);
 
   void SetMembers(std::vector<Address> members);
 
@@ -25,17 +32,31 @@ class GroupClient {
   }
 
  private:
+  struct Route {
+    Address leader;
+    Address relay;  // Empty for a direct call.
+
+    const Address& GetFirstHop() const { return relay.empty() ? leader : relay; }
+    bool operator==(const Route&) const = default;
+  };
+
   Task<Result<Buffer>> CallLeader(Method method, BufferList request, Duration timeout, bool* has_lost_attempt);
-  // Chooses the next member to try after `failed_address` answered `error`.
-  void HandleFailure(const Address& failed_address, const Status& error);
+  // Chooses the next route after an attempt on `failed_route` ended with `error`.
+  void HandleFailure(const Route& failed_route, const Status& error);
+  // Round robin. It returns `failed_member` or an unreachable member only if there is no other.
+  Address ChooseNextMember(const Address& failed_member);
+  bool IsUnreachable(const Address& member) const;
+  // Probes `member`, and reports it to the others, until it answers.
+  Task<> MonitorUnreachableMember(Address member);
 
   RpcClient& rpc_client_;
+  const GroupId group_;
   std::vector<Address> members_;
-  Address leader_;
+  Route route_;
   size_t next_member_index_ = 0;
-  // A member that did not answer is not tried on another's word until it has been heard from again.
-  Address silent_address_;
-  TimePoint silent_since_;
+  // The members that MonitorUnreachableMember runs for, with the time of their last failure.
+  std::map<Address, TimePoint> failure_times_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rowan

@@ -181,6 +181,18 @@ std::vector<Method> RpcServer::ListMethods() const {
 
 const RpcServerOptions& RpcServer::options() const { return state_->context.options; }
 
+Task<Result<BufferList>> RpcServer::DispatchAs(const PeerIdentity& caller, uint16_t method_id, Buffer request) {
+  const auto found = state_->context.methods.find(method_id);
+  if (found == state_->context.methods.end() || !found->second.handler) {
+    co_return MakeError(ErrorCode::kUnavailable, "method {} is not served here", method_id);
+  }
+  const ServerContext::RegisteredMethod& registered = found->second;
+  if (state_->IsRejected(caller) || caller.role < registered.method.required_role) {
+    co_return MakeError(ErrorCode::kPermissionDenied, "{:?} may not call {}", caller.name, registered.method.name);
+  }
+  co_return co_await registered.handler(caller, std::move(request));
+}
+
 void RpcServer::RegisterEncoded(Method method, EncodedHandler handler) {
   state_->AddMethod(method).handler = std::move(handler);
 }

@@ -75,6 +75,9 @@ class RpcServer {
 
   // A one-way message arrives as a request whose result is discarded.
   void RegisterEncoded(Method method, EncodedHandler handler);
+  // Runs a request that a trusted server has relayed, with the checks that a connection of `caller` would get. `caller`
+  // must outlive the task.
+  Task<Result<BufferList>> DispatchAs(const PeerIdentity& caller, uint16_t method_id, Buffer request);
 
  private:
   void RegisterInlineEncoded(Method method, InlineHandler handler);

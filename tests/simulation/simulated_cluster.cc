@@ -87,7 +87,7 @@ std::vector<Address> SimulatedCluster::ListMetaAddresses() const {
 }
 
 GroupClient& SimulatedCluster::GetGroupClient(GroupId group) {
-  return group_clients_.try_emplace(group, rpc_client_, ListMetaAddresses()).first->second;
+  return group_clients_.try_emplace(group, rpc_client_, group, ListMetaAddresses()).first->second;
 }
 
 void SimulatedCluster::StartNode(const std::string& name) {

@@ -87,7 +87,7 @@ class BootstrapTest : public testing::Test {
 
   bool IsCatalogAvailable() {
     RpcClient rpc_client(simulator_.runtime());
-    GroupClient catalog(rpc_client, {"node-1:1", "node-2:1", "node-3:1"});
+    GroupClient catalog(rpc_client, kCatalogGroup, {"node-1:1", "node-2:1", "node-3:1"});
     return simulator_.Run(catalog.Call(GetTopologyRequest{}, 30s)).ok();
   }
 

@@ -1,0 +1,80 @@
+#include "cluster/node_checker.h"
+
+#include "rpc/schema/relay.h"
+#include "runtime/disk.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kProbePath[] = "disk_probe";
+constexpr Duration kDiskCheckInterval = 10s;
+// The probe overwrites its file, which succeeds on a full disk.
+constexpr uint64_t kMinAvailableBytes = 64 * kKiB;
+
+Task<Status> ProbeDisk(Disk& disk) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await disk.GetSpace());
+  if (space.available_bytes < kMinAvailableBytes) co_return MakeError(ErrorCode::kNoSpace);
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                            co_await disk.OpenFile(kProbePath, Disk::OpenMode::kCreateIfMissing));
+  co_return co_await file->Write(0, Buffer::Copy("probe\n"), Durability::kSynced);
+}
+
+}  // namespace
+
+NodeChecker::NodeChecker(NodeContext context)
+    : context_(context), disk_check_(context.runtime, kDiskCheckInterval, [this] { return CheckDisk(); }) {
+  context_.rpc_server.Register(this, &NodeChecker::HandleCheck);
+  context_.rpc_server.Register<ProbeRequest>(
+      [](const PeerIdentity&, ProbeRequest) -> Task<Result<Empty>> { co_return Empty(); });
+}
+
+std::optional<Problem> NodeChecker::FindDiskProblem() const {
+  std::string description;
+  // Less than kNodeCheckDuration, so that a probe that began just after a request is reported in its response.
+  if (const Duration duration = disk_check_.GetRunDuration(); duration >= kNodeCheckDuration * 3 / 4) {
+    description =
+        fmt::format("its disk has not completed a write for {:.0f} s; check the device, or thaw the file system",
+                    ConvertToSeconds(duration));
+  } else if (disk_status_.code == ErrorCode::kNoSpace) {
+    description = "its disk is full; free space on the file system of its data directory";
+  } else if (!disk_status_.ok()) {
+    description = fmt::format("cannot write to its disk ({}); repair or replace the disk", disk_status_);
+  } else {
+    return std::nullopt;
+  }
+  return Problem{Severity::kDegraded, std::move(description)};
+}
+
+Task<> NodeChecker::CheckDisk() { disk_status_ = co_await ProbeDisk(context_.runtime.disk()); }
+
+Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, CheckNodeRequest /*request*/) {
+  NodeCheck check;
+  TaskGroup probes;
+  probes.Spawn(disk_check_.Refresh(kNodeCheckDuration));
+  if (refresh_role_) probes.Spawn(refresh_role_());
+  const auto serves_clients = [](NodeKind kind) { return kind == NodeKind::kGateway || kind == NodeKind::kSite; };
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (!serves_clients(context_.cluster.self().kind) || serves_clients(node.kind)) continue;
+    if (node.is_live && node.state != NodeState::kRemoved) probes.Spawn(ProbeLink(node, check.unreachable_nodes));
+  }
+  co_await probes.Join();
+  check.report = context_.cluster.CreateReport();
+  co_return check;
+}
+
+// One failure proves nothing: calls fail at once for a moment after a node has restarted.
+Task<> NodeChecker::ProbeLink(NodeInfo node, std::set<NodeId>& unreachable_nodes) {
+  constexpr int kAttemptCount = 2;
+  constexpr Duration kRetryDelay = 200ms;
+  Runtime& runtime = context_.runtime;
+  const TimePoint start_time = runtime.Now();
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    if (attempt > 0) co_await runtime.Sleep(kRetryDelay);
+    std::ignore = co_await context_.rpc_client.Call(node.address, ProbeRequest{},
+                                                    (kNodeCheckDuration - kRetryDelay) / kAttemptCount);
+    if (context_.rpc_client.GetLastReceiveTime(node.address) >= start_time) co_return;
+  }
+  unreachable_nodes.insert(node.id);
+}
+
+}  // namespace rowan

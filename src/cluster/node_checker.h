@@ -1,0 +1,34 @@
+// The checks that every node makes of itself: a synced write to its disk and, on request, a call over each link that
+// its clients depend on. A heartbeat proves neither.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/cluster_view.h"
+#include "cluster/periodic_check.h"
+#include "rpc/schema/node_check.h"
+
+namespace rowan {
+
+class NodeChecker {
+ public:
+  // Registers CheckNodeRequest and ProbeRequest.
+  explicit NodeChecker(NodeContext context);
+
+  // As ClusterView::SetReportRefresher.
+  void SetRoleRefresher(std::function<Task<>()> refresher) { refresh_role_ = std::move(refresher); }
+  std::optional<Problem> FindDiskProblem() const;
+
+ private:
+  Task<Result<NodeCheck>> HandleCheck(const PeerIdentity& peer, CheckNodeRequest request);
+  Task<> ProbeLink(NodeInfo node, std::set<NodeId>& unreachable_nodes);
+  Task<> CheckDisk();
+
+  NodeContext context_;
+  std::function<Task<>()> refresh_role_;
+  Status disk_status_;
+  PeriodicCheck disk_check_;
+};
+
+}  // namespace rowan
