@@ -251,7 +251,8 @@ bool SimulatedNetwork::CanReach(const SimulatedNetwork& destination) const {
 Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address address) {
   has_power_ = true;
   co_await clock_.Delay(DrawLatency() + DrawLatency());
-  const auto found = fabric_.hosts.find(GetHostName(address));
+  const auto misroute = fabric_.misroutes.find(GetHostName(address));
+  const auto found = fabric_.hosts.find(misroute == fabric_.misroutes.end() ? GetHostName(address) : misroute->second);
   if (found == fabric_.hosts.end()) co_return MakeError(ErrorCode::kUnavailable, "unknown host in {:?}", address);
   SimulatedNetwork& server = *found->second;
   while (!CanReach(server) || !server.CanReach(*this)) co_await clock_.Delay(kInitialRetransmissionDelay);

@@ -24,6 +24,8 @@ struct NetworkFabric {
   absl::flat_hash_map<std::string, SimulatedNetwork*> hosts;
   // Source and destination.
   absl::flat_hash_set<std::pair<const SimulatedNetwork*, const SimulatedNetwork*>> blocked_links;
+  // The host name in an address, and the host that it leads to.
+  absl::flat_hash_map<std::string, std::string> misroutes;
   ConnectionObserver observe_connection;
 };
 

@@ -135,6 +135,10 @@ void Simulator::SetLinkBlocked(const std::string& source, const std::string& des
 
 void Simulator::UnblockAllLinks() { state_->fabric.blocked_links.clear(); }
 
+void Simulator::SetMisroute(const std::string& name, const std::string& target) {
+  state_->fabric.misroutes[name] = target;
+}
+
 void Simulator::SetNetworkLatency(Duration max_latency) { state_->fabric.max_latency = max_latency; }
 
 void Simulator::SetConnectionObserver(ConnectionObserver observer) {

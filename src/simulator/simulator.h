@@ -64,6 +64,8 @@ class Simulator {
   // Stalls or releases everything that `source` sends to `destination`. A long stall breaks connections.
   void SetLinkBlocked(const std::string& source, const std::string& destination, bool is_blocked);
   void UnblockAllLinks();
+  // New connections to an address of the host `name` reach `target`, as after a wrong DNS record. Equal names undo it.
+  void SetMisroute(const std::string& name, const std::string& target);
   // Each transmission takes a random time up to `max_latency`; a connection stays in order.
   void SetNetworkLatency(Duration max_latency);
   void SetConnectionObserver(ConnectionObserver observer);
