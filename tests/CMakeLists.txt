@@ -51,3 +51,7 @@ add_executable(farm_benchmark benchmark/farm_benchmark.cc simulation/simulated_c
 target_include_directories(farm_benchmark PRIVATE .)
 target_link_libraries(farm_benchmark PRIVATE rowan_bench rowan_node rowan_simulator GTest::gmock)
 add_dependencies(tests farm_benchmark)
+
+add_executable(fuse_request_benchmark benchmark/fuse_request_benchmark.cc)
+target_link_libraries(fuse_request_benchmark PRIVATE Threads::Threads)
+add_dependencies(tests fuse_request_benchmark)

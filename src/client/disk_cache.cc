@@ -25,6 +25,8 @@ constexpr size_t kMaxBatchBytes = 4 * kMiB;
 constexpr uint64_t kMinAvailablePercent = 5;
 constexpr Duration kBatchDelay = 5ms;
 constexpr Duration kErrorDelay = 30s;
+// A site answers far sooner than a disk that takes this long.
+constexpr Duration kReadTimeout = 1s;
 
 std::string FormatSegmentName(uint64_t number) { return fmt::format("{:016x}.v{}", number, kFormatVersion); }
 std::string FormatSegmentPath(uint64_t number) { return fmt::format("{}/{}", kDirectory, FormatSegmentName(number)); }
@@ -101,6 +103,7 @@ void DiskCache::AddEntry(const IndexRecord& record) {
 }
 
 Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange range) {
+  if (runtime_.Now() < read_resume_time_) co_return std::nullopt;
   const uint64_t end_offset = range.offset + range.length;
   std::vector<Task<std::optional<Buffer>>> reads;
   std::vector<ByteRange> slices;
@@ -130,7 +133,12 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
   if (segment == segments_.end()) co_return std::nullopt;
   const bool is_next_to_evict = segment == segments_.begin() && segments_.size() >= kSegmentCount / 2;
   const std::shared_ptr<File> file = segment->second.data;
-  const Result<Buffer> data = co_await file->Read(location.position, location.length);
+  const Result<Buffer> data =
+      co_await RunWithTimeout(runtime_, kReadTimeout, file->Read(location.position, location.length));
+  if (data.code() == ErrorCode::kOutcomeUnknown) {
+    read_resume_time_ = write_resume_time_ = runtime_.Now() + kErrorDelay;
+    co_return std::nullopt;
+  }
   if (!data.ok() || data->size() != location.length || ComputeEntryChecksum(key, data->view()) != location.checksum) {
     ++runtime_.metrics().GetValue("disk_cache_damaged_entries_total");
     entries_.erase(key);
@@ -142,7 +150,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
 
 void DiskCache::Insert(const ContentKey& content, uint64_t offset, const BufferList& data) {
   if (capacity_bytes_ < segment_bytes_ || queued_bytes_ + data.size() > options_.max_queued_bytes ||
-      runtime_.Now() < resume_time_) {
+      runtime_.Now() < write_resume_time_) {
     return;
   }
   for (size_t start = 0; start < data.size(); start += kMaxEntryBytes) {
@@ -161,7 +169,7 @@ Task<> DiskCache::RunWriter() {
     index_file_.reset();
     queue_.clear();
     queued_bytes_ = 0;
-    resume_time_ = runtime_.Now() + kErrorDelay;
+    write_resume_time_ = runtime_.Now() + kErrorDelay;
   }
 }
 

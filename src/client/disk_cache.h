@@ -2,7 +2,8 @@
 //
 // Entries are appended to segments, each a data file and an index file, and the oldest segment is deleted for space.
 // Nothing is synced: an entry's checksum covers its bytes, its cluster, its content key and its offset, so whatever a
-// crash or a bad disk leaves behind is a miss. Inserting never waits, and no disk error reaches the caller.
+// crash or a bad disk leaves behind is a miss. Inserting never waits, no disk error reaches the caller, and a stalled
+// disk is bypassed.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -103,7 +104,8 @@ class DiskCache {
   uint64_t index_size_ = 0;
   std::deque<Insertion> queue_;
   size_t queued_bytes_ = 0;
-  TimePoint resume_time_ = TimePoint::min();  // After an error.
+  TimePoint write_resume_time_ = TimePoint::min();  // After an error or a timeout.
+  TimePoint read_resume_time_ = TimePoint::min();   // After a timeout.
 
   uint64_t& hit_bytes_ = runtime_.metrics().GetValue("disk_cache_hit_bytes_total");
   TaskGroup writer_;

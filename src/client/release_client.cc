@@ -5,9 +5,9 @@
 
 #include "base/log.h"
 #include "client/client_leases.h"
+#include "client/state_file.h"
 #include "rpc/schema/site.h"
 #include "runtime/batcher.h"
-#include "runtime/record_file.h"
 
 namespace rowan {
 namespace {
@@ -46,7 +46,7 @@ class SiteReleaseClient final : public ReleaseClient {
                      [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {}
 
   Task<Status> Start() {
-    ROWAN_CO_RETURN_IF_ERROR(co_await LoadFloor());
+    co_await LoadFloor();
     const Status status = co_await RunWithTimeout(pool_.runtime(), kOpenTimeout, SendReport(/*is_closing=*/false));
     if (!status.ok()) co_return MakeError(status.code, "cannot read channel {:?}: {}", options_.channel, status);
     if (!state_.current) co_return MakeNoReleaseError();
@@ -99,28 +99,18 @@ class SiteReleaseClient final : public ReleaseClient {
     return ContainsRelease(state_.active_releases, number) && !ContainsRelease(state_.retiring_releases, number);
   }
 
-  Task<Status> LoadFloor() {
-    Result<FloorRecord> record = co_await LoadRecord<FloorRecord>(pool_.runtime().disk(), options_.state_path);
-    if (record.ok()) {
-      record_ = *std::move(record);
-      floor_ = record_.floors[floor_key_];
-    } else if (record.code() == ErrorCode::kCorrupt) {
-      // Every resolution is a fresh read, so the first one restores the floor.
-      LogWarning("discarding the release floor: {}", record.status());
-    } else if (record.code() != ErrorCode::kNotFound) {
-      co_return record.status();
-    }
-    co_return {};
+  // Saving it at once reserves its disk space.
+  Task<> LoadFloor() {
+    record_ = co_await floor_file_.Load<FloorRecord>();
+    floor_ = record_.floors[floor_key_];
+    co_await floor_file_.Save(record_);
   }
 
-  Task<Status> RaiseFloor(ReleaseNumber number) {
-    if (number <= floor_) co_return {};
-    const Semaphore::Permit lock = co_await floor_mutex_.Acquire();
-    if (number <= floor_) co_return {};
+  Task<> RaiseFloor(ReleaseNumber number) {
+    if (number <= floor_) co_return;
     record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
-    ROWAN_CO_RETURN_IF_ERROR(co_await SaveRecord(pool_.runtime().disk(), options_.state_path, record_));
-    floor_ = number;
-    co_return {};
+    co_await floor_file_.Save(record_);
+    floor_ = std::max(floor_, number);
   }
 
   // Returns the current release, or ReleaseNumber() if the channel has none.
@@ -147,11 +137,10 @@ class SiteReleaseClient final : public ReleaseClient {
     }
   }
 
-  // Runs in the batcher's task, so a cancelled caller does not interrupt the write of the floor.
   Task<Result<std::vector<Result<ReleaseNumber>>>> RunResolution(size_t caller_count) {
     ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber current, co_await ReadChannel(/*requires_staged_release=*/true));
     if (!current) co_return MakeNoReleaseError();
-    ROWAN_CO_RETURN_IF_ERROR(co_await RaiseFloor(current));
+    co_await RaiseFloor(current);
     // An overlapping round may have raised the floor further.
     co_return std::vector<Result<ReleaseNumber>>(caller_count, floor_);
   }
@@ -198,8 +187,8 @@ class SiteReleaseClient final : public ReleaseClient {
   const SessionId session_;
 
   FloorRecord record_;
-  ReleaseNumber floor_;  // Durable.
-  Semaphore floor_mutex_{1};
+  ReleaseNumber floor_;  // Saved in `floor_file_`.
+  StateFile floor_file_{pool_.runtime(), options_.state_path};
 
   ClientLeases leases_{pool_, VolumeId()};
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.

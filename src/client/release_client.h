@@ -27,7 +27,7 @@ class ReleaseClient {
   static Task<Result<std::unique_ptr<ReleaseClient>>> Open(ServerPool& pool, ReleaseClientOptions options);
   virtual ~ReleaseClient() = default;
 
-  // A fresh read, never below the floor; a higher floor is flushed before this completes (I11).
+  // A fresh read, never below the floor; a higher floor is saved, as by StateFile::Save, before this completes (I11).
   virtual Task<Result<ReleaseNumber>> ResolveCurrent() = 0;
   // kNotFound if the release is not active yet or is retired, or if it is retiring and the host would start to use it.
   virtual Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) = 0;

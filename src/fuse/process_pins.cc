@@ -5,10 +5,8 @@
 
 #include <cerrno>
 
-#include "base/log.h"
 #include "fuse/process_status.h"
 #include "runtime/local_files.h"
-#include "runtime/record_file.h"
 
 namespace rowan {
 namespace {
@@ -42,18 +40,12 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
 
 bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
 
-ProcessPins::ProcessPins(Runtime& runtime)
-    : runtime_(runtime),
-      known_threads_(kMaxKnownThreadCount),
-      saves_(runtime, {.max_in_flight = 1, .timeout = 60s},
-             [this](std::vector<Empty> items, Duration) { return SavePins(items.size()); }) {}
+ProcessPins::ProcessPins(Runtime& runtime) : known_threads_(kMaxKnownThreadCount), file_(runtime, kStatePath) {}
 
 Task<Status> ProcessPins::Load() {
-  const auto saved_pins = co_await LoadRecord<std::vector<SavedPin>>(runtime_.disk(), kStatePath);
-  if (saved_pins.code() == ErrorCode::kCorrupt) LogWarning("discarding the pins: {}", saved_pins.status());
-  if (saved_pins.code() == ErrorCode::kCorrupt || saved_pins.code() == ErrorCode::kNotFound) co_return {};
-  ROWAN_CO_RETURN_IF_ERROR(saved_pins);
-  for (const SavedPin& pin : *saved_pins) {
+  const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
+  co_await file_.Save(saved_pins);  // Reserves the disk space.
+  for (const SavedPin& pin : saved_pins) {
     const auto root_id = static_cast<pid_t>(pin.root_id);
     Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
     if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
@@ -70,13 +62,10 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
   if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
   pins_.insert_or_assign(root_id, std::move(binding));
   known_threads_.Erase(root_id);
-  co_return co_await saves_.Submit({});
-}
-
-Task<Result<std::vector<Status>>> ProcessPins::SavePins(size_t caller_count) {
   std::vector<SavedPin> saved_pins;
   for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
-  co_return std::vector<Status>(caller_count, co_await SaveRecord(runtime_.disk(), kStatePath, saved_pins));
+  co_await file_.Save(saved_pins);
+  co_return {};
 }
 
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {

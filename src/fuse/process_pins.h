@@ -9,11 +9,10 @@
 #include <map>
 #include <vector>
 
-#include "base/codec.h"
 #include "base/ids.h"
 #include "base/lru_cache.h"
 #include "base/status.h"
-#include "runtime/batcher.h"
+#include "client/state_file.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
@@ -44,12 +43,10 @@ class ProcessPins {
   };
 
   ReleaseNumber SearchAncestors(pid_t thread_id) const;
-  Task<Result<std::vector<Status>>> SavePins(size_t caller_count);
 
-  Runtime& runtime_;
   std::map<pid_t, Binding> pins_;
   LruCache<pid_t, Binding> known_threads_;
-  Batcher<Empty, Status> saves_;
+  StateFile file_;
 };
 
 }  // namespace rowan

@@ -22,10 +22,21 @@ class OpenFile {
 
   int descriptor() const { return descriptor_.get(); }
 
-  struct stat GetAttributes() const {
+  // fstat fails on a file system that has shut down. A caller may then act on an outdated size, so the error is
+  // permanent, and every later read and write returns it.
+  uint64_t ReadSize() {
+    if (struct stat attributes{}; fstat(descriptor_.get(), &attributes) == 0) {
+      last_size_ = attributes.st_size;
+    } else {
+      size_error_number_ = errno;
+    }
+    return last_size_;
+  }
+  Status GetSizeError() const { return size_error_number_ == 0 ? Status() : DescribeError(size_error_number_, "stat"); }
+
+  bool IsRemoved() const {
     struct stat attributes{};
-    ROWAN_CHECK(fstat(descriptor_.get(), &attributes) == 0);
-    return attributes;
+    return fstat(descriptor_.get(), &attributes) == 0 && attributes.st_nlink == 0;
   }
 
   // Returns the length of the prefix that was cached. It does not block, and leaves errors to Read.
@@ -48,6 +59,7 @@ class OpenFile {
   }
 
   Status Write(uint64_t offset, BufferList data) const {
+    ROWAN_RETURN_IF_ERROR(GetSizeError());
     while (!data.empty()) {
       const std::vector<iovec> vectors = MakeIoVectors(data);
       const ssize_t count =
@@ -90,6 +102,7 @@ class OpenFile {
   }
 
   Status Truncate(uint64_t size) const {
+    ROWAN_RETURN_IF_ERROR(GetSizeError());
     if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), static_cast<off_t>(size))) == 0) return {};
     return DescribeError(errno, "truncate");
   }
@@ -103,6 +116,8 @@ class OpenFile {
  private:
   const FileDescriptor descriptor_;
   const std::string path_;
+  std::atomic<uint64_t> last_size_ = 0;
+  std::atomic<int> size_error_number_ = 0;
   std::once_flag direct_open_flag_;
   FileDescriptor direct_descriptor_;
   std::atomic<uint64_t> sync_request_count_ = 0;
@@ -118,7 +133,7 @@ class PosixFile final : public File {
 
   // The last close of a removed file frees its blocks, which waits for the device.
   ~PosixFile() override {
-    if (file_->GetAttributes().st_nlink == 0) workers_.writers.Submit([file = std::move(file_)] {});
+    if (file_->IsRemoved()) workers_.writers.Submit([file = std::move(file_)] {});
   }
 
   Task<Result<Buffer>> Read(uint64_t offset, size_t length) override {
@@ -142,7 +157,7 @@ class PosixFile final : public File {
     return workers_.writers.Run([file = file_, size] { return file->Truncate(size); });
   }
 
-  uint64_t GetSize() const override { return file_->GetAttributes().st_size; }
+  uint64_t GetSize() const override { return file_->ReadSize(); }
 
  private:
   static Task<Status> WriteCached(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
@@ -155,6 +170,7 @@ class PosixFile final : public File {
 
   static Task<Status> WritePages(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset, BufferList data,
                                  Durability durability) {
+    ROWAN_CO_RETURN_IF_ERROR(file->GetSizeError());
     if (const int descriptor = file->GetDirectDescriptor(); descriptor >= 0) {
       const BufferList pages = workers.staging_pool.Stage(data);
       int result = 0;
@@ -173,6 +189,7 @@ class PosixFile final : public File {
 
   static Task<Result<Buffer>> ReadRange(DiskWorkers& workers, std::shared_ptr<OpenFile> file, uint64_t offset,
                                         size_t length) {
+    ROWAN_CO_RETURN_IF_ERROR(file->GetSizeError());
     Buffer buffer = Buffer::Allocate(length);
     size_t filled_size = 0;
     if (length <= kMaxInlineReadSize) {

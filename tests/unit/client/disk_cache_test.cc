@@ -65,6 +65,18 @@ TEST_F(DiskCacheTest, JoinsOverlappingEntriesAndMissesAtAGap) {
   EXPECT_FALSE(IsCached(1, {0, 1}));
 }
 
+TEST_F(DiskCacheTest, StalledDiskIsBypassedUntilItRecovers) {
+  Open();
+  InsertFiles(0, 10);
+  host_.SetDiskLatency(3600s);
+  const TimePoint start_time = host_.runtime().Now();
+  EXPECT_EQ(CountCachedFiles(10), 0);
+  EXPECT_LT(host_.runtime().Now() - start_time, 3s);
+  host_.SetDiskLatency(1ms);
+  simulator_.RunFor(3600s);
+  EXPECT_EQ(CountCachedFiles(10), 10);
+}
+
 TEST_F(DiskCacheTest, SurvivesReopeningButNotAnotherCluster) {
   Open();
   InsertFiles(0, 10);

@@ -104,13 +104,27 @@ TEST_F(ReleaseClientTest, EachClusterAndChannelHasItsOwnFloor) {
   EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
 }
 
-TEST_F(ReleaseClientTest, ReleaseIsNotReturnedUntilItsFloorIsDurable) {
-  SetCurrent(1);
+TEST_F(ReleaseClientTest, ReleaseIsNotReturnedUntilASlowDiskHasSavedItsFloor) {
+  SetCurrent(7);
+  ASSERT_TRUE(RestartClient().ok());
+  host_.SetDiskLatency(200ms);
+  EXPECT_EQ(*Resolve(), ReleaseNumber(7));
+  SetCurrent(6);
+  ASSERT_TRUE(RestartClient().ok());
+  EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ReleaseClientTest, FloorHoldsWhileTheDiskFailsAndIsSavedAfterwards) {
+  SetCurrent(7);
   ASSERT_TRUE(RestartClient().ok());
   host_.SetDiskErrorProbability(1);
-  EXPECT_FALSE(Resolve().ok());
+  EXPECT_EQ(*Resolve(), ReleaseNumber(7));
+  SetCurrent(6);
+  EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
   host_.SetDiskErrorProbability(0);
-  EXPECT_EQ(*Resolve(), ReleaseNumber(1));
+  simulator_.RunFor(10s);
+  ASSERT_TRUE(RestartClient().ok());
+  EXPECT_EQ(Resolve().code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(ReleaseClientTest, ResolutionsShareARoundOnlyIfItBeganAfterThem) {

@@ -1,0 +1,58 @@
+#include "client/state_file.h"
+
+#include "base/log.h"
+#include "runtime/record_file.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMaxSaveDelay = 2s;
+constexpr Duration kRetryInterval = 5s;
+
+}  // namespace
+
+Task<std::optional<std::string>> StateFile::LoadBytes() {
+  for (const std::string& path : {path_, GetBackupPath()}) {
+    Result<std::string> bytes = co_await LoadRecordBytes(runtime_.disk(), path);
+    if (bytes.ok()) co_return *std::move(bytes);
+    if (bytes.code() == ErrorCode::kNotFound) break;
+    LogWarning("ignoring the client state in {:?}: {}", path, bytes.status());
+  }
+  co_return std::nullopt;
+}
+
+Task<> StateFile::SaveBytes(std::string bytes) {
+  newest_bytes_ = std::move(bytes);
+  const uint64_t sequence = ++newest_sequence_;
+  if (writer_.size() == 0) writer_.Spawn(RunWriter());
+  const TimePoint deadline = runtime_.Now() + kMaxSaveDelay;
+  while (durable_sequence_ < sequence && !is_disk_failing_) {
+    if (!co_await WaitUntil(runtime_, write_ended_, deadline)) is_disk_failing_ = durable_sequence_ < sequence;
+  }
+}
+
+Task<Status> StateFile::WriteCopies(std::string bytes) {
+  for (const std::string& path : {path_, GetBackupPath()}) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto file,
+                              co_await runtime_.disk().OpenFile(path, Disk::OpenMode::kCreateIfMissing));
+    ROWAN_CO_RETURN_IF_ERROR(co_await OverwriteRecordBytes(*file, bytes));
+  }
+  co_return {};
+}
+
+Task<> StateFile::RunWriter() {
+  while (durable_sequence_ < newest_sequence_) {
+    const uint64_t sequence = newest_sequence_;
+    const Status status = co_await WriteCopies(newest_bytes_);
+    const bool was_disk_failing = std::exchange(is_disk_failing_, !status.ok());
+    write_ended_.NotifyAll();
+    if (status.ok()) {
+      durable_sequence_ = sequence;
+    } else {
+      if (!was_disk_failing) LogWarning("cannot save the client state in {:?}: {}", path_, status);
+      co_await runtime_.Sleep(kRetryInterval);
+    }
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,52 @@
+// A small value that a client keeps for its next run: a version floor, a session id, pins.
+//
+// Fresh reads make such a value redundant, so a full, failed or stalled disk never fails the client. The value has two
+// copies that are overwritten in turn. Once both exist, saving needs no new space, and a crash damages at most one.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+class StateFile {
+ public:
+  // `path` is on `runtime.disk()`.
+  StateFile(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
+
+  // The last saved value, or T() if there is none or it is unreadable.
+  template <typename T>
+  Task<T> Load() {
+    const std::optional<std::string> bytes = co_await LoadBytes();
+    Result<T> value = bytes ? Decode<T>(*bytes) : T();
+    co_return value.ok() ? *std::move(value) : T();
+  }
+
+  // Completes when `value` or a later one is durable. If the disk fails or stalls, it completes within a bounded time,
+  // and the write is repeated in the background.
+  template <typename T>
+  Task<> Save(const T& value) {
+    return SaveBytes(EncodeToString(value));
+  }
+
+ private:
+  std::string GetBackupPath() const { return path_ + ".backup"; }
+  Task<std::optional<std::string>> LoadBytes();
+  Task<> SaveBytes(std::string bytes);
+  Task<Status> WriteCopies(std::string bytes);
+  Task<> RunWriter();
+
+  Runtime& runtime_;
+  const std::string path_;
+  std::string newest_bytes_;
+  uint64_t newest_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  bool is_disk_failing_ = false;
+  WaitQueue write_ended_;
+  TaskGroup writer_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,89 @@
+"""A release mount whose state directory, which holds its floor, pins and disk cache, is full, failed or frozen."""
+
+import contextlib
+import fcntl
+import os
+import random
+import struct
+import subprocess
+
+import pytest
+
+from harness import Client, wait_until
+from mount_support import MIB
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+@contextlib.contextmanager
+def fill_disk(directory):
+    for block_size in ("1M", "1K"):
+        result = subprocess.run(["dd", "if=/dev/zero", f"of={directory / block_size}", f"bs={block_size}",
+                                 "oflag=sync"], capture_output=True)
+        assert result.returncode != 0
+    yield
+
+
+@contextlib.contextmanager
+def fail_disk(directory):
+    descriptor = os.open(directory, os.O_RDONLY)
+    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    os.close(descriptor)
+    yield
+
+
+@contextlib.contextmanager
+def freeze_disk(directory):
+    subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", directory], check=True)
+
+
+@pytest.fixture
+def state_disk(tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    image, directory = tmp_path / "image", tmp_path / "disk"
+    directory.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", image, "128M"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+    image.unlink()
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.parametrize("inject_fault", [fill_disk, fail_disk, freeze_disk])
+def test_release_mount_outlasts_its_state_disk(fuse, state_disk, create_cluster, request, inject_fault):
+    cluster = create_cluster("--gateways", 1, "--sites", 1)
+    cluster.run("volume", "create", "assets")
+    source = cluster.mount("assets").path
+    contents = {name: random.Random(name).randbytes(2 * MIB) for name in ("old", "new")}
+    (source / "old").write_bytes(contents["old"])
+    cluster.run("release", "publish", "assets")
+    root = cluster.root / "assets"
+    root.mkdir()
+    # Not one of `cluster.clients`, whose logs must be readable.
+    client = Client(root, state_disk / "state", cluster.config, ["release", "mount", "assets", root], is_mount=True)
+    client.start()
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", root], check=True))
+    pid = client.get_pid()
+    with open(root / "current/assets/old", "rb") as file:
+        assert file.read() == contents["old"]
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    wait_until(lambda: any(path.stat().st_size for path in client.state_directory.glob("cache/*/index")),
+               "the disk cache has an entry")
+    floor_path = client.state_directory / "channel-assets"
+    old_floor = floor_path.read_bytes()
+
+    with inject_fault(state_disk):
+        (source / "new").write_bytes(contents["new"])
+        cluster.run("release", "publish", "assets")
+        for name, content in contents.items():
+            assert (root / "current/assets" / name).read_bytes() == content
+        assert cluster.run("release", "exec", root, "--", "readlink", root / "current").stdout == "releases/2\n"
+    os.kill(pid, 0)
+    if inject_fault is not fail_disk:
+        wait_until(lambda: floor_path.read_bytes() != old_floor, "the new floor is saved")
