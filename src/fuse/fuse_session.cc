@@ -18,8 +18,6 @@
 namespace rowan {
 namespace {
 
-// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. It is newer than Debian 12's <linux/fuse.h>.
-constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 constexpr unsigned kCommonCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
@@ -55,6 +53,15 @@ void RunWithPrivateDescriptors(int device, const std::function<void()>& function
 template <typename T>
 T& GetTrailingStruct(const iovec& part) {
   return *reinterpret_cast<T*>(static_cast<char*>(part.iov_base) + part.iov_len - sizeof(T));
+}
+
+// A store raises the size before it copies its data. The copy from a null pointer then fails, so no byte changes. It
+// leaves an empty page, which the invalidation removes.
+void NotifySize(fuse_session* session, fuse_ino_t node, uint64_t size) {
+  const auto last_offset = static_cast<off_t>(size - 1);
+  fuse_bufvec unreadable_byte{.count = 1, .buf = {{.size = 1, .mem = nullptr}}};
+  fuse_lowlevel_notify_store(session, node, last_offset, &unreadable_byte, {});
+  fuse_lowlevel_notify_inval_inode(session, node, last_offset, 1);
 }
 
 Task<> WaitForTermination(PosixRuntime& runtime, Future<Result<FuseSession::EndCause>> ended) {
@@ -93,7 +100,7 @@ Task<Result<FuseSession::EndCause>> FuseSession::Serve(FileSystem& file_system, 
 
 Status FuseSession::Mount() {
   ROWAN_ASSIGN_OR_RETURN(mount_, AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
-                                              options_.is_read_only}));
+                                              options_.is_read_only, options_.kernel_checks_permissions}));
   fuse_lowlevel_ops operations = file_system_->GetOperations();
   operations.init = [](void* self, fuse_conn_info* connection) {
     static_cast<FuseSession*>(self)->Negotiate(*connection);
@@ -131,18 +138,16 @@ void FuseSession::Unmount() {
 }
 
 void FuseSession::Negotiate(fuse_conn_info& connection) {
-  connection.want = connection.capable & (kCommonCapabilities | options_.capabilities);
+  connection.want =
+      connection.capable & (kCommonCapabilities | options_.capabilities) & ~options_.excluded_capabilities;
+  // FUSE_POSIX_ACL implies default_permissions.
+  if (!options_.kernel_checks_permissions) connection.want &= ~FUSE_CAP_POSIX_ACL;
   connection.max_background = kMaxBackgroundRequestCount;
   connection.congestion_threshold = kMaxBackgroundRequestCount;
   connection.time_gran = 1;
-  patch_next_reply_ = [](const iovec& payload) {
+  patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
-    auto& reply = GetTrailingStruct<fuse_init_out>(payload);
-    reply.max_write = kMaxIoBytes;
-    reply.max_pages = kMaxRequestPages;
-    reply.flags |= FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT;
-    reply.flags |= FUSE_PARALLEL_DIROPS;  // libfuse 3.14 accepts this capability, but does not pass it on.
-    reply.flags2 |= kDirectIoAllowMmapFlag;
+    kernel_features_.CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.kernel_checks_permissions);
   };
 }
 
@@ -175,7 +180,10 @@ void FuseSession::ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, 
 
 ssize_t FuseSession::WriteReply(int descriptor, iovec* parts, int part_count, void* session) {
   // A notification has no request id. It may come from a worker thread, which must not touch the session.
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) return writev(descriptor, parts, part_count);
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) {
+    const ssize_t size = writev(descriptor, parts, part_count);
+    return size < 0 && errno == EFAULT ? 0 : size;  // libfuse would log the error that NotifySize expects.
+  }
   FuseSession& self = *static_cast<FuseSession*>(session);
   if (const auto patch = std::exchange(self.patch_next_reply_, nullptr)) patch(parts[part_count - 1]);
   if (self.reply_writer_ && !self.reply_deadline_.is_armed()) {
@@ -197,6 +205,8 @@ Task<Result<FuseSession::EndCause>> FuseSession::ReceiveRequests(std::function<v
     const ssize_t size = read(descriptor, buffer.mutable_span().data(), buffer.size());
     if (size >= 0) {
       const fuse_buf message{.size = static_cast<size_t>(size), .mem = buffer.mutable_span().data()};
+      if (on_ready) kernel_features_ = KernelFeatures(buffer.view().substr(0, size));
+      TranslateRequest(buffer.mutable_span());
       fuse_session_process_buf(session_.get(), &message);
       ++request_count;
       if (on_ready) {  // The first request is INIT.
@@ -251,6 +261,14 @@ Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte
     fuse_lowlevel_notify_store(session, node, offset, &data, {});
     fuse_lowlevel_notify_inval_inode(session, node, offset, 1);
   });
+}
+
+Task<> FuseSession::RaiseCachedSize(fuse_ino_t node, uint64_t size) {
+  return SendNotification([node, size](fuse_session* session) { NotifySize(session, node, size); });
+}
+
+void FuseSession::RaiseCachedSizeWithoutPages(fuse_ino_t node, uint64_t size) {
+  NotifySize(session_.get(), node, size);
 }
 
 Task<size_t> FuseSession::CountCachedBytes(fuse_ino_t node, ByteRange page) {

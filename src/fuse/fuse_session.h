@@ -12,6 +12,7 @@
 #include <string>
 
 #include "fuse/interrupt_policy.h"
+#include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
 #include "fuse/reply_deadline.h"
 #include "fuse/reply_writer.h"
@@ -30,10 +31,10 @@ struct FuseOptions {
   bool is_read_only = false;
   // FUSE_CAP_* flags, in addition to those of every mount.
   unsigned capabilities = 0;
+  // Those of every mount that this one must not have.
+  unsigned excluded_capabilities = 0;
+  bool kernel_checks_permissions = true;  // As in MountOptions.
 };
-
-// Enough for kMaxIoBytes in one unaligned buffer, and for 1 MiB in IOV_MAX segments.
-inline constexpr uint16_t kMaxRequestPages = 2304;
 
 class FuseSession {
  public:
@@ -66,6 +67,10 @@ class FuseSession {
   Task<> InvalidateContent(fuse_ino_t node, ByteRange range = {});
   // Makes the kernel's size include `byte`, which is the file's content at `offset`. It leaves no page behind.
   Task<> ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte);
+  // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page.
+  Task<> RaiseCachedSize(fuse_ino_t node, uint64_t size);
+  // The same without a worker thread, for a file of which no page can be locked or dirty.
+  void RaiseCachedSizeWithoutPages(fuse_ino_t node, uint64_t size);
   // How many bytes of the page lie within the kernel's file size; 0 if it is not cached. It waits for no kernel lock.
   Task<size_t> CountCachedBytes(fuse_ino_t node, ByteRange page);
   // Makes the kernel look up `path`, which is relative to the mount point.
@@ -74,6 +79,8 @@ class FuseSession {
   PosixRuntime& runtime() const { return runtime_; }
   FileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
+  // Valid from `on_ready` on.
+  const KernelFeatures& kernel_features() const { return kernel_features_; }
 
  private:
   Status Mount();
@@ -88,6 +95,7 @@ class FuseSession {
   FuseOptions options_;
   FileSystem* file_system_ = nullptr;
   KernelMount mount_;
+  KernelFeatures kernel_features_;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
   std::optional<ReplyWriter> reply_writer_;  // Set while mounted.

@@ -19,6 +19,8 @@ struct MountOptions {
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
   bool is_read_only = false;
+  // If false, the file system checks modes and ACLs and clears setuid bits itself.
+  bool kernel_checks_permissions = true;
 };
 
 struct KernelMount {

@@ -1,0 +1,39 @@
+// What the kernel has offered in its INIT request. libfuse 3.14 hides the newer flags, so they are read from the
+// message itself. Distributions backport features, so nothing depends on the kernel's version number.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+struct fuse_init_out;
+
+namespace rowan {
+
+// Enough for kMaxIoBytes in one unaligned buffer, and for 1 MiB in IOV_MAX segments.
+inline constexpr uint16_t kMaxRequestPages = 2304;
+
+class KernelFeatures {
+ public:
+  KernelFeatures() = default;
+  // `init_request` is the whole message.
+  explicit KernelFeatures(std::string_view init_request);
+
+  // Adds the offered flags that libfuse cannot express.
+  void CompleteInitReply(fuse_init_out& reply, bool kernel_checks_permissions) const;
+
+  // Whether a handle that bypasses the page cache can be mapped with MAP_SHARED (Linux 6.6).
+  bool AllowsSharedMappings() const;
+  // The kernel splits a call whose buffers touch more pages. `page_limit` is its fs.fuse.max_pages_limit.
+  unsigned GetRequestPageCount(unsigned page_limit) const;
+
+ private:
+  uint64_t flags_ = 0;
+};
+
+// The name under which a CREATE handler receives O_TMPFILE.
+inline constexpr std::string_view kTemporaryFileName = "/";
+// Turns TMPFILE, which libfuse 3.14 does not know, into CREATE, which has the same layout.
+void TranslateRequest(std::span<char> request);
+
+}  // namespace rowan
