@@ -6,8 +6,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxHolderCount = 32 * 1024;
-constexpr size_t kMaxKeysPerHolder = 256 * 1024;
 constexpr size_t kMaxKeyCount = 4 * 1024 * 1024;
+constexpr size_t kEvictedKeyCount = 1024;
 constexpr Duration kMaxWatchDuration = 2s;
 // A holder that renews within this time after its term keeps its leases.
 constexpr Duration kHolderRetention = 5s;
@@ -27,9 +27,16 @@ LeaseGrant LeaseGrantor::Grant(LeaseHolderId id, LeaseKeys keys) {
   const auto found = holders_.find(id);
   if (found == holders_.end()) return {};
   Holder& holder = found->second;
-  if (holder.keys.size() + holder.undelivered_keys.size() >= kMaxKeysPerHolder ||
-      holder_counts_.size() >= kMaxKeyCount) {
-    RevokeFromHolder(id, holder, kAllLeaseKeys);
+  if (holder.keys.size() + holder.undelivered_keys.size() >= kMaxKeysPerHolder) {
+    if (holder.undelivered_keys.size() < kEvictedKeyCount) EvictKeys(id, holder);
+    return {};
+  }
+  if (holder_counts_.size() >= kMaxKeyCount) {
+    if (pending_.size() < kEvictedKeyCount) {
+      auto& [largest_id, largest] =
+          *std::ranges::max_element(holders_, {}, [](const auto& entry) { return entry.second.keys.size(); });
+      EvictKeys(largest_id, largest);
+    }
     return {};
   }
   for (const LeaseKey key : {keys.subject, keys.entry}) {
@@ -37,6 +44,16 @@ LeaseGrant LeaseGrantor::Grant(LeaseHolderId id, LeaseKeys keys) {
   }
   ++grant_count_;
   return LeaseGrant{id, holder.revocation_count, keys, holder.return_count};
+}
+
+// Revoking kAllLeaseKeys instead would make every change wait for this holder. Keys are hashes, so a run of them from a
+// random start is a random sample.
+void LeaseGrantor::EvictKeys(LeaseHolderId id, Holder& holder) {
+  const LeaseKey start(runtime_.GetRandom());
+  for (size_t count = 0; count < kEvictedKeyCount && !holder.keys.empty(); ++count) {
+    const auto next = holder.keys.lower_bound(start);
+    RevokeFromHolder(id, holder, next != holder.keys.end() ? *next : *holder.keys.begin());
+  }
 }
 
 void LeaseGrantor::HandleReturn(const LeaseReturn& lease_return) {
@@ -109,6 +126,7 @@ Task<Result<LeaseUpdate>> LeaseGrantor::HandleSync(LeaseSync sync) {
   if (sync.kind == LeaseSyncKind::kClose) {
     RemoveHolder(sync.holder);
   } else {
+    ForgetDeliveredKeys(found->second, sync.received_count);
     CompleteRevocations([&](const PendingRevocation& pending) {
       return pending.holder == sync.holder && pending.number <= sync.received_count;
     });
@@ -135,11 +153,15 @@ Result<LeaseUpdate> LeaseGrantor::Renew(LeaseSync sync) {
   return MakeUpdate(sync.holder, holder, sync.received_count);
 }
 
-LeaseUpdate LeaseGrantor::MakeUpdate(LeaseHolderId id, Holder& holder, uint64_t received_count) {
+void LeaseGrantor::ForgetDeliveredKeys(Holder& holder, uint64_t received_count) {
   while (!holder.undelivered_keys.empty() &&
          holder.revocation_count - holder.undelivered_keys.size() < received_count) {
     holder.undelivered_keys.pop_front();
   }
+}
+
+LeaseUpdate LeaseGrantor::MakeUpdate(LeaseHolderId id, Holder& holder, uint64_t received_count) {
+  ForgetDeliveredKeys(holder, received_count);
   return {id, holder.revocation_count, {holder.undelivered_keys.begin(), holder.undelivered_keys.end()}};
 }
 

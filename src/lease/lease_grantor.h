@@ -4,8 +4,8 @@
 // every later renewal delivers it first.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -19,9 +19,12 @@ namespace rowan {
 
 class LeaseGrantor {
  public:
+  static constexpr size_t kMaxKeysPerHolder = 256 * 1024;
+
   explicit LeaseGrantor(Runtime& runtime);
 
-  // Only an offer for an unknown holder, or one that holds too many keys; the latter loses all of them.
+  // Leases `keys` to `holder`. Returns only an offer if `holder` is unknown, or if too many keys are leased; a few of
+  // those are then revoked, so that a later grant succeeds.
   LeaseGrant Grant(LeaseHolderId holder, LeaseKeys keys);
   bool HasHolder(LeaseHolderId holder) const { return holders_.contains(holder); }
   // Ends the holder's leases on the returned keys.
@@ -43,7 +46,7 @@ class LeaseGrantor {
  private:
   struct Holder {
     TimePoint expiry_time;
-    absl::flat_hash_set<LeaseKey> keys;
+    absl::btree_set<LeaseKey> keys;
     uint64_t revocation_count = 0;
     uint64_t return_count = 0;
     std::deque<LeaseKey> undelivered_keys;  // The last of the revocations.
@@ -57,8 +60,10 @@ class LeaseGrantor {
   };
 
   Result<LeaseUpdate> Renew(LeaseSync sync);
+  static void ForgetDeliveredKeys(Holder& holder, uint64_t received_count);
   LeaseUpdate MakeUpdate(LeaseHolderId id, Holder& holder, uint64_t received_count);
   void RevokeFromHolder(LeaseHolderId id, Holder& holder, LeaseKey key);
+  void EvictKeys(LeaseHolderId id, Holder& holder);
   void DropKeys(Holder& holder);
   void RemoveHolder(LeaseHolderId id);
   void CompleteRevocations(const std::function<bool(const PendingRevocation&)>& is_complete);

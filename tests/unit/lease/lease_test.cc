@@ -105,6 +105,20 @@ TEST_F(LeaseTest, ChangeWaitsOutTheTermOfAnUnreachableClient) {
   EXPECT_FALSE(client_.Holds(ticket));
 }
 
+TEST_F(LeaseTest, HolderWithTooManyKeysLosesFewOfThemAndDelaysNoOtherChange) {
+  constexpr uint64_t kFirstKey = 100;
+  std::vector<LeaseTicket> tickets;
+  for (uint64_t index = 0; index <= LeaseGrantor::kMaxKeysPerHolder; ++index) {
+    tickets.push_back(AcquireLease(LeaseKey(kFirstKey + index)));
+  }
+  EXPECT_FALSE(client_.Holds(tickets.back()));
+  EXPECT_EQ(MeasureChangeDelay(kOtherKey), 0ms);
+  simulator_.RunFor(20ms);
+  EXPECT_GT(std::ranges::count_if(tickets, [&](const LeaseTicket& ticket) { return client_.Holds(ticket); }),
+            tickets.size() * 99 / 100);
+  EXPECT_TRUE(client_.Holds(AcquireLease(kKey)));
+}
+
 TEST_F(LeaseTest, SecondChangeWaitsForTheRevocationOfTheFirst) {
   ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
   is_client_cut_off_ = true;
