@@ -77,6 +77,9 @@ struct PendingPublish {
   Duration unfinished_file_timeout{};
   ReleaseNumber rollback_source;
   AttemptId attempt;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  bool allows_unfinished_snapshots = false;
 };
 
 // The snapshots of one attempt, which are to be deleted.

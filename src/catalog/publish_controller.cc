@@ -14,7 +14,7 @@ constexpr Duration kShardOutageTimeout = 20s;
 constexpr Duration kMinBusyTimeout = 500ms;
 constexpr int kMaxHoldTimeoutFactor = 4;
 constexpr const char* kUnfinishedFileAdvice =
-    "; to release the volume as it is, run `rowan snapshot create VOLUME NAME` and publish VOLUME@NAME";
+    "; `rowan volume unfinished VOLUME` lists such files: rewrite, remove or --accept each, or repeat the import";
 
 bool ShouldRetry(const Status& error, const PendingPublish& publish, Duration elapsed) {
   if (error.code == ErrorCode::kBusy) return elapsed < std::max(publish.unfinished_file_timeout, kMinBusyTimeout);

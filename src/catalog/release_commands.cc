@@ -146,7 +146,8 @@ Status ApplyCommand(ApplyContext& context, const PublishReleaseRequest& request)
   return EnqueuePublish(context, {.request_id = request.request_id,
                                   .channel = request.channel,
                                   .sources = *std::move(sources),
-                                  .unfinished_file_timeout = request.unfinished_file_timeout});
+                                  .unfinished_file_timeout = request.unfinished_file_timeout,
+                                  .allows_unfinished_snapshots = request.allows_unfinished_snapshots});
 }
 
 Status ApplyCommand(ApplyContext& context, const RollBackReleaseRequest& request) {

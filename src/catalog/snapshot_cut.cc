@@ -62,20 +62,36 @@ Task<Status> SnapshotCut::HoldVolumes(uint64_t hold_id) {
   co_return *failure;
 }
 
-Task<Result<Version>> SnapshotCut::FindNamedSnapshot(const SnapshotSource& source) {
-  const ViewQuery query{.view = {source.volume.id}, .query = ListSnapshotsQuery()};
+template <typename TypedQuery>
+Task<Result<typename TypedQuery::Answer>> SnapshotCut::RunQuery(const SnapshotSource& source, Version snapshot,
+                                                                TypedQuery query) {
+  const ViewQuery view_query{.view = {source.volume.id, snapshot}, .query = std::move(query)};
   ROWAN_CO_ASSIGN_OR_RETURN(const ValidateResponse response,
-                            co_await CallShard(source, ValidateRequest{source.volume.group, {query}}));
-  const std::vector<SnapshotInfo>* snapshots = nullptr;
+                            co_await CallShard(source, ValidateRequest{source.volume.group, {view_query}}));
   if (response.answers.size() == 1) {
     ROWAN_CO_RETURN_IF_ERROR(response.answers.front().answer);
-    snapshots = std::get_if<std::vector<SnapshotInfo>>(&*response.answers.front().answer);
+    if (const auto* answer = std::get_if<typename TypedQuery::Answer>(&*response.answers.front().answer))
+      co_return *answer;
   }
-  if (snapshots == nullptr) {
-    co_return MakeError(ErrorCode::kCorrupt, "shard {} sent a malformed list of snapshots", source.volume.group);
+  co_return MakeError(ErrorCode::kCorrupt, "shard {} sent a malformed answer", source.volume.group);
+}
+
+Task<Status> SnapshotCut::CheckSnapshotFinished(const SnapshotSource& source, Version snapshot) {
+  if (publish_.allows_unfinished_snapshots || !context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) {
+    co_return Status();
   }
-  const auto found = std::ranges::find(*snapshots, source.snapshot_name, &SnapshotInfo::name);
-  if (found != snapshots->end()) co_return found->version;
+  ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await RunQuery(source, snapshot, ListUnfinishedQuery()));
+  if (page.files.empty()) co_return Status();
+  co_return MakeError(ErrorCode::kNotPermitted,
+                      "snapshot {0}@{1} has unfinished files (when it was taken: {2}); `rowan volume unfinished "
+                      "{0}@{1}` lists them, and --allow-unfinished publishes them as they are",
+                      source.volume.name, source.snapshot_name, DescribeUnfinishedFile(page.files.front()));
+}
+
+Task<Result<Version>> SnapshotCut::FindNamedSnapshot(const SnapshotSource& source) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await RunQuery(source, Version(), ListSnapshotsQuery()));
+  const auto found = std::ranges::find(snapshots, source.snapshot_name, &SnapshotInfo::name);
+  if (found != snapshots.end()) co_return found->version;
   co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", source.volume.name,
                       source.snapshot_name);
 }
@@ -90,6 +106,7 @@ Task<Result<Version>> SnapshotCut::TakeSnapshot(const SnapshotSource& source) {
                                 .attempt = publish_.attempt};
   if (!source.snapshot_name.empty()) {
     ROWAN_CO_ASSIGN_OR_RETURN(request.source_snapshot, co_await FindNamedSnapshot(source));
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckSnapshotFinished(source, request.source_snapshot));
   }
   const Result<SnapshotInfo> snapshot = co_await CallShard(source, request);
   if (source.is_live()) co_await ResumeVolume(source);

@@ -30,6 +30,9 @@ class SnapshotCut {
   Task<Result<typename Request::Response>> CallShard(const SnapshotSource& source, Request request);
   Task<Status> HoldVolume(const SnapshotSource& source);
   Task<> ResumeVolume(const SnapshotSource& source);
+  template <typename TypedQuery>
+  Task<Result<typename TypedQuery::Answer>> RunQuery(const SnapshotSource& source, Version snapshot, TypedQuery query);
+  Task<Status> CheckSnapshotFinished(const SnapshotSource& source, Version snapshot);
   Task<Result<Version>> FindNamedSnapshot(const SnapshotSource& source);
   Task<Result<Version>> TakeSnapshot(const SnapshotSource& source);
 

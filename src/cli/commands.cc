@@ -10,6 +10,7 @@ Command CreateRootCommand() {
   AddStatusCommand(root);
   AddMonitorCommands(root);
   AddVolumeCommands(root);
+  AddUnfinishedCommand(root);
   AddSnapshotCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);

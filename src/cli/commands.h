@@ -23,6 +23,7 @@ void AddServeCommand(Command& root);
 void AddSnapshotCommands(Command& root);
 void AddStatusCommand(Command& root);
 void AddTransferCommands(Command& root);
+void AddUnfinishedCommand(Command& root);
 void AddVolumeCommands(Command& root);
 
 }  // namespace rowan

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
+#include "cluster/topology_change.h"
 #include "monitor/status_json.h"
 #include "rpc/schema/release_admin.h"
 
@@ -59,6 +60,7 @@ struct PublishArguments {
   std::string channel;
   std::vector<VolumeReference> volumes;
   Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
+  bool allows_unfinished_snapshots = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
@@ -66,14 +68,20 @@ struct PublishArguments {
                          "VOLUME or VOLUME@SNAPSHOT (default: the channel's volumes, or the volume named CHANNEL)");
     command.AddParameter("--file-timeout SECONDS", unfinished_file_timeout,
                          "How long to wait for files that are still being written (default 30)");
+    command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
+                    "Publish each VOLUME@SNAPSHOT even if it contains unfinished files");
   }
 };
 
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  if (arguments.allows_unfinished_snapshots) {
+    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "--allow-unfinished"));
+  }
   PublishReleaseRequest request{.request_id = session->CreateRequestId(),
                                 .channel = arguments.channel,
-                                .unfinished_file_timeout = arguments.unfinished_file_timeout};
+                                .unfinished_file_timeout = arguments.unfinished_file_timeout,
+                                .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots};
   for (const VolumeReference& volume : arguments.volumes) {
     request.sources.push_back({volume.volume_name, volume.snapshot_name});
   }

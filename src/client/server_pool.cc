@@ -90,6 +90,7 @@ Task<Status> ServerPool::RefreshServers(Address address) {
     co_return MakeError(ErrorCode::kUnavailable, "{} knows no {}", address, GetKindName(options_.kind));
   }
   servers_ = std::move(servers);
+  feature_version_ = std::max(feature_version_, list.feature_version);
   // Each client has its own order, so that a failed server's clients spread over all others.
   for (size_t count = servers_.size(); count > 1; --count) {
     std::swap(servers_[count - 1], servers_[runtime().GetRandomBelow(count)]);

@@ -78,6 +78,8 @@ class ServerPool {
   Runtime& runtime() const { return rpc_client_.runtime(); }
   RpcClient& rpc_client() const { return rpc_client_; }
   const Address& current_address() const { return current_address_; }
+  // The cluster's feature version, as last reported by a server.
+  FeatureVersion feature_version() const { return feature_version_; }
   const ServerPoolOptions& options() const { return options_; }
 
  private:
@@ -92,6 +94,7 @@ class ServerPool {
   RpcClient& rpc_client_;
   ServerPoolOptions options_;
   std::vector<Endpoint> servers_;
+  FeatureVersion feature_version_ = kFeatureVersion1;
   Address preferred_address_;
   Address current_address_;
   // Operations since the last request for advice.

@@ -126,8 +126,7 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   if (!request.claim.accepts_grants || !pool_.options().uses_leases) return;
   Mutation& mutation = request.mutation;
   mutation.requests_leases =
-      requests_writer_leases_ &&
-      HoldsAnyOf<CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, SetXattr>(mutation.operation);
+      requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, LookupQuery lookup) {
     lookup.is_for_traversal = true;
@@ -160,6 +159,8 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
     co_return *std::move(answer);
   }
   QueryRequest request{{.view = view_, .query = std::move(query)}, claim};
+  auto* const listing = std::get_if<ReadDirectoryQuery>(&request.query.query);
+  if (listing != nullptr) listing->accepts_empty_page = true;
   for (ServerPool::Attempts attempts(pool_);;) {
     request.query.floor = floor_;
     Result<VersionedAnswer> response = co_await attempts.Call(request);
@@ -171,6 +172,11 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
       error = has_version ? AcceptVersion(response->version, request.query.floor) : response->answer.status();
     }
     if (response.ok() && error.ok()) {
+      const auto* page = response->answer.ok() ? std::get_if<DirectoryPage>(&*response->answer) : nullptr;
+      if (listing != nullptr && page != nullptr && page->resume_cookie > listing->after_cookie) {
+        listing->after_cookie = page->resume_cookie;
+        continue;
+      }
       if (leased_) leased_->RecordResponse(view_.volume, request.query.query, *response, is_prefetch);
       co_return std::move(response->answer);
     }

@@ -42,6 +42,7 @@ class SessionVolumeClient final : public VolumeClient {
   const VolumeInfo& volume() const override { return volume_; }
   SessionId session() const override { return session_ ? session_->id() : SessionId(); }
   ViewReader& reader() override { return reader_; }
+  FeatureVersion feature_version() const override { return pool_.feature_version(); }
 
   Task<Result<MutationResult>> Mutate(Operation operation) override { return Apply(std::move(operation), {}); }
   Task<Result<MutationResult>> MutateAsNobody(Operation operation) override {
@@ -80,7 +81,7 @@ class SessionVolumeClient final : public VolumeClient {
                                      Privilege privilege = Privilege::kUnrestricted) {
     if (session_ == nullptr) co_return MakeError(ErrorCode::kReadOnly);
     while (true) {
-      if (!inodes_with_lost_locks_.empty() && ChangesFiles(operation)) {
+      if (!inodes_with_lost_locks_.empty() && GetProperties(operation).effect != FileEffect::kNone) {
         co_return MakeError(ErrorCode::kIoError,
                             "the locks on inode {} were lost when the session expired; unlock or close that file",
                             *inodes_with_lost_locks_.begin());
@@ -128,14 +129,20 @@ class SessionVolumeClient final : public VolumeClient {
     if (session_->id() != expired_session) co_return {};
     LogWarning("session {} on volume {:?} has expired; opening another", expired_session, volume_.name);
     ++pool_.runtime().metrics().GetValue("client_expired_sessions_total");
+    if (feature_version() >= kFeatureVersion2) expired_sessions_.insert(expired_session);
+    if (expired_sessions_.size() > kMaxContinuedSessions) expired_sessions_.erase(expired_sessions_.begin());
     co_return co_await OpenNewSession(expired_session);
   }
 
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor) {
     Session opener(pool_, reader_, SessionId());
     while (true) {
-      Result<MutationResult> opened = co_await opener.Mutate(
-          OpenSession{options_.host_name, predecessor, options_.is_writer, options_.is_exclusive});
+      Result<MutationResult> opened =
+          co_await opener.Mutate(OpenSession{options_.host_name,
+                                             predecessor,
+                                             options_.is_writer,
+                                             options_.is_exclusive,
+                                             {expired_sessions_.begin(), expired_sessions_.end()}});
       if (opened.code() != ErrorCode::kConflict || !options_.is_exclusive) co_return opened;
       // It replaces only an exclusive session that is older than the floor, which this fresh read raises.
       ROWAN_CO_RETURN_IF_ERROR(co_await reader_.Ask(GetUsageQuery{}));
@@ -190,6 +197,7 @@ class SessionVolumeClient final : public VolumeClient {
   ViewReader reader_;
   // Null after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;
+  std::set<SessionId> expired_sessions_;
   Semaphore session_mutex_{1};
   WaitQueue mutation_started_;
   std::set<InodeId> locked_inodes_;
@@ -197,14 +205,6 @@ class SessionVolumeClient final : public VolumeClient {
   std::function<std::vector<InodeId>()> list_held_inodes_;
   TaskGroup tasks_;
 };
-
-Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, const std::string& name) {
-  ViewReader reader(pool, {volume.id});
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, co_await reader.Ask(ListSnapshotsQuery{}));
-  const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
-  if (found != snapshots.end()) co_return found->version;
-  co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", volume.name, name);
-}
 
 Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeClientOptions options) {
   ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
@@ -220,6 +220,14 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
 }
 
 }  // namespace
+
+Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, const std::string& name) {
+  ViewReader reader(pool, {volume.id});
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, co_await reader.Ask(ListSnapshotsQuery{}));
+  const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (found != snapshots.end()) co_return found->version;
+  co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", volume.name, name);
+}
 
 Task<Result<std::unique_ptr<VolumeClient>>> VolumeClient::Open(ServerPool& pool, VolumeClientOptions options) {
   const std::string name = options.volume_name;

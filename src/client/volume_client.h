@@ -39,6 +39,8 @@ class VolumeClient {
   virtual const VolumeInfo& volume() const = 0;
   virtual SessionId session() const = 0;
   virtual ViewReader& reader() = 0;
+  // Operations and fields of a later feature version than this must not be sent.
+  virtual FeatureVersion feature_version() const = 0;
 
   // Any operation but OpenSession, CloseSession and WriteData. Concurrent mutations apply in any order.
   virtual Task<Result<MutationResult>> Mutate(Operation operation) = 0;
@@ -59,5 +61,8 @@ class VolumeClient {
   // Ends the session, trying for a few seconds at most.
   virtual Task<Status> Close() = 0;
 };
+
+// Returns the version of the snapshot `name` of `volume`.
+Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, const std::string& name);
 
 }  // namespace rowan

@@ -44,16 +44,16 @@ struct flock ConvertToFlock(const FileLock& lock) {
 class LiveFileSystem::PendingHandle {
  public:
   PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
-      : owner_(owner), inode_(inode), is_writable_(IsWritable(flags)), handle_(++owner.last_handle_) {
+      : owner_(owner), inode_(inode), handle_(++owner.last_handle_) {
     std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
     if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode, owner.write_back_memory_);
-    file->AddHandle(is_writable_);
+    file->AddHandle(handle_, IsWritable(flags));
     file_ = file.get();
   }
   PendingHandle(const PendingHandle&) = delete;
   PendingHandle& operator=(const PendingHandle&) = delete;
   ~PendingHandle() {
-    if (handle_ != 0) owner_.handle_removals_.Spawn(owner_.RemoveHandle(inode_, handle_, is_writable_));
+    if (handle_ != 0) owner_.handle_removals_.Spawn(owner_.RemoveHandle(inode_, handle_));
   }
 
   OpenFile& file() const { return *file_; }
@@ -68,7 +68,6 @@ class LiveFileSystem::PendingHandle {
  private:
   LiveFileSystem& owner_;
   InodeId inode_;
-  bool is_writable_;
   uint64_t handle_;
   OpenFile* file_ = nullptr;
 };
@@ -94,7 +93,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
-      if (creation.is_open_for_writing) handle.file().MarkUnfinished();
+      if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
       co_return handle.Reply(request, *created);
     }
     if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
@@ -122,7 +121,8 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int
   }
   PendingHandle handle(*this, inode, flags);
   if ((flags & O_TRUNC) != 0) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await handle.file().Truncate(IsWritable(flags), !IsCallerPrivileged(request)));
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await handle.file().Truncate(fuse_req_ctx(request)->pid, IsWritable(flags), !IsCallerPrivileged(request)));
     if (entry_attributes) entry_attributes->size = 0;
   }
   co_return handle.Reply(request, entry_attributes);
@@ -130,8 +130,9 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int
 
 Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
   // Only a direct read has a lock owner.
-  if (file.lock_owner == 0) return ReadPages(request, node, size, offset);
-  return FileSystem::Read(request, node, size, offset, file);
+  if (file.lock_owner != 0) return FileSystem::Read(request, node, size, offset, file);
+  if (const auto open_file = FindOpenFile(node)) open_file->RecordPageFault(fuse_req_ctx(request)->pid, file.fh);
+  return ReadPages(request, node, size, offset);
 }
 
 Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset) {
@@ -158,7 +159,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size
 
 Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
   const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
-  co_await file.BeginChange();
+  co_await file.BeginChange(/*thread_id=*/0);
   Status status = co_await file.Flush();
   if (status.ok()) {
     status = co_await WriteMaskedBytes(client_, write, data, mask);
@@ -167,6 +168,7 @@ Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer 
     baselines_.RecordWrite(write.inode, write.offset, data.view());
   } else {
     baselines_.RecordFailedWrite(write.inode, write.offset, mask);
+    file.RecordFailure(UnfinishedCause::kWriteFailed);
   }
   co_return status;
 }
@@ -184,7 +186,8 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   if (file.writepage) {
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
-    ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Write(write, std::move(data), is_deferred));
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await open_file->Write(fuse_req_ctx(request)->pid, write, std::move(data), is_deferred));
   }
   fuse_reply_write(request, size);
   co_return Status{};
@@ -197,7 +200,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) co_await RecordExtension(node);
   const auto open_file = FindOpenFile(node);
   co_await open_file->DrainWrites();
-  co_await open_file->BeginChange();
+  co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   const AllocateRange allocation{.inode = InodeId(node),
                                  .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
                                  .punches_hole = (mode & kZeroingModes) != 0,
@@ -217,13 +220,17 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   const auto target_file = FindOpenFile(target);
   co_await DrainWrites(source);
   co_await target_file->DrainWrites();
-  co_await target_file->BeginChange();
+  co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
   const CopyRange copy{.source_inode = InodeId(source),
                        .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                        .target_inode = InodeId(target),
                        .target_offset = static_cast<uint64_t>(target_offset),
                        .clears_privilege_bits = !IsCallerPrivileged(request)};
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(copy));
+  Result<MutationResult> copied = co_await client_.Mutate(copy);
+  // After EINVAL, programs copy with read and write.
+  if (!copied.ok() && copied.code() != ErrorCode::kInvalidArgument)
+    target_file->RecordFailure(UnfinishedCause::kWriteFailed);
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
   if (result.range.length == length) std::ignore = co_await RefreshCachedSize(source, source_offset + length);
   fuse_reply_write(request, result.range.length);
   co_return Status{};
@@ -245,6 +252,7 @@ Task<Status> LiveFileSystem::RefreshCachedSize(fuse_ino_t node, uint64_t known_s
 // FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
 Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
+  open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->ReleaseProcessLocks(file.lock_owner));
   co_return co_await Sync(request, node, 0, file);
 }
@@ -256,14 +264,14 @@ Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_
 }
 
 Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
-  co_await RemoveHandle(InodeId(node), file.fh, IsWritable(file.flags));
+  co_await RemoveHandle(InodeId(node), file.fh);
   co_return ReplySuccess(request);
 }
 
-Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle, bool is_writable) {
+Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindOpenFile(inode.value());
-  co_await file->RemoveHandle(handle, is_writable);
-  if (is_writable && !file->has_writable_handles()) {
+  co_await file->RemoveHandle(handle);
+  if (!file->has_writable_handles()) {
     baselines_.ForgetFile(inode);
   }
   if (!file->has_handles()) open_files_.erase(inode);
@@ -312,18 +320,20 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   }
 }
 
-Task<Status> LiveFileSystem::Shutdown(FuseSession::EndCause cause) {
+Task<Status> LiveFileSystem::Shutdown() {
   co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
   handle_removals_.Cancel();
   std::vector<Task<Status>> flushes;
   for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
-  for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
-  if (cause == FuseSession::EndCause::kUnmounted) {
-    const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
-    TaskGroup closes;
-    for (const auto& [inode, file] : open_files_) closes.Spawn(finish(*file));
-    co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
+  const std::vector<Status> flush_statuses = co_await RunAll(std::move(flushes));
+  // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
+  const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
+  TaskGroup closes;
+  for (const auto& [inode, file] : open_files_) {
+    if (!file->has_writable_handles()) closes.Spawn(finish(*file));
   }
+  co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
+  for (const Status& status : flush_statuses) ROWAN_CO_RETURN_IF_ERROR(status);
   co_return Status{};
 }
 

@@ -175,12 +175,14 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
-  if (const auto open_file = FindOpenFile(node)) {
+  const auto open_file = FindOpenFile(node);
+  if (open_file) {
     if (change.size) co_await RecordExtension(node);
     co_await open_file->DrainWrites();
-    if (change.is_open_for_writing) co_await open_file->BeginChange();
+    if (change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
+  if (open_file && change.size == 0) open_file->ClearFailure();
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
@@ -216,7 +218,8 @@ Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target,
 }
 
 Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name) {
-  return MutateAndReplyEntry(request, CreateLink{InodeId(node), InodeId(directory), std::move(name)});
+  if (const auto file = FindOpenFile(node)) ROWAN_CO_RETURN_IF_ERROR(co_await file->FlushBeforeNewName());
+  co_return co_await MutateAndReplyEntry(request, CreateLink{InodeId(node), InodeId(directory), std::move(name)});
 }
 
 template <bool kIsDirectory>
@@ -224,16 +227,22 @@ Task<Status> LiveFileSystem::Remove(fuse_req_t request, fuse_ino_t directory, st
   return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), kIsDirectory});
 }
 
+Task<Status> LiveFileSystem::FlushBeforeNewName(InodeId directory, std::string name) {
+  if (!uses_write_back_) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found,
+                            co_await client_.reader().Ask(LookupQuery{directory, std::move(name)}));
+  const auto file = FindOpenFile(found.inode.value());
+  co_return file ? co_await file->FlushBeforeNewName() : Status{};
+}
+
 Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
                                     fuse_ino_t target_directory, std::string target_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
     co_return MakeError(ErrorCode::kInvalidArgument);
   }
-  if (uses_write_back_) {
-    // A file that is renamed before it is closed must not appear under its new name without its data.
-    const auto source = co_await client_.reader().Ask(LookupQuery{InodeId(source_directory), source_name});
-    if (source.ok()) co_await DrainWrites(source->inode.value());
-  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeNewName(InodeId(source_directory), source_name));
+  if (flags == RENAME_EXCHANGE)
+    ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeNewName(InodeId(target_directory), target_name));
   const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;

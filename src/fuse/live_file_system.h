@@ -23,7 +23,7 @@ class LiveFileSystem final : public FileSystem {
 
   fuse_lowlevel_ops GetOperations() const override;
   // Commits the queued writes after the session has ended. Files that were still open stay unfinished.
-  Task<Status> Shutdown(FuseSession::EndCause cause);
+  Task<Status> Shutdown();
 
  private:
   // Removes its handle unless the kernel has received it.
@@ -33,6 +33,8 @@ class LiveFileSystem final : public FileSystem {
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Task<> DrainWrites(fuse_ino_t node);
+  // Fails if the file lacks writes that were acknowledged, so that it does not replace a good one.
+  Task<Status> FlushBeforeNewName(InodeId directory, std::string name);
   Task<> RecordExtension(fuse_ino_t node);
   // The kernel lets root do anything, so the mount itself checks a squashed root's permissions.
   bool IsSquashedRoot(fuse_req_t request) const;
@@ -74,7 +76,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
   Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<> RemoveHandle(InodeId inode, uint64_t handle, bool is_writable);
+  Task<> RemoveHandle(InodeId inode, uint64_t handle);
   Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range);
   Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range, int waits);
   Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation);

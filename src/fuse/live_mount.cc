@@ -65,8 +65,8 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   if (const Status status = RaisePageLimit(); !status.ok() && !options.allows_split_io) co_return status;
   FuseSession session(runtime, fuse_options);
   LiveFileSystem file_system(session, client, options);
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto cause, co_await session.Serve(file_system, std::move(on_ready)));
-  co_return co_await file_system.Shutdown(cause);
+  ROWAN_CO_RETURN_IF_ERROR(co_await session.Serve(file_system, std::move(on_ready)));
+  co_return co_await file_system.Shutdown();
 }
 
 }  // namespace rowan

@@ -1,5 +1,9 @@
 #include "fuse/open_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace rowan {
@@ -24,26 +28,27 @@ OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode, Semaph
         return Commit(std::move(write), std::move(data));
       }) {}
 
-void OpenFile::AddHandle(bool is_writable) {
-  ++handle_count_;
-  if (is_writable) ++writable_handle_count_;
+bool OpenFile::has_writable_handles() const {
+  return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
 }
 
-Task<> OpenFile::RemoveHandle(uint64_t handle, bool is_writable) {
+Task<> OpenFile::RemoveHandle(uint64_t handle) {
+  const bool was_writable = std::exchange(state_.handles[handle], false);
+  if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
   while (MaySucceedLater(co_await ReleaseHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
-  if (is_writable) --writable_handle_count_;
-  if (is_writable && writable_handle_count_ == 0 && is_unfinished_) {
+  if (was_writable && state_.is_unfinished && !has_writable_handles()) {
     co_await client_.WaitForNextMutation(kMaxFinishDelay);
   }
-  while (is_writable && writable_handle_count_ == 0 && MaySucceedLater(co_await Finish())) {
+  while (was_writable && !has_writable_handles() && MaySucceedLater(co_await Finish())) {
     co_await runtime_.Sleep(kRetryInterval);
   }
-  if (--handle_count_ == 0) client_.ForgetLocks(inode_);
+  state_.handles.erase(handle);
+  if (!has_handles()) client_.ForgetLocks(inode_);
 }
 
 Task<Status> OpenFile::ReleaseHandleLocks(uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
-  for (const auto& [holder, lock_handle] : std::map(lock_handles_)) {
+  for (const auto& [holder, lock_handle] : std::map(state_.lock_handles)) {
     if (lock_handle != handle) continue;
     const Status status = co_await ReleaseLocks(holder);
     if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode_, status);
@@ -52,43 +57,88 @@ Task<Status> OpenFile::ReleaseHandleLocks(uint64_t handle) {
   co_return Status{};
 }
 
-Task<> OpenFile::BeginChange() {
+Task<> OpenFile::BeginChange(pid_t thread_id) {
   if (finish_mutex_.available() == 0) const auto permit = co_await finish_mutex_.Acquire();
-  is_unfinished_ = true;
+  MarkUnfinished(thread_id);
+  if (thread_id == 0 && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
+}
+
+void OpenFile::MarkUnfinished(pid_t thread_id) {
+  state_.is_unfinished = true;
+  if (thread_id != 0) state_.writers.AddWriter(thread_id);
+}
+
+void OpenFile::RecordFailure(UnfinishedCause cause) {
+  if (state_.is_unfinished && cause > state_.failure) state_.failure = cause;
+}
+
+void OpenFile::ClearFailure() {
+  state_.failure.reset();
+  write_back_.ClearError();
+}
+
+void OpenFile::RecordDescriptorClose(pid_t thread_id) {
+  if (state_.is_unfinished && state_.writers.IsKilledWriter(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+}
+
+void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
+  const auto found = state_.handles.find(handle);
+  if (found != state_.handles.end() && found->second) state_.writers.AddMapper(thread_id);
 }
 
 Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
-  if (const Status status = co_await Flush(); !status.ok()) LogError("lost writes to inode {}: {}", inode_, status);
+  if (const Status status = co_await Flush(); !status.ok()) {
+    LogError("lost writes to inode {}: {}", inode_, status);
+    RecordFailure(UnfinishedCause::kWriteBackFailed);
+  }
   write_back_.ClearError();
-  if (!std::exchange(is_unfinished_, false)) co_return Status{};
-  const auto result = co_await client_.Mutate(CloseFile{inode_});
-  if (result.ok() || result.code() == ErrorCode::kStale) co_return Status{};
-  LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());
-  is_unfinished_ = true;
-  co_return result.status();
+  // Before feature version 2 a failure cannot be reported, so the file keeps the mark of an open one.
+  if (!state_.is_unfinished || (state_.failure && client_.feature_version() < kFeatureVersion2)) co_return Status{};
+  const auto result = co_await client_.Mutate(CloseFile{inode_, state_.failure});
+  if (!result.ok() && result.code() != ErrorCode::kStale) {
+    LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());
+    co_return result.status();
+  }
+  state_.is_unfinished = false;
+  state_.failure.reset();
+  co_return Status{};
 }
 
-Task<Status> OpenFile::Write(WriteData write, Buffer data, bool uses_write_back) {
-  co_await BeginChange();
-  if (uses_write_back) co_return co_await write_back_.Add(std::move(write), std::move(data));
-  ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
-  co_return co_await Commit(std::move(write), std::move(data));
+Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back) {
+  co_await BeginChange(thread_id);
+  absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
+  if (uses_write_back) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await write_back_.Add(std::move(write), std::move(data)));
+  } else {
+    ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
+    ROWAN_CO_RETURN_IF_ERROR(co_await Commit(std::move(write), std::move(data)));
+  }
+  std::move(on_failure).Cancel();
+  co_return Status{};
 }
 
 Task<Status> OpenFile::Commit(WriteData write, BufferList data) {
   co_return (co_await client_.Write(std::move(write), std::move(data))).status();
 }
 
-Task<Status> OpenFile::Truncate(bool is_writable, bool clears_privilege_bits) {
+Task<Status> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits) {
   co_await DrainWrites();
-  if (is_writable) co_await BeginChange();
+  if (is_writable) co_await BeginChange(thread_id);
   const SetAttributes change{.inode = inode_,
                              .size = 0,
                              .sets_modification_time_to_now = true,
                              .is_open_for_writing = is_writable,
                              .clears_privilege_bits = clears_privilege_bits};
-  co_return (co_await client_.Mutate(change)).status();
+  ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(change));
+  ClearFailure();
+  co_return Status{};
+}
+
+Task<Status> OpenFile::FlushBeforeNewName() {
+  ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
+  if (state_.failure != UnfinishedCause::kWriteBackFailed) co_return Status{};
+  co_return MakeError(ErrorCode::kIoError, "inode {} lacks writes that could not be saved", inode_);
 }
 
 Task<Status> OpenFile::Flush() {
@@ -99,18 +149,18 @@ Task<Status> OpenFile::Flush() {
 Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
   const LockHolder holder{lock.owner, lock.is_flock};
-  const bool was_holder = lock_handles_.contains(holder);
+  const bool was_holder = state_.lock_handles.contains(holder);
   if (lock.type == LockType::kUnlocked) {
     if (!was_holder) co_return Status{};
     if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await ReleaseLocks(holder);
   }
   co_await DrainWrites();
   // Recorded first, because a request that fails or is cancelled may still apply.
-  lock_handles_[holder] = handle;
+  state_.lock_handles[holder] = handle;
   const Status status = co_await CommitLock(lock);
   if (status.ok()) lock_changed_.NotifyAll();
   if (status.code == ErrorCode::kWouldBlock) {
-    if (!was_holder) lock_handles_.erase(holder);
+    if (!was_holder) state_.lock_handles.erase(holder);
     // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
     if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseLocks(holder));
   }
@@ -158,7 +208,7 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
 
 Task<Status> OpenFile::ReleaseProcessLocks(uint64_t owner) {
   const LockHolder holder{owner, false};
-  if (!lock_handles_.contains(holder)) co_return Status{};
+  if (!state_.lock_handles.contains(holder)) co_return Status{};
   const auto permit = co_await lock_mutex_.Acquire();
   co_return co_await ReleaseLocks(holder);
 }
@@ -167,8 +217,8 @@ Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
   co_await DrainWrites();
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
   ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
-  lock_handles_.erase(holder);
-  if (lock_handles_.empty()) client_.ForgetLocks(inode_);
+  state_.lock_handles.erase(holder);
+  if (state_.lock_handles.empty()) client_.ForgetLocks(inode_);
   lock_changed_.NotifyAll();
   co_return Status{};
 }

@@ -6,6 +6,7 @@
 
 #include "client/volume_client.h"
 #include "fuse/write_back_queue.h"
+#include "fuse/writer_processes.h"
 
 namespace rowan {
 
@@ -13,21 +14,33 @@ class OpenFile {
  public:
   OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode, Semaphore& write_back_memory);
 
-  void AddHandle(bool is_writable);
-  // Releases the handle's locks. After the last writable handle it tells the volume that the file is finished.
-  // It outlasts an outage, because nothing else would end those locks or that mark while the session lives.
-  Task<> RemoveHandle(uint64_t handle, bool is_writable);
-  bool has_handles() const { return handle_count_ > 0; }
-  bool has_writable_handles() const { return writable_handle_count_ > 0; }
+  void AddHandle(uint64_t handle, bool is_writable) { state_.handles[handle] = is_writable; }
+  // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
+  // else would end those locks or the file's mark while the session lives.
+  Task<> RemoveHandle(uint64_t handle);
+  bool has_handles() const { return !state_.handles.empty(); }
+  bool has_writable_handles() const;
 
-  // Call it before each change through a handle: the volume then counts the file as unfinished until Finish.
-  Task<> BeginChange();
-  // For a file that was created unfinished.
-  void MarkUnfinished() { is_unfinished_ = true; }
+  // Call it before each change through a handle: the volume then counts the file as unfinished until Finish (I17).
+  // `thread_id` is the caller, or 0 for the kernel's own writes of pages.
+  Task<> BeginChange(pid_t thread_id);
+  // For a file that `thread_id` has created unfinished.
+  void MarkUnfinished(pid_t thread_id);
+  // Keeps the file unfinished beyond Finish.
+  void RecordFailure(UnfinishedCause cause);
+  // Call it after a truncation to zero, which leaves nothing of what was cut short.
+  void ClearFailure();
+  // Call it when `thread_id` closes a descriptor or faults a page in through `handle`, so that the death of a writer is
+  // noticed.
+  void RecordDescriptorClose(pid_t thread_id);
+  void RecordPageFault(pid_t thread_id, uint64_t handle);
+  // Tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
 
-  Task<Status> Write(WriteData write, Buffer data, bool uses_write_back);
-  Task<Status> Truncate(bool is_writable, bool clears_privilege_bits);
+  Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back);
+  Task<Status> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
+  // As Flush, but it also fails for acknowledged writes that were lost before the file was last closed.
+  Task<Status> FlushBeforeNewName();
   Task<> DrainWrites() { return write_back_.Drain(); }
   // Drains, and returns the error of any write that was acknowledged early.
   Task<Status> Flush();
@@ -38,7 +51,7 @@ class OpenFile {
 
   // Whether a shared writable mapping needs AcquireMappingLock before it gets a page.
   bool needs_mapping_lock() const {
-    return writable_handle_count_ > 0 && !lock_handles_.empty() && held_lock_type_ != LockType::kMapping;
+    return !state_.lock_handles.empty() && has_writable_handles() && held_lock_type_ != LockType::kMapping;
   }
   // Waits while another host has the file locked and mapped: see LockType::kMapping.
   Task<Status> AcquireMappingLock();
@@ -55,6 +68,15 @@ class OpenFile {
   // The owner, and whether it is a flock.
   using LockHolder = std::pair<uint64_t, bool>;
 
+  struct State {
+    std::map<uint64_t, bool> handles;  // To whether the handle can still write.
+    bool is_unfinished = false;        // Whether the volume may have a mark of this session.
+    std::optional<UnfinishedCause> failure;
+    WriterProcesses writers;
+    // Whoever may hold a lock, and the handle that it used.
+    std::map<LockHolder, uint64_t> lock_handles;
+  };
+
   Task<Status> Commit(WriteData write, BufferList data);
   Task<Status> ReleaseHandleLocks(uint64_t handle);
   // These require `lock_mutex_`.
@@ -64,17 +86,13 @@ class OpenFile {
   Runtime& runtime_;
   VolumeClient& client_;
   InodeId inode_;
-  size_t handle_count_ = 0;
-  size_t writable_handle_count_ = 0;
-  bool is_unfinished_ = false;
+  State state_;
   bool is_page_cached_ = false;
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};
 
   // Keeps lock requests in the kernel's order: it sends the RELEASE that ends a flock without waiting for the reply.
   Semaphore lock_mutex_{1};
-  // Whoever may hold a lock, and the handle that it used.
-  std::map<LockHolder, uint64_t> lock_handles_;
   LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
 

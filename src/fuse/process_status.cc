@@ -27,7 +27,8 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
   const auto process_signals = ParseField(text, "ShdPnd", 16);
   const auto blocked_signals = ParseField(text, "SigBlk", 16);
   if (!parent_id || !thread_signals || !process_signals || !blocked_signals) return std::nullopt;
-  return ProcessStatus{.parent_id = static_cast<pid_t>(*parent_id),
+  return ProcessStatus{.process_id = static_cast<pid_t>(ParseField(text, "Tgid", 10).value_or(0)),
+                       .parent_id = static_cast<pid_t>(*parent_id),
                        .deliverable_signals = (*thread_signals | *process_signals) & ~*blocked_signals};
 }
 

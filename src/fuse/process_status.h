@@ -10,6 +10,7 @@
 namespace rowan {
 
 struct ProcessStatus {
+  pid_t process_id = 0;
   pid_t parent_id = 0;
   // Signals that are pending and not blocked. Bit N - 1 is signal N.
   uint64_t deliverable_signals = 0;

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/checksum.h"
-#include "base/overloaded.h"
 #include "cluster/load_meter.h"
 #include "gateway/file_reader.h"
 #include "gateway/session_balancer.h"
@@ -19,16 +18,7 @@ constexpr size_t kMaxReturnedKeyCount = 64;
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
 Access GetRequiredAccess(const Operation& operation) {
-  const bool changes_files = std::visit(Overloaded{
-                                            [](const OpenSession& open) { return open.is_writer || open.is_exclusive; },
-                                            [](const SetLock& set) { return set.lock.type >= LockType::kExclusive; },
-                                            [](const CloseSession&) { return false; },
-                                            [](const CreatePin&) { return false; },
-                                            [](const DeletePin&) { return false; },
-                                            [](const auto&) { return true; },
-                                        },
-                                        operation);
-  return changes_files ? Access::kWrite : Access::kRead;
+  return GetProperties(operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
 }
 
 // Keeps one client's oversized request from failing the batch that it would share with others.

@@ -23,64 +23,6 @@ LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is
   return MakeKey(volume, attributes.inode, is_for_traversal && S_ISDIR(attributes.mode) ? kPermissions : kContent);
 }
 
-class ChangedKeyList {
- public:
-  ChangedKeyList(VolumeId volume, ChildFinder find_child, std::vector<LeaseKey>& keys)
-      : volume_(volume), find_child_(find_child), keys_(keys) {}
-
-  void Add(const Operation& operation) {
-    // Every operation is listed, so that a new one does not compile until its keys are.
-    std::visit(Overloaded{
-                   [&](const CreateInode& create) { AddEntry(create.directory, create.name); },
-                   [&](const CreateLink& link) {
-                     AddEntry(link.directory, link.name);
-                     AddContent(link.inode);
-                   },
-                   [&](const RemoveEntry& remove) { AddEntry(remove.directory, remove.name); },
-                   [&](const RenameEntry& rename) {
-                     AddEntry(rename.source_directory, rename.source_name);
-                     AddEntry(rename.target_directory, rename.target_name);
-                   },
-                   [&](const SetAttributes& set) {
-                     set.mode || set.user_id || set.group_id ? AddInode(set.inode) : AddContent(set.inode);
-                   },
-                   [&](const SetXattr& set) { AddInode(set.inode); },
-                   [&](const WriteData& write) { AddContent(write.inode); },
-                   [&](const AllocateRange& allocation) { AddContent(allocation.inode); },
-                   [&](const CopyRange& copy) { AddContent(copy.target_inode); },
-                   [](const OpenSession&) {},
-                   [](const CloseSession&) {},
-                   [](const SetLock&) {},
-                   [](const CloseFile&) {},
-                   [](const CreatePin&) {},
-                   [](const DeletePin&) {},
-                   [](const MarkImport&) {},
-               },
-               operation);
-  }
-
- private:
-  void AddContent(InodeId inode) {
-    const LeaseKey key = MakeKey(volume_, inode, kContent);
-    if (keys_.empty() || keys_.back() != key) keys_.push_back(key);
-  }
-
-  void AddInode(InodeId inode) {
-    AddContent(inode);
-    keys_.push_back(MakeKey(volume_, inode, kPermissions));
-  }
-
-  void AddEntry(InodeId directory, const std::string& name) {
-    AddContent(directory);
-    keys_.push_back(MakeKey(volume_, directory, name));
-    if (const InodeId child = find_child_(volume_, {directory, name})) AddInode(child);
-  }
-
-  VolumeId volume_;
-  ChildFinder find_child_;
-  std::vector<LeaseKey>& keys_;
-};
-
 }  // namespace
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
@@ -115,33 +57,37 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
 }
 
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys) {
-  ChangedKeyList(mutation.volume, find_child, keys).Add(mutation.operation);
+  const auto add_key = [&](InodeId inode, std::string_view name) {
+    const LeaseKey key = MakeKey(mutation.volume, inode, name);
+    if (keys.empty() || keys.back() != key) keys.push_back(key);
+  };
+  for (const auto& [kind, inode, name] : GetProperties(mutation.operation).targets) {
+    if (kind == OperationTarget::kSource) continue;
+    add_key(inode, kContent);
+    if (kind == OperationTarget::kPermissions) add_key(inode, kPermissions);
+    if (kind != OperationTarget::kEntry) continue;
+    add_key(inode, name);
+    if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {
+      add_key(child, kContent);
+      add_key(child, kPermissions);
+    }
+  }
 }
 
 std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result) {
+  const OperationProperties properties = GetProperties(operation);
   std::vector<Query> queries;
-  const auto add_inode = [&](InodeId inode) { queries.emplace_back(GetAttributesQuery{inode}); };
-  std::visit(Overloaded{
-                 [&](const CreateInode& create) {
-                   add_inode(create.directory);
-                   if (result.attributes && (create.is_open_for_writing || S_ISDIR(create.mode))) {
-                     add_inode(result.attributes->inode);
-                   }
-                   if (S_ISDIR(create.mode)) {
-                     queries.emplace_back(LookupQuery{create.directory, create.name, /*is_for_traversal=*/true});
-                   }
-                 },
-                 [&](const CreateLink& link) { add_inode(link.directory); },
-                 [&](const RemoveEntry& remove) { add_inode(remove.directory); },
-                 [&](const RenameEntry& rename) {
-                   add_inode(rename.source_directory);
-                   if (rename.target_directory != rename.source_directory) add_inode(rename.target_directory);
-                 },
-                 [&](const SetAttributes& set) { add_inode(set.inode); },
-                 [&](const SetXattr& set) { add_inode(set.inode); },
-                 [](const auto&) {},
-             },
-             operation);
+  if (properties.follow_up_leases == FollowUpLeases::kNone) return queries;
+  InodeId previous_inode;
+  for (const OperationTarget& target : properties.targets) {
+    if (std::exchange(previous_inode, target.inode) != target.inode)
+      queries.emplace_back(GetAttributesQuery{target.inode});
+  }
+  if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && result.attributes) {
+    const bool is_directory = S_ISDIR(create->mode);
+    if (is_directory || create->is_open_for_writing) queries.emplace_back(GetAttributesQuery{result.attributes->inode});
+    if (is_directory) queries.emplace_back(LookupQuery{create->directory, create->name, /*is_for_traversal=*/true});
+  }
   return queries;
 }
 

@@ -42,8 +42,8 @@ Status Shard::CheckStorage() const {
 }
 
 Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
-  Result<std::any> result =
-      co_await group_.Propose(EncodeToBuffer(ShardCommand{runtime_.GetWallTime(), std::move(operation)}));
+  Result<std::any> result = co_await group_.Propose(EncodeToBuffer(
+      ShardCommand{context_.runtime.GetWallTime(), std::move(operation), context_.cluster.topology().feature_version}));
   proposal_completed_.NotifyAll();
   if (result.ok() && !CheckStorage().ok()) co_return Status{ErrorCode::kOutcomeUnknown, CheckStorage().message};
   co_return result;

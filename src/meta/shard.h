@@ -1,6 +1,7 @@
 // One shard on one meta server: ShardState replicated by a RaftGroup, with typed proposals.
 #pragma once
 
+#include "cluster/cluster_view.h"
 #include "raft/raft_host.h"
 #include "volume/shard_state.h"
 
@@ -10,7 +11,7 @@ class Shard {
  public:
   static Task<Result<RaftGroup*>> OpenGroup(RaftHost& host, GroupConfig config, ShardStateOptions options);
 
-  Shard(Runtime& runtime, RaftGroup& group) : runtime_(runtime), group_(group) {}
+  Shard(NodeContext context, RaftGroup& group) : context_(context), group_(group) {}
 
   RaftGroup& group() { return group_; }
   // Do not keep the reference across a co_await.
@@ -49,7 +50,7 @@ class Shard {
  private:
   Task<Result<std::any>> ProposeOperation(ShardOperation operation);
 
-  Runtime& runtime_;
+  NodeContext context_;
   RaftGroup& group_;
   WaitQueue proposal_completed_;
 };

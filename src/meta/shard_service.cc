@@ -121,10 +121,11 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest>);
   server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest>);
   server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest>);
+  server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest>);
 }
 
 void ShardService::AddShard(RaftGroup& group) {
-  HostedShard& hosted = shards_.try_emplace(group.id(), context_.runtime, group).first->second;
+  HostedShard& hosted = shards_.try_emplace(group.id(), context_, group).first->second;
   tasks_.Spawn(FollowLeadership(hosted));
 }
 

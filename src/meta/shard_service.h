@@ -37,7 +37,7 @@ class ShardService {
     TaskGroup tasks;
   };
   struct HostedShard {
-    HostedShard(Runtime& runtime, RaftGroup& group) : shard(runtime, group) {}
+    HostedShard(NodeContext context, RaftGroup& group) : shard(context, group) {}
 
     Shard shard;
     std::unique_ptr<Leadership> leadership;

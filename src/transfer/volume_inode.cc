@@ -9,10 +9,11 @@ namespace {
 
 class VolumeInode final : public TreeInode {
  public:
-  VolumeInode(VolumeClient& client, ViewReader& reader, InodeMetadata metadata)
-      : TreeInode(std::move(metadata)), client_(client), reader_(reader) {}
+  VolumeInode(VolumeClient& client, ViewReader& reader, InodeMetadata metadata, bool is_open = false)
+      : TreeInode(std::move(metadata)), client_(client), reader_(reader), is_open_(is_open) {}
 
-  static Task<Result<Pointer>> Load(VolumeClient& client, ViewReader& reader, Attributes attributes) {
+  static Task<Result<Pointer>> Load(VolumeClient& client, ViewReader& reader, Attributes attributes,
+                                    bool is_open = false) {
     InodeMetadata metadata{attributes};
     if (S_ISLNK(attributes.mode)) {
       ROWAN_CO_ASSIGN_OR_RETURN(metadata.symlink_target, co_await reader.Ask(ReadSymlinkQuery{attributes.inode}));
@@ -23,7 +24,7 @@ class VolumeInode final : public TreeInode {
         ROWAN_CO_ASSIGN_OR_RETURN(metadata.xattrs[name], co_await reader.Ask(GetXattrQuery{attributes.inode, name}));
       }
     }
-    co_return Pointer(std::make_unique<VolumeInode>(client, reader, std::move(metadata)));
+    co_return Pointer(std::make_unique<VolumeInode>(client, reader, std::move(metadata), is_open));
   }
 
   Task<Result<std::vector<Entry>>> ListNextEntries() override {
@@ -53,6 +54,8 @@ class VolumeInode final : public TreeInode {
 
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
     const Attributes& expected = metadata.attributes;
+    // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
+    const bool is_open = S_ISREG(expected.mode) && expected.size > 0 && client_.feature_version() >= kFeatureVersion2;
     is_modified_ = true;
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
                               co_await client_.Mutate(CreateInode{.directory = id(),
@@ -61,9 +64,10 @@ class VolumeInode final : public TreeInode {
                                                                   .user_id = expected.user_id,
                                                                   .group_id = expected.group_id,
                                                                   .device = expected.device,
-                                                                  .symlink_target = metadata.symlink_target}));
+                                                                  .symlink_target = metadata.symlink_target,
+                                                                  .is_open_for_writing = is_open}));
     if (!result.attributes) co_return MakeError(ErrorCode::kCorrupt, "the reply to a creation has no attributes");
-    co_return co_await Load(client_, reader_, *result.attributes);
+    co_return co_await Load(client_, reader_, *result.attributes, is_open);
   }
 
   Task<Status> Link(std::string name, LinkTarget target) override {
@@ -111,7 +115,7 @@ class VolumeInode final : public TreeInode {
                                             .size = needs_resize ? std::optional(expected.size) : std::nullopt,
                                             .access_time = expected.access_time,
                                             .modification_time = expected.modification_time,
-                                            .closes_file = written_size_ > 0});
+                                            .closes_file = is_open_ || written_size_ > 0});
   }
 
   // Most files get their mode and owner from their creation.
@@ -121,7 +125,9 @@ class VolumeInode final : public TreeInode {
     if (get_fields(attributes()) != get_fields(expected) || metadata().xattrs != expected_metadata.xattrs) {
       co_return co_await TreeInode::FinishWithData(std::move(data), expected_metadata);
     }
-    const WriteData write{.inode = id(), .final_times = FileTimes{expected.access_time, expected.modification_time}};
+    const WriteData write{.inode = id(),
+                          .final_times = FileTimes{expected.access_time, expected.modification_time},
+                          .closes_file = is_open_};
     co_return (co_await client_.Write(write, std::move(data))).status();
   }
 
@@ -145,6 +151,7 @@ class VolumeInode final : public TreeInode {
 
   VolumeClient& client_;
   ViewReader& reader_;
+  bool is_open_;  // Whether the file was created with CreateInode::is_open_for_writing.
   uint64_t last_cookie_ = 0;
   bool is_listed_ = false;
   bool is_modified_ = false;

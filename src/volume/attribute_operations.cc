@@ -4,6 +4,7 @@
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
 #include "volume/posix_acl.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -113,6 +114,7 @@ Status ResizeFile(const OperationContext& context, Inode& file, const SetAttribu
   editor.Resize(size);
   file.attributes.modification_time = context.time;
   if (operation.clears_privilege_bits) ClearPrivilegeBits(file.attributes);
+  if (size == 0) ClearEndedMarks(context, file);
   if (operation.is_open_for_writing) MarkUnfinished(context, file);
   return {};
 }

@@ -4,6 +4,7 @@
 #include "rpc/schema/extents_checksum.h"
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -113,8 +114,10 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
                        range.offset, operation.inode);
     }
   }
-  return WriteExtents(context, *file, range, {&extent, 1}, payload.object_size, operation.clears_privilege_bits,
-                      operation.final_times);
+  OperationResult result = WriteExtents(context, *file, range, {&extent, 1}, payload.object_size,
+                                        operation.clears_privilege_bits, operation.final_times);
+  if (result.ok() && operation.closes_file && FinishFile(context, file->value)) context.volume.SaveInode(*file);
+  return result;
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {

@@ -46,7 +46,14 @@ enum class VolumeTable : char {
   kUnlinkedInodes = 'z',    // Version of the unlink.
 };
 
-enum class RecordKind : char { kChunk = 'c', kEntry = 'e', kInode = 'i', kUsage = 'u', kXattrs = 'x' };
+enum class RecordKind : char {
+  kChunk = 'c',
+  kEntry = 'e',
+  kInode = 'i',
+  kUsage = 'u',
+  kUnfinishedList = 'w',
+  kXattrs = 'x'
+};
 
 // Names a versioned record within its volume.
 struct RecordKey {

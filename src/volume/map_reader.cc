@@ -6,6 +6,8 @@ namespace rowan::volume {
 namespace {
 
 constexpr uint32_t kMaxDirectoryPageEntries = 4096;
+// A snapshot's listing passes over the entries that only other versions of the directory have.
+constexpr size_t kMaxExaminedEntries = 4096;
 constexpr size_t kMaxFindDataChunks = 256;
 constexpr size_t kMaxFindDataExtents = 16384;  // The chunk that reaches it is the last.
 
@@ -152,7 +154,11 @@ Result<Answer> MapReader::AnswerTyped(const ReadDirectoryQuery& query) {
     next_key = {RecordKind::kEntry, query.directory, query.after_cookie + 1};
   }
   DirectoryPage page{.parent = directory->parent, .content_version = directory->attributes.content_version};
-  while (next_key && page.entries.size() < max_count) {
+  for (size_t examined_count = 0; next_key && page.entries.size() < max_count; examined_count += max_count) {
+    if (examined_count >= kMaxExaminedEntries && (query.accepts_empty_page || !page.entries.empty())) {
+      if (page.entries.empty()) page.resume_cookie = next_key->index - 1;
+      break;
+    }
     const RecordPage records = map_.history().List(*next_key, end, snapshot_, max_count);
     next_key = records.next_key;
     for (const Record& record : records.records) {
@@ -247,5 +253,10 @@ Result<Answer> MapReader::AnswerTyped(const GetUsageQuery&) {
 }
 
 Result<Answer> MapReader::AnswerTyped(const ListSnapshotsQuery&) { return Answer(std::vector<SnapshotInfo>()); }
+
+Result<Answer> MapReader::AnswerTyped(const ListUnfinishedQuery&) {
+  const UnfinishedList* list = map_.Find<UnfinishedList>(snapshot_, InodeId());
+  return Answer(list != nullptr ? UnfinishedPage{list->files} : UnfinishedPage());
+}
 
 }  // namespace rowan::volume

@@ -41,6 +41,7 @@ class MapReader {
   Result<Answer> AnswerTyped(const TestLockQuery& query);
   Result<Answer> AnswerTyped(const GetUsageQuery& query);
   Result<Answer> AnswerTyped(const ListSnapshotsQuery& query);
+  Result<Answer> AnswerTyped(const ListUnfinishedQuery& query);
 
   VolumeMap& map_;
   Version snapshot_;

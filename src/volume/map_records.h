@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/unfinished.h"
 #include "volume/chunk.h"
 
 namespace rowan::volume {
@@ -94,6 +95,19 @@ struct Usage {
   uint64_t inode_count = 0;
 
   bool operator==(const Usage&) const = default;
+};
+
+// Written when a snapshot is taken, if a file or import is unfinished. The live marks are in unfinished_files.h.
+struct UnfinishedList {
+  static constexpr RecordKind kKind = RecordKind::kUnfinishedList;
+
+  size_t EstimateHeapBytes() const {
+    size_t size = 0;
+    for (const UnfinishedFile& file : files) size += sizeof(file) + file.path.size() + file.host_name.size();
+    return size;
+  }
+
+  std::vector<UnfinishedFile> files;
 };
 
 }  // namespace rowan::volume

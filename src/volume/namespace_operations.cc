@@ -1,6 +1,7 @@
 // Operations that change directory entries.
 #include "volume/operations.h"
 #include "volume/reclamation.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -100,7 +101,7 @@ void DropLink(const OperationContext& context, Cached<Inode>& inode) {
   uint32_t& link_count = inode->attributes.link_count;
   link_count = inode->IsDirectory() ? 0 : link_count - 1;
   if (link_count == 0) {
-    ClearUnfinishedMarks(context.volume, inode.value);
+    ClearAllMarks(context.volume, inode.value);
     AddUnlinkedInode(context.volume, inode->id());
   }
   context.SaveChanged(inode);
@@ -206,6 +207,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateLink
   if (inode->IsDirectory()) return MakeError(ErrorCode::kNotPermitted, "inode {} is a directory", inode->id());
   if (inode->attributes.link_count == 0) return MakeError(ErrorCode::kNotFound, "inode {} is unlinked", inode->id());
   ROWAN_RETURN_IF_ERROR(CheckLinkCapacity(inode.value));
+  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context.volume, inode.value));
   ++inode->attributes.link_count;
   SetLinkTarget(context, link, &inode);
   return MakeLinkResult(inode, link);
@@ -227,6 +229,8 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   ROWAN_RETURN_IF_ERROR(ValidateRename(volume, source, target, operation.mode));
   if (source.target == target.target) return MakeResult(*source.target);
   const bool is_exchange = operation.mode == RenameMode::kExchange;
+  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(volume, source.target->value));
+  if (is_exchange) ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(volume, target.target->value));
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);

@@ -2,6 +2,7 @@
 // operation that fails has changed nothing.
 #pragma once
 
+#include "base/feature_version.h"
 #include "volume/live_volume.h"
 
 namespace rowan::volume {
@@ -22,7 +23,8 @@ struct OperationContext {
   LiveVolume& volume;
   SessionId session;
   WallTime time;
-  bool is_space_low = false;  // As in CommitRequest.
+  bool is_space_low = false;                          // As in CommitRequest.
+  FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
 };
 
 using OperationResult = Result<MutationResult>;
@@ -63,14 +65,6 @@ void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
 // unfinished_files.cc
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
 OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
-// The caller of these three saves the inode. FinishFile is CloseFile, and returns whether it has changed the inode.
-bool FinishFile(const OperationContext& context, Inode& file);
-void MarkUnfinished(const OperationContext& context, Inode& file);
-void ClearUnfinishedMarks(LiveVolume& volume, Inode& file);
-// Removes the session's mark from a file that it has created, unless the file has received data since.
-void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
-// kBusy, with path and host, if a file or import is unfinished.
-Status CheckAllFinished(LiveVolume& volume);
 
 // snapshots.cc
 OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation);

@@ -26,7 +26,7 @@ struct ReplicaHeader {
   std::optional<PartialSnapshot> partial;
 };
 
-using AnyRecord = std::variant<Chunk, Entry, Inode, Usage, Xattrs>;
+using AnyRecord = std::variant<Chunk, Entry, Inode, UnfinishedList, Usage, Xattrs>;
 
 struct DecodedChange {
   RecordKey key;

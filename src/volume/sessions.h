@@ -5,7 +5,6 @@
 
 namespace rowan::volume {
 
-// Its stamp is the version at which it was opened.
 struct Session {
   size_t EstimateHeapBytes() const {
     constexpr size_t kNodeBytes = 48;
@@ -18,26 +17,31 @@ struct Session {
   std::map<uint64_t, OperationResult> results;  // By sequence, from `lowest_unfinished_sequence`.
   std::set<Version> pins;
   PrincipalId principal;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  std::vector<SessionId> continued_sessions;  // As in OpenSession.
 };
 
 inline Cached<Session>& LoadSession(LiveVolume& volume, SessionId id) {
   return volume.map.cache().Load<Session>(volume.MakeKey(VolumeTable::kSessions, id));
 }
 
+// A session's record is stamped with the version at which it was opened.
+inline Version GetOpeningVersion(const Cached<Session>& session) { return session.stamp; }
+
 inline bool IsOpenFor(const Cached<Session>& session, PrincipalId principal) {
   return session.exists() && session.value.principal == principal;
 }
 
+// Returns each open session with its opening version.
 std::map<SessionId, Version> ListSessions(LiveVolume& volume);
-// A missing session is ignored. Its locks remain for its host to reclaim, unless the caller releases them.
+// Ends the session `id`, if it exists. Its locks remain for its host to reclaim, unless the caller removes them.
 void EndSession(LiveVolume& volume, SessionId id);
 
-// Applies `mutation`, or returns its original result. `admission` is the verdict on its attachment and object: if it is
-// an error, it is the result of a mutation that has not applied yet. `context.session` is the mutation's session, or
-// the unused id for an OpenSession.
-OperationResult ApplyMutation(const OperationContext& context, const Mutation& mutation, const Status& admission);
-
-// kUnavailable if the volume has not reached `floor` (I7).
-Status CheckFloor(const LiveVolume& volume, Version floor);
+// Records which sequences `mutation` reports as finished or abandoned. Returns the result of an earlier attempt of
+// `mutation`, or null if it may apply now, or the error with which its sequence is refused.
+Result<const OperationResult*> BeginSequence(LiveVolume& volume, Cached<Session>& session, const Mutation& mutation);
+// Keeps `result` for retries of `sequence`, unless a retry could succeed or the operation has closed `session`.
+void RecordResult(LiveVolume& volume, Cached<Session>& session, uint64_t sequence, const OperationResult& result);
 
 }  // namespace rowan::volume

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/feature_version.h"
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/volume_move.h"
@@ -64,13 +65,17 @@ using ShardOperation =
     std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest, DeleteShardVolumeRequest,
                  ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
                  DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest, SetSnapshotDeletedRequest,
-                 PurgeDeletedSnapshots>;
+                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest, SetSnapshotDeletedRequest, PurgeDeletedSnapshots,
+                 AcceptUnfinishedRequest>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.
   WallTime time{};
   ShardOperation operation;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  // What the leader knew to be committed. It selects the meaning of an operation whose behaviour has changed.
+  FeatureVersion feature_version = kFeatureVersion1;
 };
 
 }  // namespace rowan

@@ -1,8 +1,10 @@
 // Applies a shard's log entries. A result depends only on the entry and the stored state, never on a cache.
+#include "volume/mutation_dispatch.h"
 #include "volume/reclamation.h"
 #include "volume/sessions.h"
 #include "volume/snapshots.h"
 #include "volume/stored_shard_state.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -34,6 +36,7 @@ Result<typename T::Response> StoredShardState::ExecuteOnce(const T& operation) {
 std::any StoredShardState::Apply(const ShardCommand& command) {
   is_header_dirty_ = true;
   time_ = command.time;
+  feature_version_ = command.feature_version;
   lifecycle_.set_time(command.time);
   std::any result =
       std::visit([&]<typename T>(const T& operation) { return std::any(ExecuteOnce(operation)); }, command.operation);
@@ -74,7 +77,7 @@ OperationResult StoredShardState::ExecuteMutation(const Mutation& mutation, cons
   const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
                                 ? SessionId(group_.value() << kShardCounterBits) + ++header_.session_counter
                                 : mutation.session;
-  return ApplyMutation({*volume, session, time_, request.is_space_low}, mutation, admission);
+  return ApplyMutation({*volume, session, time_, request.is_space_low, feature_version_}, mutation, admission);
 }
 
 Status StoredShardState::ExecuteRelocation(const Relocation& relocation, Generation generation) {
@@ -160,7 +163,7 @@ Result<Empty> StoredShardState::Execute(const ResumeVolumeRequest& request) {
 
 Result<SnapshotInfo> StoredShardState::Execute(const CreateSnapshotRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
-  return CreateNamedSnapshot(*volume, request, time_);
+  return CreateNamedSnapshot({.volume = *volume, .time = time_, .feature_version = feature_version_}, request);
 }
 
 Result<Empty> StoredShardState::Execute(const DeleteSnapshotRequest& request) {
@@ -177,6 +180,11 @@ Result<Empty> StoredShardState::Execute(const PurgeDeletedSnapshots& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(command.volume));
   PurgeSnapshots(*volume, time_, command.min_age);
   return Empty();
+}
+
+Result<Empty> StoredShardState::Execute(const AcceptUnfinishedRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
+  return ConvertToResult(AcceptUnfinished(*volume, request));
 }
 
 Result<Empty> StoredShardState::Execute(const ExpireSessions& command) {

@@ -1,10 +1,12 @@
 #include "volume/shard_state.h"
 
 #include "volume/difference.h"
+#include "volume/mutation_dispatch.h"
 #include "volume/reclamation.h"
 #include "volume/sessions.h"
 #include "volume/snapshots.h"
 #include "volume/stored_shard_state.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan {
 namespace volume {
@@ -18,6 +20,7 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* list = std::get_if<ListSnapshotsQuery>(&query)) {
     return Answer(ListNamedSnapshots(volume, list->lists_deleted));
   }
+  if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
     return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "volume/sessions.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -31,8 +32,19 @@ void PurgeSnapshot(LiveVolume& volume, const SnapshotInfo& snapshot) {
   ++volume.header.version;
 }
 
+void SaveUnfinishedList(LiveVolume& volume, FeatureVersion feature_version) {
+  Cached<UnfinishedList>& list = volume.map.Load<UnfinishedList>(InodeId());
+  if (feature_version < kFeatureVersion2 && !list.exists()) return;
+  std::vector<UnfinishedFile> files = ListUnfinished(volume, {}).files;
+  if (files == list->files) return;
+  list->files = std::move(files);
+  list->files.empty() ? volume.map.Delete(list) : volume.map.Save(list);
+}
+
 // The header's version must be newer than every snapshot.
-void SnapshotLiveVolume(LiveVolume& volume) {
+void SnapshotLiveVolume(const OperationContext& context) {
+  LiveVolume& volume = context.volume;
+  SaveUnfinishedList(volume, context.feature_version);
   Cached<Usage>& usage = volume.map.Load<Usage>(InodeId());
   if (usage.value != volume.header.usage) {
     usage.value = volume.header.usage;
@@ -43,7 +55,8 @@ void SnapshotLiveVolume(LiveVolume& volume) {
 
 }  // namespace
 
-Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapshotRequest& request, WallTime time) {
+Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotRequest& request) {
+  LiveVolume& volume = context.volume;
   if (request.name.empty() || request.name.size() > kMaxSnapshotNameBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "snapshot name has {} bytes, but must have 1 to {}",
                      request.name.size(), kMaxSnapshotNameBytes);
@@ -66,8 +79,8 @@ Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapsho
   if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({request.volume, source});
 
   ++header.version;
-  source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(volume);
-  SnapshotInfo snapshot{request.name, source ? source : header.version, time};
+  source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(context);
+  SnapshotInfo snapshot{request.name, source ? source : header.version, context.time};
   volume.store().Put(key, EncodeToString(snapshot));
   ++header.snapshot_name_count;
   return snapshot;
@@ -163,7 +176,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreatePin&
     return MutationResult();
   }
   ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(context.volume));
-  SnapshotLiveVolume(context.volume);
+  SnapshotLiveVolume(context);
   LoadSession(context.volume, context.session)->pins.insert(context.volume.header.version);
   return MutationResult();
 }

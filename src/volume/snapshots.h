@@ -1,11 +1,11 @@
 // Named snapshots, pins and holds. Each snapshot of the live volume takes a version of its own.
 #pragma once
 
-#include "volume/live_volume.h"
+#include "volume/operations.h"
 
 namespace rowan::volume {
 
-Result<SnapshotInfo> CreateNamedSnapshot(LiveVolume& volume, const CreateSnapshotRequest& request, WallTime time);
+Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotRequest& request);
 // kNotFound if the name does not exist.
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& request);
 Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedRequest& request, WallTime time);

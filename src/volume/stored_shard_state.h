@@ -76,6 +76,7 @@ class StoredShardState final : public ShardState {
   Result<Empty> Execute(const DeleteSnapshotRequest& request);
   Result<Empty> Execute(const SetSnapshotDeletedRequest& request);
   Result<Empty> Execute(const PurgeDeletedSnapshots& command);
+  Result<Empty> Execute(const AcceptUnfinishedRequest& request);
   Result<Empty> Execute(const ExpireSessions& command);
   Result<Empty> Execute(const ReleaseUnlinkedInodes& command);
   Empty Execute(const ReclaimRecords&);
@@ -98,7 +99,9 @@ class StoredShardState final : public ShardState {
   CompactionScanner background_scanner_;
   CompactionScanner urgent_scanner_;
   std::optional<VolumeExporter> exporter_;
-  WallTime time_{};  // Of the entry that is being applied.
+  // Of the entry that is being applied.
+  WallTime time_{};
+  FeatureVersion feature_version_;
 };
 
 }  // namespace rowan::volume

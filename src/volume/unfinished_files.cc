@@ -1,4 +1,5 @@
-// Marks of the files and imports that must not be released yet. A mark outlives its session, and so names the host.
+#include "volume/unfinished_files.h"
+
 #include <algorithm>
 
 #include "volume/sessions.h"
@@ -7,11 +8,25 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxPathBytes = 4096;
+// Also what a snapshot keeps, so all replicas of a shard must agree on it.
+constexpr size_t kMarksPerPage = 256;
+// In Inode::writers, it stands for a ReportedMark.
+constexpr SessionId kNoSession{};
 
 struct ImportMark {
   SessionId session;
   std::string host_name;
 };
+
+// The row of kNoSession. The row of a session is just its host's name.
+struct ReportedMark {
+  std::string host_name;
+  UnfinishedCause cause = UnfinishedCause::kOpen;
+};
+
+Key MakeMarkKey(const LiveVolume& volume, InodeId inode, SessionId writer) {
+  return volume.MakeKey(VolumeTable::kUnfinishedFiles, inode, writer);
+}
 
 std::string BuildPath(LiveVolume& volume, InodeId id) {
   std::string path;
@@ -23,43 +38,75 @@ std::string BuildPath(LiveVolume& volume, InodeId id) {
   return path;
 }
 
-std::optional<StoredPair> FindFirstMark(LiveVolume& volume, VolumeTable table) {
-  const Key prefix = volume.MakeKey(table);
-  std::vector<StoredPair> marks = ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), 1);
-  return marks.empty() ? std::nullopt : std::optional(std::move(marks.front()));
-}
-
-Status MakeUnfinishedError(LiveVolume& volume, std::string_view activity, std::string_view path, SessionId session,
-                           std::string_view host_name, std::string_view remedy) {
-  if (LoadSession(volume, session).exists()) {
-    return MakeError(ErrorCode::kBusy, "host {:?} is still {} {:?}", host_name, activity, path);
-  }
-  return MakeError(ErrorCode::kBusy, "host {:?} lost its session while {} {:?}; {}", host_name, activity, path, remedy);
+// Returns false if `writer` has marked the file already.
+bool InsertWriter(Inode& file, SessionId writer) {
+  const auto position = std::ranges::lower_bound(file.writers, writer);
+  if (position != file.writers.end() && *position == writer) return false;
+  file.writers.insert(position, writer);
+  return true;
 }
 
 // Returns whether any mark was removed.
 bool RemoveMarks(LiveVolume& volume, Inode& file, auto should_remove) {
   return std::erase_if(file.writers, [&](SessionId writer) {
            if (!should_remove(writer)) return false;
-           volume.store().Delete(volume.MakeKey(VolumeTable::kUnfinishedFiles, file.id(), writer));
+           volume.store().Delete(MakeMarkKey(volume, file.id(), writer));
            return true;
          }) > 0;
+}
+
+// kOpen if no writer has reported one.
+UnfinishedCause GetReportedCause(LiveVolume& volume, const Inode& file) {
+  if (file.writers.empty() || file.writers.front() != kNoSession) return UnfinishedCause::kOpen;
+  const auto mark = LoadStored<ReportedMark>(volume.store(), MakeMarkKey(volume, file.id(), kNoSession));
+  return mark ? mark->cause : UnfinishedCause::kOpen;
+}
+
+void AddReportedMark(const OperationContext& context, Inode& file, UnfinishedCause cause) {
+  LiveVolume& volume = context.volume;
+  if (cause <= GetReportedCause(volume, file)) return;
+  InsertWriter(file, kNoSession);
+  volume.store().Put(MakeMarkKey(volume, file.id(), kNoSession),
+                     EncodeToString(ReportedMark{LoadSession(volume, context.session)->host_name, cause}));
+}
+
+UnfinishedCause GetSessionCause(LiveVolume& volume, SessionId session) {
+  return LoadSession(volume, session).exists() ? UnfinishedCause::kOpen : UnfinishedCause::kSessionEnded;
+}
+
+// Leaves the path of a file empty.
+UnfinishedFile DecodeMark(LiveVolume& volume, VolumeTable table, const StoredPair& row) {
+  KeyReader key = KeyReader::SkipVolumePrefix(row.key);
+  if (table == VolumeTable::kImports) {
+    auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
+    return {InodeId(), std::string(key.remaining()), std::move(mark.host_name), GetSessionCause(volume, mark.session)};
+  }
+  const InodeId inode(key.ReadInteger());
+  const SessionId writer(key.ReadInteger());
+  if (writer != kNoSession) return {inode, "", row.value, GetSessionCause(volume, writer)};
+  auto mark = DecodeStored<ReportedMark>(volume.store(), row.value);
+  return {inode, "", std::move(mark.host_name), mark.cause};
 }
 
 }  // namespace
 
 void MarkUnfinished(const OperationContext& context, Inode& file) {
   LiveVolume& volume = context.volume;
-  if (volume.header.is_block || file.attributes.link_count == 0) return;
-  const auto position = std::ranges::lower_bound(file.writers, context.session);
-  if (position != file.writers.end() && *position == context.session) return;
-  file.writers.insert(position, context.session);
-  volume.store().Put(volume.MakeKey(VolumeTable::kUnfinishedFiles, file.id(), context.session),
-                     LoadSession(volume, context.session)->host_name);
+  if (volume.header.is_block || file.attributes.link_count == 0 || !InsertWriter(file, context.session)) return;
+  volume.store().Put(MakeMarkKey(volume, file.id(), context.session), LoadSession(volume, context.session)->host_name);
 }
 
-void ClearUnfinishedMarks(LiveVolume& volume, Inode& file) {
-  RemoveMarks(volume, file, [](SessionId) { return true; });
+bool FinishFile(const OperationContext& context, Inode& file) {
+  LiveVolume& volume = context.volume;
+  const Session& session = LoadSession(volume, context.session).value;
+  if (!session.is_writer) return false;
+  return RemoveMarks(volume, file, [&](SessionId writer) {
+    if (writer == context.session) return true;
+    // In an entry of feature version 1, a close also removes the marks of all sessions that have ended.
+    const bool is_own =
+        context.feature_version < kFeatureVersion2 || std::ranges::count(session.continued_sessions, writer) > 0;
+    return is_own && writer != kNoSession && !LoadSession(volume, writer).exists();
+  });
 }
 
 void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
@@ -70,33 +117,79 @@ void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
   }
 }
 
-Status CheckAllFinished(LiveVolume& volume) {
-  if (const std::optional<StoredPair> stored = FindFirstMark(volume, VolumeTable::kImports)) {
-    const auto mark = DecodeStored<ImportMark>(volume.store(), stored->value);
-    return MakeUnfinishedError(volume, "importing", KeyReader::SkipVolumePrefix(stored->key).remaining(), mark.session,
-                               mark.host_name, "repeat the import");
+void ClearEndedMarks(const OperationContext& context, Inode& file) {
+  if (context.feature_version < kFeatureVersion2) return;
+  RemoveMarks(context.volume, file, [&](SessionId writer) { return !LoadSession(context.volume, writer).exists(); });
+}
+
+void ClearAllMarks(LiveVolume& volume, Inode& file) {
+  RemoveMarks(volume, file, [](SessionId) { return true; });
+}
+
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedRequest& request) {
+  if (!request.inode) {
+    const std::string key = volume.MakeNameKey(VolumeTable::kImports, request.import_path);
+    if (!volume.store().Get(key)) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+    volume.store().Delete(key);
+    return {};
   }
-  if (const std::optional<StoredPair> stored = FindFirstMark(volume, VolumeTable::kUnfinishedFiles)) {
-    KeyReader reader = KeyReader::SkipVolumePrefix(stored->key);
-    const std::string path = BuildPath(volume, InodeId(reader.ReadInteger()));
-    return MakeUnfinishedError(volume, "writing", path, SessionId(reader.ReadInteger()), stored->value,
-                               "rewrite or remove the file");
-  }
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(request.inode));
+  if (file->value.writers.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+  ++volume.header.version;
+  ClearAllMarks(volume, file->value);
+  volume.SaveInode(*file);
   return {};
 }
 
-bool FinishFile(const OperationContext& context, Inode& file) {
-  LiveVolume& volume = context.volume;
-  // A reader has not repaired what a lost writer left behind.
-  if (!LoadSession(volume, context.session)->is_writer) return false;
-  return RemoveMarks(volume, file, [&](SessionId writer) {
-    return writer == context.session || !LoadSession(volume, writer).exists();
-  });
+Status CheckMayGetNewName(LiveVolume& volume, const Inode& file) {
+  if (GetReportedCause(volume, file) != UnfinishedCause::kWriteBackFailed) return {};
+  return MakeError(ErrorCode::kIoError, "{:?} lacks writes that could not be saved; see `rowan volume unfinished`",
+                   file.name);
+}
+
+UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+  UnfinishedPage page;
+  size_t examined_count = 0;
+  static_assert(VolumeTable::kImports < VolumeTable::kUnfinishedFiles, "the cursor is a key of either table");
+  for (const VolumeTable table : {VolumeTable::kImports, VolumeTable::kUnfinishedFiles}) {
+    const Key prefix = volume.MakeKey(table);
+    const Key end = prefix.GetPrefixEnd();
+    const std::string_view begin = std::max<std::string_view>(prefix, query.cursor);
+    if (begin >= end.view()) continue;
+    for (const StoredPair& row : ListStored(volume.store(), begin, end, kMarksPerPage + 1)) {
+      if (examined_count++ == kMarksPerPage) {
+        page.next_cursor = row.key;
+        return page;
+      }
+      UnfinishedFile file = DecodeMark(volume, table, row);
+      if (query.omits_open_files && file.cause == UnfinishedCause::kOpen) continue;
+      if (file.inode) file.path = BuildPath(volume, file.inode);
+      page.files.push_back(std::move(file));
+    }
+  }
+  return page;
+}
+
+Status CheckAllFinished(LiveVolume& volume) {
+  const std::vector<UnfinishedFile> files = ListUnfinished(volume, {}).files;
+  if (files.empty()) return {};
+  // A file that waiting cannot finish is the one to name.
+  return {ErrorCode::kBusy, DescribeUnfinishedFile(*std::ranges::max_element(files, {}, &UnfinishedFile::cause))};
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation) {
+  const std::optional<UnfinishedCause> failure = operation.failure;
+  if (failure && (failure < UnfinishedCause::kSessionEnded || failure > UnfinishedCause::kWriteBackFailed)) {
+    return MakeError(ErrorCode::kInvalidArgument, "failure cause {} is invalid", static_cast<int>(*failure));
+  }
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, context.volume.LoadInode(operation.inode));
-  if (FinishFile(context, file->value)) context.volume.SaveInode(*file);
+  // If the session has no mark, nothing that it wrote has applied, so nothing was cut short.
+  const bool had_mark = FinishFile(context, file->value);
+  const bool lacks_writes = failure == UnfinishedCause::kWriteBackFailed && file->value.attributes.link_count > 0;
+  if (had_mark || lacks_writes) {
+    if (failure) AddReportedMark(context, file->value, *failure);
+    context.volume.SaveInode(*file);
+  }
   return MakeResult(*file);
 }
 

@@ -386,11 +386,10 @@ def test_publish_waits_for_an_unfinished_file_and_then_names_it(create_cluster, 
         writer.stop(signal.SIGKILL)
     assert f'host "{socket.gethostname()}" is still writing "/stone.tx"' in first_error
     wait_until(lambda: "lost its session" in get_publish_error(), "the writer's session has expired", 120)
-    error = get_publish_error()
-    assert "rewrite or remove the file" in error and "rowan snapshot create VOLUME NAME" in error
+    assert "rowan volume unfinished" in get_publish_error()
 
     cluster.run("snapshot", "create", "assets", "as-is")
-    cluster.run("release", "publish", "assets", "assets@as-is")
+    cluster.run("release", "publish", "assets", "assets@as-is", "--allow-unfinished")
     assert (host / "current/assets/stone.tx").read_bytes() == b"first half"
     (cluster.mount("assets").path / "stone.tx").write_bytes(b"whole")
     cluster.run("release", "publish", "assets")

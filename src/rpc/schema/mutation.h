@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rpc/schema/operation_properties.h"
 #include "rpc/schema/query.h"
 #include "rpc/schema/root_squash.h"
+#include "rpc/schema/unfinished.h"
 
 namespace rowan {
 
@@ -21,10 +23,26 @@ struct OpenSession {
   // Every other session's later mutations of files fail with kReadOnly. While this session lasts, opening another
   // writer that is not exclusive is kBusy.
   bool is_exclusive = false;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // The expired sessions of the same process, whose open files this session goes on writing and may finish.
+  std::vector<SessionId> continued_sessions;
+
+  OperationProperties GetProperties() const {
+    return {is_writer || is_exclusive ? RequiredGrant::kWrite : RequiredGrant::kRead, FileEffect::kNone,
+            Deduplication::kOpensSession, FollowUpLeases::kNone, OperationTargets()};
+  }
 };
 
-// Releases the session's locks and pins. Files that it has not closed count as having lost their host.
-struct CloseSession {};
+inline constexpr size_t kMaxContinuedSessions = 16;
+
+// Ends the session's locks and pins. Files that it has not closed stay unfinished.
+struct CloseSession {
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kClosesSession, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
 
 // Creates a file, directory, symlink or special file. It applies the parent's setgid bit, and the parent's default
 // ACL or else `umask`. An existing name is kAlreadyExists.
@@ -38,12 +56,22 @@ struct CreateInode {
   uint64_t device = 0;
   std::string symlink_target;
   bool is_open_for_writing = false;  // See CloseFile.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kEntry, directory, name}}};
+  }
 };
 
 struct CreateLink {
   InodeId inode;
   InodeId directory;
   std::string name;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kEntry, directory, name}, {OperationTarget::kContent, inode}}};
+  }
 };
 
 // An inode that loses its last link stays usable until no session holds it (I14).
@@ -51,6 +79,11 @@ struct RemoveEntry {
   InodeId directory;
   std::string name;
   bool is_directory = false;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kEntry, directory, name}}};
+  }
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -61,6 +94,12 @@ struct RenameEntry {
   InodeId target_directory;
   std::string target_name;
   RenameMode mode = RenameMode::kReplace;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kEntry, source_directory, source_name},
+                             {OperationTarget::kEntry, target_directory, target_name}}};
+  }
 };
 
 struct SetAttributes {
@@ -76,6 +115,12 @@ struct SetAttributes {
   bool is_open_for_writing = false;    // The size changes through an open file: see CloseFile.
   bool clears_privilege_bits = false;  // As in WriteData, if `size` is set.
   bool closes_file = false;            // Includes a CloseFile.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{
+                {mode || user_id || group_id ? OperationTarget::kPermissions : OperationTarget::kContent, inode}}};
+  }
 };
 
 struct FileTimes {
@@ -94,6 +139,14 @@ struct WriteData {
   std::optional<FileTimes> final_times;
   // If set, the write is kConflict unless this is the ComputeExtentsChecksum of the extents that it would replace.
   std::optional<uint64_t> expected_extents_checksum;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  bool closes_file = false;  // Includes a CloseFile.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kContent, inode}}};
+  }
 };
 
 // fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the
@@ -104,6 +157,11 @@ struct AllocateRange {
   bool punches_hole = false;
   bool extends_size = false;
   bool clears_privilege_bits = false;  // As in WriteData.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kContent, inode}}};
+  }
 };
 
 // Shares extents. It may copy less than asked; MutationResult::range says how much.
@@ -113,6 +171,11 @@ struct CopyRange {
   InodeId target_inode;
   uint64_t target_offset = 0;
   bool clears_privilege_bits = false;  // As in WriteData.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kSource, source_inode}, {OperationTarget::kContent, target_inode}}};
+  }
 };
 
 enum class XattrMode : uint8_t { kSet, kCreate, kReplace, kRemove };
@@ -124,49 +187,77 @@ struct SetXattr {
   std::string value;
   XattrMode mode = XattrMode::kSet;
   bool clears_setgid = false;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kPermissions, inode}}};
+  }
 };
 
-// Acquires, converts or releases. A conflict is kWouldBlock.
+// Locks, converts a lock or unlocks. A conflict is kWouldBlock.
 struct SetLock {
   InodeId inode;
   FileLock lock;
   // If set, `lock` is ignored, and that session's locks on the inode become this one's. They are kStale once any
   // session has locked the inode after their expiry.
   SessionId expired_session;
+
+  OperationProperties GetProperties() const {
+    return {lock.type >= LockType::kExclusive ? RequiredGrant::kWrite : RequiredGrant::kRead, FileEffect::kNone,
+            Deduplication::kBySequence, FollowUpLeases::kNone, OperationTargets()};
+  }
 };
 
 // A file that a session has created, truncated or written is unfinished, and blocks releases, until that session
-// sends this. It also clears the marks of sessions that were lost. Block volumes have no such marks.
+// sends this without a `failure` (I17). Block volumes have no such marks.
 struct CloseFile {
   InodeId inode;
+
+  static constexpr size_t kBaseFieldCount = 1;
+  std::optional<UnfinishedCause> failure;  // What has cut the writing short.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
 };
 
 // A pin is a snapshot that lasts as long as its session. MutationResult::version is its version.
 struct CreatePin {
   Version snapshot;  // If set, that snapshot is pinned instead of the live volume.
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
 };
 
 struct DeletePin {
   Version version;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
 };
 
 // An unfinished import of `path` blocks releases, even after its session is lost, until an import of it finishes.
 struct MarkImport {
   std::string path;
   bool is_finished = false;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
 };
 
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport>;
 
-template <typename... Types>
-bool HoldsAnyOf(const Operation& operation) {
-  return (std::holds_alternative<Types>(operation) || ...);
-}
-
-inline bool ChangesFiles(const Operation& operation) {
-  return !HoldsAnyOf<OpenSession, CloseSession, SetLock, CloseFile, CreatePin, DeletePin>(operation);
+inline OperationProperties GetProperties(const Operation& operation) {
+  return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);
 }
 
 struct Mutation {

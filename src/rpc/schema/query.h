@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "rpc/schema/file_types.h"
 #include "rpc/schema/lease.h"
+#include "rpc/schema/unfinished.h"
 
 namespace rowan {
 
@@ -39,6 +40,10 @@ struct DirectoryPage {
   bool is_last = false;
   InodeId parent;
   Version content_version;  // Of the directory.
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // Set in a page that has no entries but is not the last: the `after_cookie` with which to continue.
+  uint64_t resume_cookie = 0;
 };
 
 struct ReadDirectoryQuery {
@@ -46,6 +51,10 @@ struct ReadDirectoryQuery {
   InodeId directory;
   uint64_t after_cookie = 0;
   uint32_t max_entry_count = 256;  // The server caps it at 4096.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // Lets the server stop after bounded work even if it has found no entry. ViewReader sets it, and then continues.
+  bool accepts_empty_page = false;
 };
 
 struct ReadSymlinkQuery {
@@ -134,9 +143,9 @@ struct ListSnapshotsQuery {
 
 using Query =
     std::variant<GetAttributesQuery, LookupQuery, ReadDirectoryQuery, ReadSymlinkQuery, GetXattrQuery, ListXattrsQuery,
-                 GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery>;
+                 GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery, ListUnfinishedQuery>;
 using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
-                            FileLock, VolumeUsage, std::vector<SnapshotInfo>>;
+                            FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage>;
 
 // Null for an error or another type of answer.
 inline const Attributes* GetAttributes(const Result<Answer>& answer) {

@@ -27,6 +27,9 @@ struct PublishReleaseRequest {
   std::vector<PublishSource> sources;
   // How long to wait for files that are still being written.
   Duration unfinished_file_timeout = 30s;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  bool allows_unfinished_snapshots = false;  // Whether a named snapshot may contain unfinished files (I17).
 };
 
 // Starts a publish of an earlier release's content, under a new number (I10).

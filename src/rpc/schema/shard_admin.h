@@ -107,6 +107,19 @@ struct SetSnapshotDeletedRequest {
   bool is_deleted = false;
 };
 
+// Removes every mark of an unfinished file or import, so that releases may contain it as it is. A writer that still has
+// the file open marks it again with its next change. kNotFound if there is no mark.
+struct AcceptUnfinishedRequest {
+  static constexpr Method kMethod{350, "AcceptUnfinished", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  InodeId inode;
+  std::string import_path;  // Used if `inode` is InodeId().
+  RequestId request_id;
+};
+
 // A map record that differs between two snapshots; opaque outside src/volume.
 struct RecordChange {
   std::string key;

@@ -12,45 +12,38 @@ class ReleaseTest : public testing::Test, public TestShard {
   TestReplica site_{{.page_record_count = 2}};
 };
 
-TEST_F(ReleaseTest, UnfinishedFileBlocksAHoldUntilAWriterClosesIt) {
-  Write(file_, 0, 10);
-  EXPECT_EQ(Hold(1), (Status{ErrorCode::kBusy, R"(host "host-a" is still writing "/textures/wood.tx")"}));
-  const SessionId other = OpenWriter("host-b");
-  ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
-  ASSERT_TRUE(Apply(ExpireSessions{kVolume, {session}}).ok());
-  EXPECT_EQ(Hold(1).message,
-            R"(host "host-a" lost its session while writing "/textures/wood.tx"; rewrite or remove the file)");
-  ASSERT_TRUE(Mutate(CloseFile{file_}, other).ok());
-  EXPECT_EQ(Hold(1), Status());
-}
-
-TEST_F(ReleaseTest, UnlinkedFileDoesNotBlockAHold) {
-  const InodeId temporary = Create("temporary");
-  Write(temporary, 0, 10);
-  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "temporary"}).ok());
-  Write(temporary, 0, 10);
-  EXPECT_EQ(Hold(1), Status());
-}
-
-TEST_F(ReleaseTest, UnfinishedImportOutlivesItsSession) {
-  ASSERT_TRUE(Mutate(MarkImport{"/textures"}).ok());
-  ASSERT_TRUE(Mutate(CloseSession()).ok());
-  EXPECT_EQ(Hold(1).message, R"(host "host-a" lost its session while importing "/textures"; repeat the import)");
-  ASSERT_TRUE(Mutate(MarkImport{"/textures", true}, OpenWriter("host-b")).ok());
-  EXPECT_EQ(Hold(1), Status());
-}
-
 TEST_F(ReleaseTest, HoldDelaysChangesOfFilesOnly) {
   ASSERT_EQ(Hold(1), Status());
   EXPECT_EQ(Hold(2).code, ErrorCode::kBusy);
   EXPECT_TRUE(Mutate(CreatePin()).ok());
   const Mutation write = MakeMutation(WriteData{file_, 0, false, MakePayload(10)});
-  EXPECT_EQ(Commit(write).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(Commit(write).code(), ErrorCode::kVolumeHeld);
   EXPECT_TRUE(Apply(CreateSnapshotRequest{kGroup, kVolume, "first", {}, 1}).ok());
   ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, 1}).ok());
   EXPECT_TRUE(Commit(write).ok());
   EXPECT_EQ(Hold(1).code, ErrorCode::kConflict);
   EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "second", {}, 1}).code(), ErrorCode::kConflict);
+}
+
+TEST_F(ReleaseTest, ListingOfASnapshotExaminesABoundedNumberOfNewerEntries) {
+  const InodeId directory = Create("frames", S_IFDIR);
+  Create("old", S_IFREG, directory);
+  const TestView snapshot = GetView(CreateSnapshot("small"));
+  for (int index = 0; index < 30'000; ++index) Create(std::to_string(index), S_IFREG, directory);
+  Reopen();
+  std::vector<std::string> names;
+  ReadDirectoryQuery query{.directory = directory, .accepts_empty_page = true};
+  for (bool is_last = false; !is_last;) {
+    disk.read_count = 0;
+    const DirectoryPage page = *snapshot.Ask(query);
+    EXPECT_LT(disk.read_count, 5000);
+    for (const DirectoryEntry& entry : page.entries) names.push_back(entry.name);
+    query.after_cookie = page.entries.empty() ? page.resume_cookie : page.entries.back().cookie;
+    is_last = page.is_last;
+  }
+  EXPECT_EQ(names, std::vector<std::string>{"old"});
+  // A client of version 0.1 takes an empty page for the end.
+  EXPECT_EQ(snapshot.Ask(ReadDirectoryQuery{directory})->entries.size(), 1);
 }
 
 TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
@@ -103,7 +96,8 @@ size_t CountDifferenceReads(size_t file_count) {
   shard.Reopen();
   shard.disk.read_count = 0;
   shard.ReclaimAll();
-  EXPECT_EQ(ReadAllChanges(shard.GetDifferenceSource(), base, target).size(), 201u);
+  EXPECT_EQ(ReadAllChanges(shard.GetDifferenceSource(), base, target).size(),
+            202u);  // With the list of unfinished files.
   return shard.disk.read_count;
 }
 

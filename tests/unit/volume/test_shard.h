@@ -57,7 +57,7 @@ class TestShard {
 
   template <typename T>
   Result<typename T::Response> Apply(T operation) {
-    const ShardCommand command{time += 1s, std::move(operation)};
+    const ShardCommand command{time += 1s, std::move(operation), feature_version};
     if (on_command) on_command(command);
     return std::any_cast<Result<typename T::Response>>(state->Apply(command));
   }
@@ -97,6 +97,7 @@ class TestShard {
   std::unique_ptr<ShardState> state;
   std::function<void(const ShardCommand&)> on_command;
   WallTime time{};
+  FeatureVersion feature_version = kLatestFeatureVersion;
   Generation generation;
   SessionId session;
   uint64_t last_sequence = 0;

@@ -1,0 +1,125 @@
+#include <absl/strings/str_split.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_session.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/volume_reference.h"
+#include "client/volume_client.h"
+#include "cluster/topology_change.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+namespace {
+
+struct UnfinishedArguments {
+  VolumeReference reference;
+  std::vector<std::string> accepted_paths;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", reference, "The volume, or VOLUME@SNAPSHOT");
+    command.AddParameter("--accept PATH", accepted_paths, "Let releases contain this file or import as it is");
+  }
+};
+
+std::string_view GetCauseName(UnfinishedCause cause) {
+  switch (cause) {
+    case UnfinishedCause::kOpen:
+      return "open";
+    case UnfinishedCause::kSessionEnded:
+      return "session-ended";
+    case UnfinishedCause::kWriteFailed:
+      return "write-failed";
+    case UnfinishedCause::kWriterKilled:
+      return "writer-killed";
+    case UnfinishedCause::kWriteBackFailed:
+      return "write-back-failed";
+  }
+  return "unknown";
+}
+
+Task<Result<std::vector<UnfinishedFile>>> ListAllUnfinished(ViewReader& reader) {
+  std::vector<UnfinishedFile> files;
+  ListUnfinishedQuery query;
+  do {
+    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage page, co_await reader.Ask(query));
+    std::ranges::move(page.files, std::back_inserter(files));
+    query.cursor = std::move(page.next_cursor);
+  } while (!query.cursor.empty());
+  co_return files;
+}
+
+// The files and imports among `files` that `path` names. It may be any link of a file.
+Result<std::vector<UnfinishedFile>> SelectByPath(AdminSession& session, ViewReader& reader,
+                                                 std::vector<UnfinishedFile> files, const std::string& path) {
+  std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::erase(names, ".");
+  const std::string absolute_path = fmt::format("/{}", fmt::join(names, "/"));
+  const Result<Attributes> found = session.runtime().Run(reader.ResolvePath(absolute_path));
+  std::erase_if(files, [&](const UnfinishedFile& file) {
+    return file.path != absolute_path && !(found.ok() && file.inode == found->inode);
+  });
+  if (!files.empty()) return files;
+  if (found.ok()) return MakeError(ErrorCode::kNotFound, "{:?} is not unfinished", path);
+  return MakeError(found.code(), "{}; PATH is relative to the volume's root", found.status());
+}
+
+// Accepts nothing unless every path is unfinished.
+Status AcceptPaths(AdminSession& session, const VolumeInfo& volume, ViewReader& reader,
+                   const std::vector<std::string>& paths) {
+  ROWAN_ASSIGN_OR_RETURN(const auto files, session.runtime().Run(ListAllUnfinished(reader)));
+  std::vector<UnfinishedFile> accepted_files;
+  for (const std::string& path : paths) {
+    ROWAN_ASSIGN_OR_RETURN(auto selected_files, SelectByPath(session, reader, files, path));
+    std::ranges::move(selected_files, std::back_inserter(accepted_files));
+  }
+  for (const UnfinishedFile& file : accepted_files) {
+    const auto result = session.CallShard(
+        AcceptUnfinishedRequest{volume.group, volume.id, file.inode, file.path, session.CreateRequestId()});
+    // The first request for a file removes all of its marks.
+    if (result.code() != ErrorCode::kNotFound) ROWAN_RETURN_IF_ERROR(result);
+  }
+  return {};
+}
+
+Status RunUnfinished(const GlobalOptions& options, const UnfinishedArguments& arguments) {
+  const VolumeReference& reference = arguments.reference;
+  if (!reference.snapshot_name.empty() && !arguments.accepted_paths.empty()) {
+    return MakeError(ErrorCode::kReadOnly, "snapshot {} cannot change; publish it with --allow-unfinished",
+                     reference.ToString());
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "volume unfinished"));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(reference.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
+  View view{volume.id};
+  if (!reference.snapshot_name.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(view.snapshot, session->runtime().Run(FindSnapshot(*pool, volume, reference.snapshot_name)));
+  }
+  ViewReader reader(*pool, view);
+  if (!arguments.accepted_paths.empty()) {
+    ROWAN_RETURN_IF_ERROR(AcceptPaths(*session, volume, reader, arguments.accepted_paths));
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto files, session->runtime().Run(ListAllUnfinished(reader)));
+  Json json = Json::array();
+  Table table{{"PATH", "KIND", "HOST", "CAUSE"}};
+  for (const UnfinishedFile& file : files) {
+    const std::string kind = file.inode ? "file" : "import";
+    const std::string cause(GetCauseName(file.cause));
+    json.push_back({{"path", file.path}, {"kind", kind}, {"host", file.host_name}, {"cause", cause}});
+    table.push_back({fmt::format("{:?}", file.path), kind, fmt::format("{:?}", file.host_name), cause});
+  }
+  PrintResult(options, json,
+              files.empty() ? fmt::format("{} has no unfinished files.", reference.ToString()) : FormatTable(table));
+  return {};
+}
+
+}  // namespace
+
+void AddUnfinishedCommand(Command& root) {
+  root.AddGroup("volume", "Manage volumes")
+      .AddCommand("unfinished", "List or accept the files that would block a publish", RunUnfinished);
+}
+
+}  // namespace rowan

@@ -1,0 +1,48 @@
+// The files and imports that no release may contain (I17).
+//
+// A session's first change of a file marks it. The mark ends when that session closes the file in good order, and
+// otherwise only when the file is truncated to zero, removed or accepted.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace rowan {
+
+// Of several causes, the last in this order is reported.
+enum class UnfinishedCause : uint8_t {
+  kOpen,          // A live session is writing. Every other cause lasts until someone acts.
+  kSessionEnded,  // The host was lost, or its mount ended while the file was open.
+  kWriteFailed,
+  kWriterKilled,
+  // Writes that a mount with --write-back had acknowledged. The writer may not know, so the file also gets no new name.
+  kWriteBackFailed,
+};
+
+struct UnfinishedFile {
+  InodeId inode;     // InodeId() for an import, of the tree at `path`.
+  std::string path;  // Of a file with several links, the newest.
+  std::string host_name;
+  UnfinishedCause cause = UnfinishedCause::kOpen;
+
+  bool operator==(const UnfinishedFile&) const = default;
+};
+
+struct UnfinishedPage {
+  std::vector<UnfinishedFile> files;  // A file appears once for each of its marks.
+  std::string next_cursor;            // Empty after the last page. An earlier page may have no files.
+};
+
+// Lists the imports, and then the files. A snapshot keeps only the first page of its volume's list.
+struct ListUnfinishedQuery {
+  using Answer = UnfinishedPage;
+  bool omits_open_files = false;
+  std::string cursor;
+};
+
+// Such as: host "a" is still writing "/wood.tx".
+std::string DescribeUnfinishedFile(const UnfinishedFile& file);
+
+}  // namespace rowan

@@ -1,0 +1,100 @@
+#include "volume/mutation_dispatch.h"
+
+#include "volume/sessions.h"
+#include "volume/squash_policy.h"
+#include "volume/unfinished_files.h"
+
+namespace rowan::volume {
+namespace {
+
+Status CheckMayChangeFiles(const VolumeHeader& header, SessionId id, const Cached<Session>& session) {
+  if (!session->is_writer) return MakeError(ErrorCode::kReadOnly, "session {} is read-only", id);
+  if (GetOpeningVersion(session) < header.first_writer_version) {
+    return MakeError(ErrorCode::kReadOnly, "session {} was fenced by an exclusive writer", id);
+  }
+  if (header.hold) return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
+  return {};
+}
+
+OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
+  if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows) {
+    return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
+  }
+  Version& version = context.volume.header.version;
+  ++version;
+  OperationResult result = std::visit([&](const auto& typed) { return ApplyOperation(context, typed); }, operation);
+  if (result.ok()) {
+    result->version = version;
+  } else {
+    version = version - 1;
+  }
+  return result;
+}
+
+OperationResult ExecuteWithPrivilege(const OperationContext& context, const Mutation& mutation) {
+  if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
+  ROWAN_ASSIGN_OR_RETURN(const Operation operation,
+                         SquashOperation(context.volume, mutation.privilege, mutation.operation));
+  return ExecuteOperation(context, operation);
+}
+
+void FinishAbandonedCreations(const OperationContext& context, const Session& session, const Mutation& mutation) {
+  for (const uint64_t sequence : mutation.abandoned_creations) {
+    const auto found = session.results.find(sequence);
+    if (found == session.results.end() || !found->second.ok() || !found->second->attributes) continue;
+    FinishAbandonedCreation(context, found->second->attributes->inode);
+  }
+}
+
+OperationResult ApplySessionOpening(const OperationContext& context, const Mutation& mutation) {
+  LiveVolume& volume = context.volume;
+  auto operation = std::get<OpenSession>(mutation.operation);
+  ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
+  // Otherwise a delayed duplicate would fence the session that its retry has opened.
+  if (operation.is_exclusive && volume.header.first_writer_version > mutation.floor) {
+    return MakeError(ErrorCode::kConflict, "an exclusive session was opened at version {}, after the floor {}",
+                     volume.header.first_writer_version, mutation.floor);
+  }
+  if (!IsOpenFor(LoadSession(volume, operation.predecessor), mutation.principal)) operation.predecessor = SessionId();
+  OperationResult result = ExecuteOperation(context, operation);
+  if (result.ok()) {
+    Cached<Session>& opened = LoadSession(volume, context.session);
+    opened->principal = mutation.principal;
+    volume.map.cache().Write(opened);
+  }
+  return result;
+}
+
+}  // namespace
+
+Status CheckFloor(const LiveVolume& volume, Version floor) {
+  if (floor <= volume.header.version) return {};
+  return MakeError(ErrorCode::kUnavailable, "volume is at version {}, below the floor {}", volume.header.version,
+                   floor);
+}
+
+OperationResult ApplyMutation(const OperationContext& context, const Mutation& mutation, const Status& admission) {
+  LiveVolume& volume = context.volume;
+  const OperationProperties properties = GetProperties(mutation.operation);
+  if (properties.deduplication == Deduplication::kOpensSession) {
+    return admission.ok() ? ApplySessionOpening(context, mutation) : admission;
+  }
+  Cached<Session>& session = LoadSession(volume, mutation.session);
+  if (!IsOpenFor(session, mutation.principal)) {
+    if (properties.deduplication == Deduplication::kClosesSession) return MutationResult{volume.header.version};
+    return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
+  }
+  FinishAbandonedCreations(context, session.value, mutation);
+  ROWAN_ASSIGN_OR_RETURN(const OperationResult* earlier_result, BeginSequence(volume, session, mutation));
+  if (earlier_result != nullptr) return *earlier_result;
+  ROWAN_RETURN_IF_ERROR(admission);
+  ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
+  if (properties.effect != FileEffect::kNone) {
+    ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
+  }
+  OperationResult result = ExecuteWithPrivilege(context, mutation);
+  RecordResult(volume, session, mutation.sequence, result);
+  return result;
+}
+
+}  // namespace rowan::volume

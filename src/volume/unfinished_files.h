@@ -1,0 +1,31 @@
+// The marks of the files and imports that no release may contain (rpc/schema/unfinished.h).
+//
+// Inode::writers lists the sessions that have marked a file, and SessionId() if a writer has reported that it was cut
+// short. The table kUnfinishedFiles has a row for each, which names the host, because a mark outlives its session.
+// Functions that take an Inode leave it to their caller to save it.
+#pragma once
+
+#include "volume/operations.h"
+
+namespace rowan::volume {
+
+// Adds the mark of `context.session`, unless the volume is a block volume or `file` has no link.
+void MarkUnfinished(const OperationContext& context, Inode& file);
+// Removes the marks of `context.session` and of the sessions that it continues. Returns whether there were any.
+bool FinishFile(const OperationContext& context, Inode& file);
+// Removes the session's mark from a file that it has created, unless the file has received data since.
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
+// For a truncation to zero: removes every mark but those of open sessions.
+void ClearEndedMarks(const OperationContext& context, Inode& file);
+void ClearAllMarks(LiveVolume& volume, Inode& file);
+// kNotFound if the file or import has no mark.
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedRequest& request);
+
+// kIoError if `file` lacks writes that were acknowledged to its writer, which would now publish it under a new name.
+Status CheckMayGetNewName(LiveVolume& volume, const Inode& file);
+// Examines a bounded number of marks.
+UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query);
+// kBusy, with a path and a host, if a file or import is unfinished.
+Status CheckAllFinished(LiveVolume& volume);
+
+}  // namespace rowan::volume

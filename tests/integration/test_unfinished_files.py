@@ -1,0 +1,147 @@
+"""No release contains a file whose writing was cut short (I17)."""
+
+import contextlib
+import errno
+import os
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from mount_support import MIB, expect_errno, requires_root, run, start_python
+
+# Each script overwrites the first half of "oldold", reports that, and waits with the file open.
+WRITER_SCRIPTS = {
+    "write": "os.write(descriptor, b'NEW')",
+    "duplicate": "os.write(descriptor, b'NEW'); os.close(os.dup(descriptor))",
+    "thread": """thread = threading.Thread(target=os.write, args=(descriptor, b'NEW')); thread.start(); thread.join()
+threading.Thread(target=time.sleep, args=(600,)).start()""",
+    "mapping": """libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+address = libc.mmap(None, 6, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
+os.close(descriptor); ctypes.memmove(address, b'NEW', 3)""",
+}
+
+
+@pytest.fixture
+def assets_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 1, "--gateways", 1)
+    cluster.run("volume", "create", "assets", "--quota", "4M")
+    return cluster
+
+
+def start_writer(path, kind="write"):
+    path.write_bytes(b"oldold")
+    writer = start_python(f"""import ctypes, mmap, os, sys, threading, time
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+{WRITER_SCRIPTS[kind]}
+print(flush=True); input()""", path)
+    assert writer.stdout.readline()
+    return writer
+
+
+def wait_for_causes(cluster, expected_causes, volume="assets"):
+    def get_causes():
+        return {entry["path"]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", volume)}
+
+    wait_until(lambda: get_causes() == expected_causes, f"the unfinished files are {expected_causes}")
+
+
+def get_publish_error(cluster, *arguments):
+    result = cluster.run("release", "publish", "assets", *arguments, "--file-timeout", 1, check=False)
+    assert result.returncode != 0, "a half-written file was released"
+    return result.stderr
+
+
+@pytest.mark.parametrize("options", [(), ("--write-back",)], ids=["default", "write-back"])
+def test_files_of_killed_writers_are_not_released(assets_cluster, options):
+    root = assets_cluster.mount("assets", *options).path
+    for kind in WRITER_SCRIPTS:
+        writer = start_writer(root / kind, kind)
+        writer.send_signal(signal.SIGTERM if kind == "duplicate" else signal.SIGKILL)
+        writer.wait()
+    assert "a signal killed" in get_publish_error(assets_cluster)
+    with open(root / "write", "ab") as file:
+        file.write(b" and another writer's close")
+    wait_for_causes(assets_cluster, {f"/{kind}": "writer-killed" for kind in WRITER_SCRIPTS})
+
+    (root / "write").write_bytes(b"whole")
+    (root / "thread").unlink()
+    os.link(root / "mapping", root / "newer link")
+    refusal = assets_cluster.run("volume", "unfinished", "assets", "--accept", "mapping", "--accept", "absent",
+                                 check=False)
+    assert refusal.returncode == 1 and "absent" in refusal.stderr
+    assets_cluster.run("volume", "unfinished", "assets", "--accept", "mapping", "--accept", "/duplicate")
+    assets_cluster.run("release", "publish", "assets")
+    released = assets_cluster.mount_release("assets").path / "current/assets"
+    assert [(released / name).read_bytes() for name in ("write", "duplicate")] == [b"whole", b"NEWold"]
+
+
+def test_normal_exits_and_killed_processes_that_did_not_write_finish_a_file(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    run("sh", "-c", "exec > exit; echo whole; exit 0", cwd=root)
+    assert subprocess.run(["sh", "-c", "exec > failure; echo whole; exit 9"], cwd=root).returncode == 9
+    with open(root / "inherited", "wb", buffering=0) as file:
+        file.write(b"first half")
+        child = subprocess.Popen(["sleep", "600"], stdout=file)
+        child.kill()
+        child.wait()
+        file.write(b", second half")
+    assets_cluster.run("release", "publish", "assets")
+
+
+@requires_root
+def test_file_that_is_open_at_a_forced_unmount_is_not_released_even_from_a_snapshot(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    writer = start_writer(root / "wood.tx", "duplicate")
+    subprocess.run(["umount", "-f", root], capture_output=True)
+    wait_until(lambda: assets_cluster.run_json("volume", "show", "assets")["session_count"] == 0, "the mount has ended")
+    writer.communicate("\n", 60)
+    assert f'host "{socket.gethostname()}" lost its session while writing "/wood.tx"' in get_publish_error(
+        assets_cluster)
+
+    assets_cluster.run("snapshot", "create", "assets", "half")
+    assets_cluster.run("volume", "unfinished", "assets", "--accept", "wood.tx")
+    wait_for_causes(assets_cluster, {"/wood.tx": "session-ended"}, "assets@half")
+    assert "--allow-unfinished" in get_publish_error(assets_cluster, "assets@half")
+    assets_cluster.run("release", "publish", "assets", "assets@half", "--allow-unfinished")
+
+
+def test_file_that_exceeded_the_quota_is_not_released(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    with expect_errno(errno.EDQUOT):
+        (root / "large").write_bytes(bytes(8 * MIB))
+    assert '"/large" failed' in get_publish_error(assets_cluster)
+
+
+@pytest.mark.parametrize("is_closed_first", [False, True], ids=["open", "closed"])
+def test_file_whose_buffered_writes_failed_does_not_replace_a_good_one(assets_cluster, is_closed_first):
+    root = assets_cluster.mount("assets", "--write-back").path
+    good_content = b"g" * (4 * MIB - 4096)
+    (root / "good").write_bytes(good_content)
+    file = open(root / "temporary", "wb", buffering=0)
+    file.write(b"header")
+    os.fsync(file)
+    file.write(bytes(8192))
+    if is_closed_first:
+        with expect_errno(errno.EDQUOT):
+            file.close()
+        wait_for_causes(assets_cluster, {"/temporary": "write-back-failed"})
+    with pytest.raises(OSError):
+        os.rename(root / "temporary", root / "good")
+    with pytest.raises(OSError):
+        os.link(root / "temporary", root / "link")
+    with contextlib.suppress(OSError):
+        file.close()
+    assert (root / "good").read_bytes() == good_content
+
+
+def test_failed_import_is_listed_and_can_be_accepted(assets_cluster, tmp_path):
+    (tmp_path / "large").write_bytes(b"x" * 8 * MIB)
+    assert assets_cluster.run("import", tmp_path, "assets:/textures", check=False).returncode == 1
+    wait_for_causes(assets_cluster, {"/textures": "session-ended"})
+    assets_cluster.run("snapshot", "create", "assets", "half")
+    assert 'importing "/textures"' in get_publish_error(assets_cluster, "assets@half")
+    assert assets_cluster.run_json("volume", "unfinished", "assets", "--accept", "textures/") == []
+    assets_cluster.run("release", "publish", "assets")
