@@ -12,9 +12,9 @@ Task<Result<bool>> UsesAnyObject(ViewReader& reader, InodeId inode, const std::s
     ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
                               co_await reader.Ask(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
     for (const ByteRange& range : data.ranges) {
-      for (uint64_t start = range.offset; start < range.offset + range.length; start += 2 * kMaxIoBytes) {
+      for (uint64_t start = range.offset; start < range.offset + range.length; start += kMaxExtentsPerAnswer) {
         ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
-                                  co_await reader.Ask(GetExtentsQuery{inode, {start, 2 * kMaxIoBytes}}));
+                                  co_await reader.Ask(GetExtentsQuery{inode, {start, kMaxExtentsPerAnswer}}));
         if (std::ranges::any_of(map.extents,
                                 [&](const Extent& item) { return objects.contains(item.source.object); })) {
           co_return true;

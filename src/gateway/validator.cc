@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kLargeAnswerCost = 256;
 // The extents of a range of this length fit into one message, even if each byte is one.
-constexpr uint64_t kMapPageBytes = 512 * kKiB;
+constexpr uint64_t kMapPageBytes = kMaxExtentsPerAnswer;
 
 size_t EstimateAnswerCost(const Query& query) {
   return std::visit(Overloaded{

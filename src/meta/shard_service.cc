@@ -10,6 +10,8 @@ namespace {
 
 // A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
 constexpr Duration kMaxHoldWait = 500ms;
+// Even at their longest encoding, they fit into one message.
+constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
 // Compaction reads each range once, so a cache only has to serve neighbouring extents.
 constexpr size_t kCompactionCacheBytes = 4 * kMiB;
 
@@ -217,8 +219,17 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
     response.batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
     response.answers.reserve(request.queries.size());
     state.PrefetchAnswers(request.queries);
+    size_t extent_count = 0;
     for (const ViewQuery& query : request.queries) {
       VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
+      // The gateway then splits the batch, or reads the range in pages.
+      if (answer.answer.code() == ErrorCode::kTooLarge) return answer.answer.status();
+      if (const auto* map = answer.answer.ok() ? std::get_if<ExtentMap>(&*answer.answer) : nullptr) {
+        extent_count += map->extents.size();
+      }
+      if (extent_count > kMaxExtentsPerBatch) {
+        return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
+      }
       answer.lease = leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
     }
     return response;

@@ -115,6 +115,18 @@ const Chunk* MapReader::FindChunk(const Inode& file, uint64_t index) {
   return chunk != nullptr && !file.IsChunkRemoved(index, *chunk) ? chunk : nullptr;
 }
 
+// Stops counting above kMaxExtentsPerAnswer.
+size_t MapReader::CountExtents(const Inode& file, const ByteRange& range) {
+  size_t count = 0;
+  for (uint64_t index = range.offset / kChunkBytes;
+       index * kChunkBytes < range.offset + range.length && count <= kMaxExtentsPerAnswer; ++index) {
+    if (const Chunk* chunk = FindChunk(file, index)) {
+      VisitExtents(map_.volume(), *chunk, index, range, [&](const Extent&) { ++count; });
+    }
+  }
+  return count;
+}
+
 // `range` is not clipped to the file: a truncation changes the extents past the new end.
 bool MapReader::IsRangeUnchanged(const Inode& file, const ByteRange& range, Version cached_version) {
   if (!cached_version || cached_version > version_) return false;
@@ -203,7 +215,13 @@ Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
   ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
   const ByteRange range{std::min(query.range.offset, kMaxFileBytes), query.range.length};
   ExtentMap answer{file->attributes.size, IsRangeUnchanged(*file, range, query.cached_version)};
-  if (!answer.is_unchanged) answer.extents = ListExtents(*file, ClipToFile(range, *file));
+  if (answer.is_unchanged) return Answer(std::move(answer));
+  const ByteRange clipped = ClipToFile(range, *file);
+  if (clipped.length > kMaxExtentsPerAnswer && CountExtents(*file, clipped) > kMaxExtentsPerAnswer) {
+    return MakeError(ErrorCode::kTooLarge, "{} bytes at offset {} of inode {} have more than {} extents",
+                     clipped.length, clipped.offset, query.inode, kMaxExtentsPerAnswer);
+  }
+  answer.extents = ListExtents(*file, clipped);
   return Answer(std::move(answer));
 }
 

@@ -28,6 +28,7 @@ class MapReader {
   Result<const Inode*> FindInode(InodeId id);
   Result<const Inode*> FindEntryTarget(const Entry& entry);
   const Chunk* FindChunk(const Inode& file, uint64_t index);
+  size_t CountExtents(const Inode& file, const ByteRange& range);
   bool IsRangeUnchanged(const Inode& file, const ByteRange& range, Version cached_version);
 
   Result<Answer> AnswerTyped(const GetAttributesQuery& query);

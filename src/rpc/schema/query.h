@@ -81,6 +81,10 @@ struct ExtentMap {
   std::vector<Extent> extents;
 };
 
+// It bounds the size of a message and the time that a server spends on it. A range of this many bytes never has more.
+inline constexpr size_t kMaxExtentsPerAnswer = 256 * kKiB;
+
+// kTooLarge if the range has changed and has more than kMaxExtentsPerAnswer extents.
 struct GetExtentsQuery {
   using Answer = ExtentMap;
   InodeId inode;
