@@ -265,6 +265,11 @@ SimulatedDisk::Entries SimulatedDisk::CopyEntries(const Entries& entries) {
   return copy;
 }
 
+Task<> SimulatedDisk::WaitForDevice() {
+  while (is_stalled_) co_await clock_.Delay(100ms);
+  co_await clock_.Delay(scheduler_.DrawLatency(max_latency_));
+}
+
 Status SimulatedDisk::DrawError() {
   return scheduler_.DrawBoolean(error_probability_) ? MakeError(ErrorCode::kIoError, "injected disk error") : Status();
 }

@@ -29,6 +29,7 @@ class SimulatedDisk final : public Disk {
   void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   void SetErrorProbability(double probability) { error_probability_ = probability; }
   void SetLatency(Duration max_latency) { max_latency_ = max_latency; }
+  void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
 
  private:
   class SimulatedFile;
@@ -44,7 +45,7 @@ class SimulatedDisk final : public Disk {
   // Removes and returns the entry at `path` and those below it.
   Entries ExtractTree(const std::string& path);
 
-  Task<> WaitForDevice() { return clock_.Delay(scheduler_.DrawLatency(max_latency_)); }
+  Task<> WaitForDevice();
   Status DrawError();
   uint64_t GetAvailableBytes() const;
   Status CheckSpace(uint64_t byte_count) const;
@@ -56,6 +57,7 @@ class SimulatedDisk final : public Disk {
   uint64_t capacity_bytes_ = 1024 * kGiB;
   double error_probability_ = 0;
   Duration max_latency_ = 500us;
+  bool is_stalled_ = false;
 };
 
 }  // namespace rowan::simulator

@@ -59,6 +59,7 @@ class Host final : public SimulatedHost {
   bool CorruptDisk(const std::string& path_prefix) override { return disk_.Corrupt(path_prefix); }
   void SetDiskCapacity(uint64_t capacity_bytes) override { disk_.SetCapacity(capacity_bytes); }
   void SetDiskErrorProbability(double probability) override { disk_.SetErrorProbability(probability); }
+  void SetDiskStalled(bool is_stalled) override { disk_.SetStalled(is_stalled); }
   void SetDiskLatency(Duration max_latency) override { disk_.SetLatency(max_latency); }
 
  private:

@@ -46,6 +46,8 @@ class SimulatedHost {
   virtual void SetDiskCapacity(uint64_t capacity_bytes) = 0;
   virtual void SetDiskErrorProbability(double probability) = 0;
   virtual void SetDiskLatency(Duration max_latency) = 0;
+  // No operation that waits for the device completes meanwhile.
+  virtual void SetDiskStalled(bool is_stalled) = 0;
 };
 
 // Receives each write of one connection's client.

@@ -182,7 +182,8 @@ Task<Status> SimulatedCluster::SetFence(std::string gateway_name, bool is_fenced
 }
 
 Task<Status> SimulatedCluster::CheckHealth() {
-  ROWAN_CO_ASSIGN_OR_RETURN(const ClusterStatus status, co_await CallCatalog(GetClusterStatusRequest{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const ClusterStatus status,
+                            co_await CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
   if (status.is_healthy) co_return {};
   co_return MakeError(ErrorCode::kUnavailable, "{}", absl::StrJoin(status.problems, "; "));
 }
