@@ -7,6 +7,7 @@ namespace {
 
 // Entries applied before other events get a turn.
 constexpr size_t kMaxEntriesPerStep = 256;
+constexpr Duration kBootstrapPollInterval = 1ms;
 
 }  // namespace
 
@@ -34,6 +35,10 @@ Task<Status> GroupRunner::Start() {
   ROWAN_CO_RETURN_IF_ERROR(status);
   tasks_.Spawn(RunSteps());
   tasks_.Spawn(ReopenAfterFailures());
+  // The caller gives up its permission to bootstrap next, so the founding entry must be durable by then.
+  while (config_.is_bootstrap && core_->log().last_index() && !core_->log().durable_index()) {
+    co_await host_.runtime.Sleep(kBootstrapPollInterval);
+  }
   co_return Status();
 }
 
