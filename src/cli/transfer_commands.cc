@@ -44,11 +44,14 @@ struct ExportArguments : TransferArguments {
 
 std::string FormatProgress(const CopyProgress& progress, Duration elapsed_time) {
   const double seconds = std::max(ConvertToSeconds(elapsed_time), 1e-3);
-  return fmt::format("{} {} and {} in {:.1f} s ({:.0f} files/s, {}/s); {} unchanged", progress.copied_file_count,
+  return fmt::format("{} {} and {} in {:.1f} s ({:.0f} files/s, {}/s); {} unchanged{}", progress.copied_file_count,
                      progress.copied_file_count == 1 ? "file" : "files", FormatSize(progress.copied_bytes), seconds,
                      static_cast<double>(progress.copied_file_count) / seconds,
                      FormatSize(static_cast<uint64_t>(static_cast<double>(progress.copied_bytes) / seconds)),
-                     progress.unchanged_file_count);
+                     progress.unchanged_file_count,
+                     progress.removed_entry_count > 0
+                         ? fmt::format(", {} removed with replaced directories", progress.removed_entry_count)
+                         : "");
 }
 
 Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint start_time) {
@@ -68,7 +71,7 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
   }
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const auto connection, ClusterConnection::Create(std::move(config)));
-  // Nothing is read twice, and each change of an import would first have to revoke the lease on what it looked up.
+  // Leases gain nothing, because nothing is read twice, and an import's changes would have to revoke its own leases.
   arguments.pool.uses_leases = false;
   ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(arguments.pool));
   PosixRuntime& runtime = *connection->runtime;
@@ -100,6 +103,7 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
                {"directory_count", progress.directory_count},
                {"copied_file_count", progress.copied_file_count},
                {"unchanged_file_count", progress.unchanged_file_count},
+               {"removed_entry_count", progress.removed_entry_count},
                {"copied_bytes", progress.copied_bytes},
                {"seconds", ConvertToSeconds(elapsed_time)}},
               fmt::format("{} {}.", is_import ? "Imported" : "Exported", FormatProgress(progress, elapsed_time)));

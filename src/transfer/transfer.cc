@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
+#include "runtime/local_files.h"
 #include "transfer/local_metadata.h"
 #include "transfer/local_tree.h"
 #include "transfer/volume_inode.h"
@@ -65,7 +66,7 @@ Task<Status> OverwriteBlocks(VolumeClient& client, TreeInode& image, TreeInode& 
   co_return Status();
 }
 
-// The image replaces the blocks under whatever file system the other host has on them.
+// An import would corrupt a file system that another host has mounted from the block volume.
 Task<Status> CheckNoOtherSession(VolumeClient& client) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client.reader().Ask(GetUsageQuery{}));
   if (usage.session_count <= 1) co_return Status();
@@ -94,6 +95,12 @@ Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std:
   return MakeError(ErrorCode::kNotDirectory, "the source is a directory, but {:?} is not", path);
 }
 
+// CopyTree would replace a directory `name` with the single source file, which is more likely a mistake than intended.
+Task<Status> CheckFileTarget(TreeInode& parent, std::string name) {
+  if (!IsDirectory(co_await parent.LookUp(name))) co_return Status();
+  co_return MakeError(ErrorCode::kIsDirectory, "the source is a file, but the target has a directory named {:?}", name);
+}
+
 }  // namespace
 
 Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOptions options, CopyProgress& progress) {
@@ -120,6 +127,7 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   const Attributes& owner = (*source)->attributes();
   const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = owner.user_id, .group_id = owner.group_id}};
   ROWAN_CO_ASSIGN_OR_RETURN(const auto parent, co_await WalkPath(client, client.reader(), path, &new_directory));
+  if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(*parent, name));
   co_return co_await RunMarkedImport(client, target_path,
                                      CopyTree(**source, *parent, name, {options.ignores_times}, progress));
 }
@@ -136,17 +144,20 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
 
+  if (options.local_path.ends_with('/'))
+    ROWAN_CO_RETURN_IF_ERROR(CreateLocalDirectory(options.local_path, ACCESSPERMS));
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/true));
   const Result<TreeInode::Pointer> target = co_await tree->parent_directory().LookUp(tree->root_name());
   TreeInode* parent = &tree->parent_directory();
   std::string name = tree->root_name();
-  // A block volume's content is not told by its modification time alone: many writes share one.
+  // A block volume is always copied, because several writes can have the same modification time.
   const CopyOptions copy_options{options.ignores_times || client.volume().is_block, AdaptMetadataToProcess};
   if (IsDirectory(source)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckDirectoryTarget(target, options.local_path));
   } else if (IsDirectory(target)) {
     parent = target->get();
     name = path.empty() ? client.volume().name : path.back();
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(*parent, name));
   } else if (target.ok() && !S_ISREG((*target)->attributes().mode)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file or directory", options.local_path);
   }

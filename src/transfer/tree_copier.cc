@@ -11,9 +11,11 @@ namespace {
 
 constexpr size_t kMaxConcurrentFiles = 2048;
 constexpr size_t kMaxConcurrentDirectories = 256;
+constexpr size_t kMaxConcurrentRemovals = 8;  // Of directory trees.
 constexpr size_t kMaxBufferedBytes = 48 * kMiB;
 constexpr uint64_t kChunkBytes = 1 * kMiB;
-// Such a file holds its buffer until it is finished, which may include the wait for a flush.
+// A file of at most this size is written and finished in one step. It is small because the file's buffer stays
+// allocated during that step, which may wait for a flush of the target's file system.
 constexpr uint64_t kSmallFileBytes = 64 * kKiB;
 
 bool IsDirectory(const TreeInode& inode) { return S_ISDIR(inode.attributes().mode); }
@@ -27,7 +29,7 @@ bool IsCompleteCopy(const InodeMetadata& source, const InodeMetadata& target) {
   return get_fields(source) == get_fields(target);
 }
 
-// The same in every run, so that a rerun finds what an interrupted one left behind.
+// Depends only on `name`, so that a rerun finds the temporary file of an interrupted run.
 std::string GetTemporaryName(std::string_view name) { return fmt::format(".rowan-{:016x}", ComputeChecksum(name)); }
 
 // One name in the target tree.
@@ -46,7 +48,7 @@ class TreeCopier {
 
   Task<> CopyInode(TreeInode& source, Destination destination) {
     const Status status = co_await (IsDirectory(source) ? CopyDirectory(source, destination)  //
-                                                        : CopyName(source, destination));
+                                                        : CopyFileOrLink(source, destination));
     if (status.ok() || !first_error_.ok()) co_return;
     first_error_ = destination.path.empty() ? status : MakeError(status.code, "{:?}: {}", destination.path, status);
   }
@@ -139,7 +141,7 @@ class TreeCopier {
   }
 
   // Copies anything but a directory; the later names of a hard-linked inode become links.
-  Task<Status> CopyName(TreeInode& source, const Destination& destination) {
+  Task<Status> CopyFileOrLink(TreeInode& source, const Destination& destination) {
     const Attributes& attributes = source.attributes();
     if (attributes.link_count <= 1) co_return (co_await CopyFile(source, destination)).status();
     const auto [position, is_first] = hard_linked_inodes_.try_emplace(
@@ -160,7 +162,7 @@ class TreeCopier {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
     Result<TreeInode::Pointer> created = co_await destination.directory.Create(name, metadata);
-    if (co_await RemoveLeftover(destination, name, created.status())) {
+    if (co_await RemoveStaleTemporaryFile(destination, name, created.status())) {
       created = co_await destination.directory.Create(name, metadata);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, std::move(created));
@@ -169,7 +171,7 @@ class TreeCopier {
       if (!IsRetryable(status.code)) std::ignore = co_await destination.directory.Remove(name, false);
       co_return status;
     }
-    ROWAN_CO_RETURN_IF_ERROR(co_await PublishName(destination, name));
+    ROWAN_CO_RETURN_IF_ERROR(co_await RenameToDestination(destination, name));
     co_return LinkTarget{target->attributes().inode, destination.path};
   }
 
@@ -195,27 +197,60 @@ class TreeCopier {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
     Status status = co_await destination.directory.Link(name, target);
-    if (co_await RemoveLeftover(destination, name, status)) status = co_await destination.directory.Link(name, target);
+    if (co_await RemoveStaleTemporaryFile(destination, name, status))
+      status = co_await destination.directory.Link(name, target);
     ROWAN_CO_RETURN_IF_ERROR(status);
-    co_return co_await PublishName(destination, name);
+    co_return co_await RenameToDestination(destination, name);
   }
 
-  // Returns the name under which to create the copy: a temporary one if a file is to be replaced.
-  static Task<Result<std::string>> PrepareName(const Destination& destination, const TreeInode* existing) {
+  // Returns the name under which to create the copy: a temporary one if a file is to be replaced. A directory cannot be
+  // replaced by a rename, so it is removed first.
+  Task<Result<std::string>> PrepareName(const Destination& destination, TreeInode* existing) {
     if (existing == nullptr) co_return destination.name;
     if (!IsDirectory(*existing)) co_return GetTemporaryName(destination.name);
-    const Status status = co_await destination.directory.Remove(destination.name, /*is_directory=*/true);
-    if (!status.ok() && status.code != ErrorCode::kNotFound) co_return status;
+    const Semaphore::Permit permit = co_await removal_slots_.Acquire();
+    ROWAN_CO_RETURN_IF_ERROR(co_await RemoveTree(destination.directory, destination.name, *existing));
     co_return destination.name;
   }
 
+  // Removes `inode`, which is `name` in `parent`, with everything below it. It enters a directory only after that has
+  // been refused as not empty, and so never enters a mount point, which is refused as busy.
+  Task<Status> RemoveTree(TreeInode& parent, std::string name, TreeInode& inode) {
+    ROWAN_CO_RETURN_IF_ERROR(first_error_);
+    Status status = co_await parent.Remove(name, IsDirectory(inode));
+    if (status.code == ErrorCode::kNotEmpty) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await RemoveEntries(inode));
+      status = co_await parent.Remove(name, /*is_directory=*/true);
+    }
+    if (status.ok()) ++progress_.removed_entry_count;
+    co_return status.code == ErrorCode::kNotFound ? Status() : status;
+  }
+
+  Task<Status> RemoveEntries(TreeInode& directory) {
+    while (true) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<TreeInode::Entry> entries, co_await directory.ListNextEntries());
+      if (entries.empty()) co_return Status();
+      std::vector<Task<Status>> file_removals;
+      for (const auto& [name, inode] : entries) {
+        // One subdirectory at a time bounds the requests in flight.
+        if (IsDirectory(*inode)) {
+          ROWAN_CO_RETURN_IF_ERROR(co_await RemoveTree(directory, name, *inode));
+        } else {
+          file_removals.push_back(RemoveTree(directory, name, *inode));
+        }
+      }
+      for (const Status& status : co_await RunAll(std::move(file_removals))) ROWAN_CO_RETURN_IF_ERROR(status);
+    }
+  }
+
   // Returns true if `name` could not be created because of an interrupted run's temporary file, which is now gone.
-  static Task<bool> RemoveLeftover(const Destination& destination, const std::string& name, const Status& creation) {
+  static Task<bool> RemoveStaleTemporaryFile(const Destination& destination, const std::string& name,
+                                             const Status& creation) {
     co_return creation.code == ErrorCode::kAlreadyExists&& name != destination.name &&
         (co_await destination.directory.Remove(name, /*is_directory=*/false)).ok();
   }
 
-  Task<Status> PublishName(const Destination& destination, const std::string& name) {
+  Task<Status> RenameToDestination(const Destination& destination, const std::string& name) {
     if (name != destination.name) {
       ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory.Rename(name, destination.name));
     }
@@ -238,6 +273,7 @@ class TreeCopier {
   Status first_error_;
   Semaphore file_slots_{kMaxConcurrentFiles};
   Semaphore directory_slots_{kMaxConcurrentDirectories};
+  Semaphore removal_slots_{kMaxConcurrentRemovals};
   Semaphore buffer_bytes_{kMaxBufferedBytes};
   // An inode is forgotten at its last link.
   absl::flat_hash_map<std::pair<uint64_t, InodeId>, HardLinkedInode> hard_linked_inodes_;

@@ -2,7 +2,7 @@
 //
 // A copy is resumable because it skips the inodes whose size, modification time, mode, owner and xattrs match, and an
 // inode gets its modification time last. An existing file is never changed: its replacement is renamed over it. Names
-// that exist only in the target are kept.
+// that exist only in the target are kept, unless they are below a directory that is no longer one in the source.
 #pragma once
 
 #include <functional>
@@ -25,6 +25,8 @@ struct CopyProgress {
   uint64_t copied_file_count = 0;
   uint64_t unchanged_file_count = 0;
   uint64_t copied_bytes = 0;
+  // The target's directories that another type of inode has replaced, and all entries below them.
+  uint64_t removed_entry_count = 0;
 };
 
 // Makes `name` in `target_directory` a copy of `source`. After the first error it starts no other file.

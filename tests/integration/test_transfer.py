@@ -1,6 +1,7 @@
 """`rowan import` and `rowan export`."""
 
 import hashlib
+import itertools
 import os
 import random
 import re
@@ -139,6 +140,43 @@ def test_second_run_copies_only_changes(cluster, source):
     assert describe_tree(destination) == describe_tree(source)
     cluster.run("export", "assets@before", cluster.root / "before")
     assert describe_tree(cluster.root / "before") == original
+
+
+def create_directory_tree(path):
+    (path / "nested").mkdir(parents=True)
+    (path / "nested/file").write_bytes(b"nested")
+    (path / "link").symlink_to("../kept")
+
+
+def test_second_run_follows_every_change_of_type(cluster, source):
+    creators = {"tree": create_directory_tree, "empty": os.mkdir, "file": lambda path: path.write_bytes(b"file"),
+                "symlink": lambda path: path.symlink_to("kept"), "fifo": os.mkfifo,
+                "link": lambda path: os.link(source / "kept/file", path)}
+    destination = cluster.root / "destination"
+    for run_index in range(2):
+        shutil.rmtree(source)
+        (source / "kept").mkdir(parents=True)
+        (source / "kept/file").write_bytes(b"kept")
+        # An empty directory does not replace a tree: it is merged into it.
+        for types in set(itertools.permutations(creators, 2)) - {("tree", "empty")}:
+            creators[types[run_index]](source / "-".join(types))
+        if run_index == 0:
+            for index in range(5000):  # Several pages of a listing.
+                (source / "tree-symlink" / str(index)).touch()
+        results = [cluster.run_json("import", source, "assets"), cluster.run_json("export", "assets", destination)]
+        assert describe_tree(destination) == describe_tree(source)
+    assert [result["removed_entry_count"] for result in results] == [5000 + 4 * 4 + 4] * 2
+
+
+def test_single_file_does_not_replace_a_directory_tree(cluster, source):
+    create_directory_tree(source / "name")
+    cluster.run("import", source, "assets")
+    (cluster.root / "name").write_bytes(b"file")
+    cluster.run("import", cluster.root / "name", "assets:files/")
+    for arguments in [("import", cluster.root / "name", "assets"), ("export", "assets:files/name", source)]:
+        assert 'directory named "name"' in cluster.run(*arguments, check=False).stderr
+    cluster.run("export", "assets:name/nested/file", f"{cluster.root}/new/")
+    assert (cluster.root / "new/file").read_bytes() == (source / "name/nested/file").read_bytes()
 
 
 def test_ignore_times_copies_file_with_equal_size_and_time(cluster, source):
