@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "catalog/cluster_layout.h"
+#include "catalog/fence_inheritance.h"
 #include "catalog/placement.h"
 #include "runtime/synchronization.h"
 
@@ -103,9 +104,11 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   OutageTracker outages;
   while (true) {
     monitor.UpdateAvailableBytes();
+    // No other command changes a group that has not started, so these stay current during the suspension.
+    std::vector<GroupInfo> started_groups =
+        co_await CopyFences(replica, monitor, FindStartedGroups(replica.state().topology, monitor));
     const Topology& topology = replica.state().topology;
-    TopologyChange change{.nodes = FindLivenessChanges(replica, monitor),
-                          .groups = FindStartedGroups(topology, monitor)};
+    TopologyChange change{.nodes = FindLivenessChanges(replica, monitor), .groups = std::move(started_groups)};
     const Duration time_since_outage = outages.UpdateTimeSinceOutage(topology, runtime.Now());
     if (auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage));
         input != settled_input) {
