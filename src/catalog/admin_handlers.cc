@@ -71,6 +71,22 @@ Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& p
   co_return co_await HandleMutation(peer, std::move(request));
 }
 
+Task<Result<Empty>> AdminHandlers::HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  const auto found = replica_.state().volumes.find(request.volume);
+  if (found == replica_.state().volumes.end() || found->second.phase == VolumePhase::kPurging) co_return Empty();
+  const VolumeRecord record = found->second;
+  if (record.phase != VolumePhase::kDeleted || record.deletion_time != request.deletion_time) {
+    co_return MakeError(ErrorCode::kConflict, "volume {:?} has been restored", record.info.name);
+  }
+  const Result<Outcome> outcome =
+      co_await replica_.Propose(BeginVolumePurgeCommand{request.volume, record.deletion_index}, peer.name);
+  LogInfo("audit: {:?} requested: purge deleted volume {:?}; result: {}", peer.name, record.info.name,
+          outcome.status());
+  ROWAN_CO_RETURN_IF_ERROR(outcome);
+  co_return Empty();
+}
+
 template <typename Request>
 Task<Result<typename Request::Response>> AdminHandlers::HandleQuery(const PeerIdentity&, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
@@ -172,6 +188,7 @@ void AdminHandlers::RegisterHandlers() {
   });
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
+  server.Register(this, &AdminHandlers::HandlePurgeVolume);
   server.Register(this, &AdminHandlers::HandleGetPublishStatus);
 }
 

@@ -28,6 +28,7 @@ class AdminHandlers {
   Task<Result<VolumeInfo>> HandleVolumeMutation(const PeerIdentity& peer, Request request);
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
+  Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
 
   // Answers a request with AnswerQuery, as a fresh read.
   template <typename Request>

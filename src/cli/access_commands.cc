@@ -29,13 +29,22 @@ struct IssueArguments {
   }
 };
 
-// Renewal replaces a certificate, but never another identity's.
-Status CheckReplaceable(const std::string& certificate_path, const std::string& name, Role role) {
-  if (access(certificate_path.c_str(), F_OK) != 0) return {};
+// Returns the serial of the certificate in `directory`, or "" if there is none. Fails if that certificate belongs to
+// another identity or another cluster, because a renewal would destroy its private key.
+Result<std::string> FindRenewedSerial(const std::string& directory, const Credentials& authority,
+                                      const std::string& name, Role role) {
+  const std::string certificate_path = directory + "/" + GetRelativeTlsFiles().certificate;
+  if (access(certificate_path.c_str(), F_OK) != 0) return std::string();
   ROWAN_ASSIGN_OR_RETURN(const CertificateInfo existing, LoadCertificateInfo(certificate_path));
-  if (existing.identity.name == name && existing.identity.role == role) return {};
-  return MakeError(ErrorCode::kAlreadyExists, "{:?} is the certificate of {} {:?}; choose another directory",
-                   certificate_path, GetRoleName(existing.identity.role), existing.identity.name);
+  if (existing.identity.name != name || existing.identity.role != role) {
+    return MakeError(ErrorCode::kAlreadyExists, "{:?} is the certificate of {} {:?}; choose another directory",
+                     certificate_path, GetRoleName(existing.identity.role), existing.identity.name);
+  }
+  if (HasOtherAuthority(directory, authority)) {
+    return MakeError(ErrorCode::kAlreadyExists, "{:?} belongs to another cluster; choose another directory",
+                     certificate_path);
+  }
+  return existing.identity.certificate_serial;
 }
 
 Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
@@ -47,17 +56,22 @@ Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
   config.tls = GetRelativeTlsFiles();
   config.ca_private_key.clear();
   if (role == Role::kClient) config.catalog.clear();
-  ROWAN_RETURN_IF_ERROR(CheckReplaceable(directory + "/" + config.tls.certificate, arguments.name, role));
+  ROWAN_ASSIGN_OR_RETURN(const std::string renewed_serial,
+                         FindRenewedSerial(directory, authority, arguments.name, role));
   ROWAN_ASSIGN_OR_RETURN(const std::string serial,
                          WriteTlsFiles(authority, directory, arguments.name, role, arguments.validity));
   const std::string config_path = fmt::format("{}/{}.toml", directory, role == Role::kServer ? "node" : arguments.role);
   if (role != Role::kServer && access(config_path.c_str(), F_OK) != 0) {
     ROWAN_RETURN_IF_ERROR(WriteLocalFile(config_path, FormatClientConfig(config), 0644));
   }
-  PrintResult(options,
-              {{"name", arguments.name}, {"role", arguments.role}, {"serial", serial}, {"config", config_path}},
-              fmt::format("Issued certificate {} to {} {}, for use with {}.", serial, arguments.role, arguments.name,
-                          config_path));
+  Json json{{"name", arguments.name}, {"role", arguments.role}, {"serial", serial}, {"config", config_path}};
+  std::string text = fmt::format("Issued certificate {} to {} {}, for use with {}.", serial, arguments.role,
+                                 arguments.name, config_path);
+  if (!renewed_serial.empty()) {
+    json["previous_serial"] = renewed_serial;
+    text += fmt::format("\nThe previous certificate {} stays valid until it expires or is revoked.", renewed_serial);
+  }
+  PrintResult(options, json, text);
   return {};
 }
 
@@ -80,6 +94,10 @@ struct TargetArguments {
 
 std::string GetScopeName(const Grant& grant) { return grant.scope == GrantScope::kVolume ? "volume" : "channel"; }
 std::string GetAccessName(const Grant& grant) { return grant.is_writable ? "write" : "read"; }
+
+std::string DescribeAccess(const Grant& grant) {
+  return GetAccessName(grant) + (grant.squashes_root ? ", root squashed" : "");
+}
 
 Json ConvertToJson(const Grant& grant) {
   return {{"client", grant.client_name},
@@ -108,15 +126,32 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   if (arguments.squashes_root && grant.scope != GrantScope::kVolume) {
     return MakeError(ErrorCode::kInvalidArgument, "--root-squash applies to a volume, not to a channel");
   }
-  grant.is_writable = arguments.is_writable && grant.scope == GrantScope::kVolume;
+  if (arguments.is_writable && grant.scope != GrantScope::kVolume) {
+    return MakeError(ErrorCode::kInvalidArgument, "--write applies to a volume; channel {:?} is read-only",
+                     grant.target_name);
+  }
+  grant.is_writable = arguments.is_writable;
   grant.squashes_root = arguments.squashes_root;
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
   const bool is_absent = grant.scope == GrantScope::kVolume && grant.target_name != kAnyGrantTarget &&
                          session->FindVolume(grant.target_name).code() == ErrorCode::kNotFound;
-  PrintResult(options, ConvertToJson(grant),
-              fmt::format("Granted {} {} access to {} {}{}.", grant.client_name, GetAccessName(grant),
-                          GetScopeName(grant), grant.target_name, is_absent ? ", which does not exist yet" : ""));
+  std::string text = fmt::format("Granted {} {} access to {} {}{}.", grant.client_name, GetAccessName(grant),
+                                 GetScopeName(grant), grant.target_name, is_absent ? ", which does not exist yet" : "");
+  for (const Grant& earlier : session->topology().grants) {
+    if (earlier.client_name != grant.client_name || earlier.scope != grant.scope ||
+        DescribeAccess(earlier) == DescribeAccess(grant)) {
+      continue;
+    }
+    if (earlier.target_name == grant.target_name || earlier.target_name == kAnyGrantTarget) {
+      text += fmt::format("\nThis grant ({}) overrides its grant on {} ({}).", DescribeAccess(grant),
+                          earlier.target_name, DescribeAccess(earlier));
+    } else if (grant.target_name == kAnyGrantTarget) {
+      text += fmt::format("\nIts grant on {} ({}) still applies to that volume.", earlier.target_name,
+                          DescribeAccess(earlier));
+    }
+  }
+  PrintResult(options, ConvertToJson(grant), text);
   return {};
 }
 
@@ -144,6 +179,10 @@ Result<std::string> ParseSerial(const std::string& text) {
 }
 
 Status RevokeCertificate(const GlobalOptions& options, const RevokeArguments& arguments) {
+  if (!arguments.target.volume_name.empty() || !arguments.target.channel.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a certificate is revoked for the whole cluster; pass NAME with --volume or --channel");
+  }
   std::string serial;
   if (!arguments.serial.empty()) {
     ROWAN_ASSIGN_OR_RETURN(serial, ParseSerial(arguments.serial));
@@ -190,8 +229,7 @@ Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
   Table table{{"CLIENT", "TARGET", "ACCESS"}};
   for (const Grant& grant : topology.grants) {
     grants.push_back(ConvertToJson(grant));
-    table.push_back({grant.client_name, GetScopeName(grant) + " " + grant.target_name,
-                     GetAccessName(grant) + (grant.squashes_root ? ", root squashed" : "")});
+    table.push_back({grant.client_name, GetScopeName(grant) + " " + grant.target_name, DescribeAccess(grant)});
   }
   std::string text = FormatTable(table);
   for (const std::string& serial : topology.revoked_certificate_serials) text += "\nRevoked certificate: " + serial;

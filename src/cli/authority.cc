@@ -28,6 +28,11 @@ Result<CertificateInfo> LoadCertificateInfo(const std::string& path) {
   return info.ok() ? info : MakeError(info.code(), "{}: {}", path, info.status());
 }
 
+bool HasOtherAuthority(const std::string& directory, const Credentials& authority) {
+  const Result<std::string> pem = ReadLocalFile(directory + "/" + GetRelativeTlsFiles().ca_certificate, kMaxPemBytes);
+  return pem.ok() && *pem != authority.certificate_pem;
+}
+
 Result<std::string> WriteTlsFiles(const Credentials& authority, const std::string& directory, const std::string& name,
                                   Role role, Duration validity) {
   ROWAN_ASSIGN_OR_RETURN(const Credentials issued, IssueCertificate(authority, name, role, validity));

@@ -24,6 +24,8 @@ struct UpArguments {
   std::vector<std::string> settings;
   Duration timeout = kDefaultStartTimeout;
 
+  bool operator==(const UpArguments&) const = default;
+
   void Declare(Command& command) {
     command.AddParameter("DIRECTORY", directory,
                          "Holds configuration and data. If it has a cluster, only --timeout applies");
@@ -89,10 +91,13 @@ Status RunUp(const GlobalOptions& options, const UpArguments& arguments) {
     if (is_new) std::ignore = StopLocalNodes(directory, names);
     return started_count.status();
   }
-  PrintResult(options,
-              {{"config", directory.GetAdminConfigPath()}, {"nodes", names}, {"started_count", *started_count}},
-              fmt::format("The cluster is healthy: started {} of its {} nodes. To use it:\n  export ROWAN_CONFIG={:?}",
-                          *started_count, names.size(), directory.GetAdminConfigPath()));
+  const bool ignores_options =
+      !is_new && arguments != UpArguments{.directory = arguments.directory, .timeout = arguments.timeout};
+  PrintResult(
+      options, {{"config", directory.GetAdminConfigPath()}, {"nodes", names}, {"started_count", *started_count}},
+      fmt::format("{}The cluster is healthy: started {} of its {} nodes. To use it:\n  export ROWAN_CONFIG={:?}",
+                  ignores_options ? "The cluster exists, so the counts and --set were not applied.\n" : "",
+                  *started_count, names.size(), directory.GetAdminConfigPath()));
   return {};
 }
 

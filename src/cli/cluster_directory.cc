@@ -43,8 +43,12 @@ bool Exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
 ClusterDirectory::ClusterDirectory(const std::string& path) : path_(MakeAbsolutePath(path)) {}
 
-ClusterDirectory ClusterDirectory::FromConfigPath(const std::string& config_path) {
-  return ClusterDirectory(fs::path(MakeAbsolutePath(config_path)).parent_path());
+Result<ClusterDirectory> ClusterDirectory::FromConfigPath(const std::string& config_path, ClusterId cluster_id) {
+  ClusterDirectory directory(fs::path(MakeAbsolutePath(config_path)).parent_path());
+  const Result<ClientConfig> config = LoadClientConfig(directory.GetAdminConfigPath());
+  if (!config.ok() || config->cluster_id == cluster_id) return directory;
+  return MakeError(ErrorCode::kConflict, "{:?} is in the directory of another cluster; move it to one of its own",
+                   config_path);
 }
 
 bool ClusterDirectory::IsInitialized() const { return Exists(GetAdminConfigPath()) && Exists(path_ + "/nodes"); }

@@ -18,8 +18,9 @@ namespace rowan {
 class ClusterDirectory {
  public:
   explicit ClusterDirectory(const std::string& path);
-  // The directory that holds an administrator's configuration file.
-  static ClusterDirectory FromConfigPath(const std::string& config_path);
+  // The directory that holds an administrator's configuration file. Fails if its admin.toml, and so its nodes, belong
+  // to a cluster other than `cluster_id`.
+  static Result<ClusterDirectory> FromConfigPath(const std::string& config_path, ClusterId cluster_id);
 
   const std::string& path() const { return path_; }
   std::string GetAdminConfigPath() const { return path_ + "/admin.toml"; }

@@ -53,6 +53,7 @@ struct Parameter {
   std::string description;
   bool is_repeatable = false;
   std::function<Status(std::string_view text)> parse;
+  bool is_last = false;  // No option may follow its first value.
 };
 
 class Command {
@@ -78,6 +79,11 @@ class Command {
     constexpr bool kIsRepeatable = !std::same_as<T, std::string> && requires { target.emplace_back(); };
     parameters_.push_back({std::move(syntax), std::move(description), kIsRepeatable,
                            [&target](std::string_view text) { return ParseValue(text, target); }});
+  }
+  // The words of another program's command line. An option among them is an error, unless "--" precedes it.
+  void AddProgramParameter(std::string syntax, std::vector<std::string>& words, std::string description) {
+    AddParameter(std::move(syntax), words, std::move(description));
+    parameters_.back().is_last = true;
   }
   void AddFlag(std::string name, bool& target, std::string description);
 

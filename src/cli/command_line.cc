@@ -28,6 +28,16 @@ int ReportError(const std::string& message, int exit_status) {
   return exit_status;
 }
 
+// Such an option was meant for the program that the parameter `name` starts, and must not be taken from it.
+void CheckNoOptionFollows(const CLI::App& application, const std::string& name) {
+  const CLI::Option* parameter = application.get_option(name);
+  const std::vector<CLI::Option*>& order = application.parse_order();
+  for (auto option = std::ranges::find(order, parameter); option != order.end(); ++option) {
+    if (*option == parameter) continue;
+    throw CLI::ValidationError(fmt::format("{} follows {}; put -- before {}", (*option)->get_name(), name, name));
+  }
+}
+
 void DeclareParameter(CLI::App& application, const Parameter& parameter) {
   const std::string& syntax = parameter.syntax;
   const size_t space_index = syntax.find(' ');
@@ -38,7 +48,8 @@ void DeclareParameter(CLI::App& application, const Parameter& parameter) {
   }
   const bool is_bracketed = syntax.starts_with('[');
   const std::string name = is_bracketed ? syntax.substr(1, syntax.size() - 2) : syntax.substr(0, space_index);
-  const auto parse_values = [&parameter, name](const CLI::results_t& values) {
+  const auto parse_values = [&application, &parameter, name](const CLI::results_t& values) {
+    if (parameter.is_last) CheckNoOptionFollows(application, name);
     for (std::string_view value : values) {
       if (value.starts_with(kLiteralPrefix)) value.remove_prefix(1);
       // Usually an unset shell variable. As a path or a name, it must not select a default.

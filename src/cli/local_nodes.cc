@@ -104,21 +104,43 @@ std::string FindStartProblem(AdminSession& session, const StartedNodes& started,
   return condition == StartCondition::kClusterIsHealthy && !status->problems.empty() ? status->problems.front() : "";
 }
 
-// A process descriptor, unlike a process id, cannot come to name another process.
-FileDescriptor OpenOwnerProcess(const std::string& pid_path) {
-  const std::optional<pid_t> owner = PidFile::FindOwner(pid_path);
-  return FileDescriptor(owner ? static_cast<int>(syscall(SYS_pidfd_open, *owner, 0)) : -1);
-}
+// The process that owns a pid file. A process descriptor identifies it, because a process id can be reused. Linux
+// before 5.3 has no process descriptors; there, the process counts as running while it holds the pid file's lock.
+class NodeProcess {
+ public:
+  NodeProcess(std::string pid_path, pid_t process_id)
+      : pid_path_(std::move(pid_path)),
+        process_id_(process_id),
+        descriptor_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {}
 
-void SendSignal(const FileDescriptor& process, int signal_number) {
-  syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0);
-}
+  // Succeeds if the process has already exited.
+  Status SendSignal(int signal_number) const {
+    // The kernel reports 0 for the owner of a lock in another PID namespace, and kill would signal the caller's group.
+    if (process_id_ <= 0)
+      return MakeError(ErrorCode::kNotFound, "the owner of {:?} is in another PID namespace", pid_path_);
+    const bool is_sent = descriptor_.is_valid()
+                             ? syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0
+                             : !OwnsPidFile() || kill(process_id_, signal_number) == 0;
+    return is_sent || errno == ESRCH ? Status()
+                                     : MakeSystemError(errno, fmt::format("cannot signal process {}", process_id_));
+  }
 
-bool WaitForExit(const FileDescriptor& process, std::chrono::steady_clock::time_point deadline) {
-  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-  pollfd request{.fd = process.get(), .events = POLLIN};
-  return poll(&request, 1, std::max(static_cast<int>(timeout.count()), 0)) == 1;
-}
+  bool WaitForExit(std::chrono::steady_clock::time_point deadline) const {
+    // poll ignores an invalid descriptor, and then only sleeps.
+    for (pollfd request{.fd = descriptor_.get(), .events = POLLIN}; descriptor_.is_valid() || OwnsPidFile();) {
+      if (poll(&request, 1, kPollInterval / 1ms) == 1) break;
+      if (std::chrono::steady_clock::now() >= deadline) return false;
+    }
+    return true;
+  }
+
+ private:
+  bool OwnsPidFile() const { return PidFile::FindOwner(pid_path_) == process_id_; }
+
+  std::string pid_path_;
+  pid_t process_id_;
+  FileDescriptor descriptor_;
+};
 
 }  // namespace
 
@@ -167,20 +189,20 @@ Result<size_t> StartLocalNodes(const ClusterDirectory& directory, const std::vec
 }
 
 Result<size_t> StopLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names) {
-  std::map<std::string, FileDescriptor> processes;
+  std::map<std::string, NodeProcess> processes;
   for (const std::string& name : names) {
-    FileDescriptor process = OpenOwnerProcess(directory.GetPidPath(name));
-    if (!process.is_valid()) continue;
-    SendSignal(process, SIGTERM);
-    SendSignal(process, SIGCONT);
-    processes.emplace(name, std::move(process));
+    const std::optional<pid_t> owner = PidFile::FindOwner(directory.GetPidPath(name));
+    if (!owner) continue;
+    const NodeProcess& process = processes.try_emplace(name, directory.GetPidPath(name), *owner).first->second;
+    ROWAN_RETURN_IF_ERROR(process.SendSignal(SIGTERM));
+    ROWAN_RETURN_IF_ERROR(process.SendSignal(SIGCONT));
   }
   const auto deadline = std::chrono::steady_clock::now() + kStopGracePeriod;
   for (const auto& [name, process] : processes) {
-    if (!WaitForExit(process, deadline)) SendSignal(process, SIGKILL);
+    if (!process.WaitForExit(deadline)) ROWAN_RETURN_IF_ERROR(process.SendSignal(SIGKILL));
   }
   for (const auto& [name, process] : processes) {
-    if (!WaitForExit(process, deadline + kStopGracePeriod)) {
+    if (!process.WaitForExit(deadline + kStopGracePeriod)) {
       return MakeError(ErrorCode::kBusy, "{} is still running after SIGKILL", name);
     }
   }

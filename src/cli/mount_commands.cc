@@ -142,7 +142,7 @@ struct ExecArguments {
 
   void Declare(Command& command) {
     command.AddParameter("MOUNT_POINT", mount_point, "A release mount");
-    command.AddParameter("COMMAND", command_words, "After --: the program and its arguments");
+    command.AddProgramParameter("COMMAND", command_words, "After --: the program and its arguments");
     command.AddParameter("--release NUMBER", release_number, "The release to pin (default: the current one)");
   }
 };

@@ -20,7 +20,7 @@ struct AddArguments {
   std::vector<std::string> names;
   Address address;
   std::string failure_domain;
-  uint32_t cell = 0;
+  std::optional<uint32_t> cell;
   std::vector<std::string> settings;
   std::string topology_path;
 
@@ -52,14 +52,25 @@ Result<std::vector<PlannedNode>> PlanNodes(const AddArguments& arguments, const 
   if (arguments.role.empty() == arguments.topology_path.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "pass either ROLE (meta, store, gateway or site) or --topology FILE");
   }
-  if (arguments.role.empty()) return LoadTopologyFile(arguments.topology_path);
+  if (arguments.role.empty()) {
+    if (!arguments.address.empty() || !arguments.failure_domain.empty() || arguments.cell ||
+        !arguments.settings.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--address, --failure-domain, --cell and --set do not apply to --topology; put them in {:?}",
+                       arguments.topology_path);
+    }
+    return LoadTopologyFile(arguments.topology_path);
+  }
   ROWAN_ASSIGN_OR_RETURN(const NodeKind kind, ParseNodeKind(arguments.role));
+  if (arguments.cell && kind != NodeKind::kMeta) {
+    return MakeError(ErrorCode::kInvalidArgument, "--cell applies to a meta server, not to a {}", arguments.role);
+  }
   ROWAN_ASSIGN_OR_RETURN(Settings settings, ParseSettings(arguments.settings));
   const std::vector names = arguments.names.empty() ? std::vector{ChooseNodeName(topology, kind)} : arguments.names;
   if (arguments.IsLocal()) settings.emplace(kMachineNodeCountKey, std::to_string(topology.nodes.size() + names.size()));
   std::vector<PlannedNode> nodes;
   for (const std::string& name : names) {
-    ROWAN_ASSIGN_OR_RETURN(PlannedNode node, PlanLocalNode(kind, name, arguments.cell, ports));
+    ROWAN_ASSIGN_OR_RETURN(PlannedNode node, PlanLocalNode(kind, name, arguments.cell.value_or(0), ports));
     if (!arguments.IsLocal()) {
       ROWAN_RETURN_IF_ERROR(ValidateNodeAddress(arguments.address));
       node.info.address = arguments.address;
@@ -103,7 +114,8 @@ Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, s
 
 Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const auto directory = ClusterDirectory::FromConfigPath(options.config_path);
+  ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
+                                                   options.config_path, session->connection().config.cluster_id));
   PortReservation ports;
   ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, session->topology(), ports));
   if (arguments.IsLocal()) ROWAN_RETURN_IF_ERROR(CheckLocalCluster(directory, session->topology()));
@@ -128,6 +140,17 @@ Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
   return {};
 }
 
+Status CheckNotLastGateway(const Topology& topology, const NodeInfo& node) {
+  const auto is_running_gateway = [](const NodeInfo& other) {
+    return other.kind == NodeKind::kGateway && other.is_live && other.state == NodeState::kActive;
+  };
+  const auto is_successor = [&](const auto& entry) {
+    return entry.first != node.id && is_running_gateway(entry.second);
+  };
+  if (!is_running_gateway(node) || std::ranges::any_of(topology.nodes, is_successor)) return {};
+  return MakeError(ErrorCode::kBusy, "{} is the only running gateway; add or start another first", node.name);
+}
+
 struct DrainArguments {
   std::string name;
   bool skips_wait = false;
@@ -149,6 +172,7 @@ size_t CountDependentGroups(const ClusterStatus& status, NodeId id) {
 Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(session->topology(), node));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(DrainNodeRequest{session->CreateRequestId(), node.name}));
   for (ProgressLine progress; !arguments.skips_wait; session->runtime().Run(session->runtime().Sleep(200ms))) {
     ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
@@ -172,24 +196,14 @@ struct RemoveArguments {
   }
 };
 
-Status CheckNotLastGateway(const Topology& topology, const NodeInfo& node) {
-  const auto is_running_gateway = [](const NodeInfo& other) {
-    return other.kind == NodeKind::kGateway && other.is_live;
-  };
-  const auto is_successor = [&](const auto& entry) {
-    return entry.first != node.id && is_running_gateway(entry.second);
-  };
-  if (!is_running_gateway(node) || std::ranges::any_of(topology.nodes, is_successor)) return {};
-  return MakeError(ErrorCode::kBusy, "{} is the only running gateway; add or start another first", node.name);
-}
-
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
   ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(session->topology(), node));
+  ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
+                                                   options.config_path, session->connection().config.cluster_id));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(RemoveNodeRequest{session->CreateRequestId(), node.name}));
-  const auto directory = ClusterDirectory::FromConfigPath(options.config_path);
   ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
   ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));
   ROWAN_RETURN_IF_ERROR(session->RefreshTopology());

@@ -83,60 +83,97 @@ Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   return {};
 }
 
-// The request that deletes or restores the snapshot that `arguments` name.
-Result<SetSnapshotDeletedRequest> PrepareChange(AdminSession& session, const SnapshotArguments& arguments,
-                                                bool is_deletion) {
-  ROWAN_ASSIGN_OR_RETURN(const std::string name, arguments.GetSnapshotName());
-  if (name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session.FindVolume(arguments.reference.volume_name));
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(volume, ListSnapshotsQuery{!is_deletion}));
-  if (std::ranges::find(snapshots, name, &SnapshotInfo::name) == snapshots.end()) {
-    return MakeError(ErrorCode::kNotFound, "volume {:?} has no {}snapshot {:?}", volume.name,
-                     is_deletion ? "" : "deleted ", name);
+// A name can belong to one live and one deleted snapshot of a volume.
+struct NamedSnapshots {
+  VolumeInfo volume;
+  std::string name;
+  bool has_live = false;
+  bool has_deleted = false;
+
+  std::string GetReference() const { return fmt::format("{}@{}", volume.name, name); }
+};
+
+Result<NamedSnapshots> FindSnapshots(AdminSession& session, const SnapshotArguments& arguments) {
+  NamedSnapshots found;
+  ROWAN_ASSIGN_OR_RETURN(found.name, arguments.GetSnapshotName());
+  if (found.name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
+  ROWAN_ASSIGN_OR_RETURN(found.volume, session.FindVolume(arguments.reference.volume_name));
+  for (const bool is_deleted : {false, true}) {
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(found.volume, ListSnapshotsQuery{is_deleted}));
+    (is_deleted ? found.has_deleted : found.has_live) =
+        std::ranges::count(snapshots, found.name, &SnapshotInfo::name) > 0;
   }
-  return SetSnapshotDeletedRequest{volume.group, volume.id, name, session.CreateRequestId(), is_deletion};
+  return found;
+}
+
+Status SetDeleted(AdminSession& session, const NamedSnapshots& snapshots, bool is_deleted) {
+  const VolumeInfo& volume = snapshots.volume;
+  const SetSnapshotDeletedRequest request{volume.group, volume.id, snapshots.name, session.CreateRequestId(),
+                                          is_deleted};
+  return session.CallShard(request).status();
+}
+
+Status PurgeSnapshot(AdminSession& session, const NamedSnapshots& snapshots) {
+  // A shard purges a single snapshot only by its live name. An interruption between the two steps loses nothing.
+  if (!snapshots.has_live) ROWAN_RETURN_IF_ERROR(SetDeleted(session, snapshots, /*is_deleted=*/false));
+  const VolumeInfo& volume = snapshots.volume;
+  return session.CallShard(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, session.CreateRequestId()})
+      .status();
 }
 
 struct DeleteArguments {
   SnapshotArguments snapshot;
   bool is_confirmed = false;
   bool is_permanent = false;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     snapshot.Declare(command);
     command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
     command.AddFlag("--purge", is_permanent, "Free its space now instead of after a day; it cannot be restored");
+    command.AddFlag("--force", is_forced, "Purge the live snapshot even if a deleted one has the same name");
   }
 };
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto request, PrepareChange(*session, arguments.snapshot, /*is_deletion=*/true));
-  const std::string& volume_name = arguments.snapshot.reference.volume_name;
-  const std::string reference = fmt::format("{}@{}", volume_name, request.name);
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments.snapshot));
+  const std::string reference = snapshots.GetReference();
   const bool is_permanent = arguments.is_permanent;
+  if (!snapshots.has_live && !(is_permanent && snapshots.has_deleted)) {
+    return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", snapshots.volume.name, snapshots.name);
+  }
+  if (is_permanent && snapshots.has_live && snapshots.has_deleted && !arguments.is_forced) {
+    return MakeError(ErrorCode::kConflict,
+                     "{:?} names both a live and a deleted snapshot; --force purges the live one, and `rowan gc` "
+                     "purges all deleted ones",
+                     reference);
+  }
   ROWAN_RETURN_IF_ERROR(ConfirmAction(
       fmt::format("Delete snapshot {}{}?", reference, is_permanent ? " permanently" : ""), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(is_permanent ? session->CallShard(DeleteSnapshotRequest{request.group, request.volume,
-                                                                                request.name, request.request_id})
-                                     : session->CallShard(request));
-  PrintResult(
-      options, {{"volume", volume_name}, {"name", request.name}, {"restorable", !is_permanent}},
-      is_permanent
-          ? fmt::format("Deleted snapshot {} permanently.", reference)
-          : fmt::format(
-                "Deleted snapshot {0}. For one day, or until `rowan gc`, `rowan snapshot restore {0}` undoes this.",
-                reference));
+  ROWAN_RETURN_IF_ERROR(is_permanent ? PurgeSnapshot(*session, snapshots)
+                                     : SetDeleted(*session, snapshots, /*is_deleted=*/true));
+  std::string text = fmt::format("Deleted snapshot {} permanently.", reference);
+  if (!is_permanent) {
+    text = fmt::format(
+        "Deleted snapshot {0}. For one day, or until `rowan gc`, `rowan snapshot restore {0}` undoes this.{1}",
+        reference, snapshots.has_deleted ? " The earlier deleted snapshot of that name was purged." : "");
+  }
+  PrintResult(options, {{"volume", snapshots.volume.name}, {"name", snapshots.name}, {"restorable", !is_permanent}},
+              text);
   return {};
 }
 
 Status RunRestore(const GlobalOptions& options, const SnapshotArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto request, PrepareChange(*session, arguments, /*is_deletion=*/false));
-  ROWAN_RETURN_IF_ERROR(session->CallShard(request));
-  const std::string& volume_name = arguments.reference.volume_name;
-  PrintResult(options, {{"volume", volume_name}, {"name", request.name}},
-              fmt::format("Restored snapshot {}@{}.", volume_name, request.name));
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments));
+  if (!snapshots.has_deleted) {
+    return MakeError(ErrorCode::kNotFound, "volume {:?} has no deleted snapshot {:?}", snapshots.volume.name,
+                     snapshots.name);
+  }
+  ROWAN_RETURN_IF_ERROR(SetDeleted(*session, snapshots, /*is_deleted=*/false));
+  PrintResult(options, {{"volume", snapshots.volume.name}, {"name", snapshots.name}},
+              fmt::format("Restored snapshot {}.", snapshots.GetReference()));
   return {};
 }
 

@@ -20,6 +20,8 @@ Json ConvertToJson(const VolumeInfo& volume) {
           {"shard", GetGroupName(volume.group)}};
 }
 
+bool IsDeleted(const VolumeOverview& volume) { return volume.deletion_time != WallTime(); }
+
 std::optional<uint64_t> GetBytes(const std::optional<ByteSize>& size) {
   return size ? std::optional(size->bytes) : std::nullopt;
 }
@@ -53,20 +55,21 @@ Status RunCreate(const GlobalOptions& options, const CreateArguments& arguments)
 }
 
 struct ListArguments {
-  bool includes_deleted = false;
+  bool lists_deleted = false;
 
   void Declare(Command& command) {
-    command.AddFlag("--deleted", includes_deleted, "Include deleted volumes that can still be restored");
+    command.AddFlag("--deleted", lists_deleted, "List the deleted volumes that can still be restored, and no others");
   }
 };
 
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, session->CallCatalog(ListVolumesRequest{arguments.includes_deleted}));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, session->CallCatalog(ListVolumesRequest{arguments.lists_deleted}));
   Json json = Json::array();
-  Table table{{"NAME", "TYPE", "SHARD", "CREATED", arguments.includes_deleted ? "DELETED" : ""}};
+  Table table{{"NAME", "TYPE", "SHARD", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
   for (const VolumeOverview& volume : volumes) {
-    const std::string deletion_time = volume.deletion_time != WallTime() ? FormatTime(volume.deletion_time) : "";
+    if (IsDeleted(volume) != arguments.lists_deleted) continue;
+    const std::string deletion_time = arguments.lists_deleted ? FormatTime(volume.deletion_time) : "";
     Json& entry = json.emplace_back(ConvertToJson(volume.info));
     entry["creation_time"] = FormatTime(volume.creation_time);
     if (!deletion_time.empty()) entry["deletion_time"] = deletion_time;
@@ -132,7 +135,13 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
                                    session->CreateRequestId()};
   if (arguments.size) (volume.is_block ? request.block_size_bytes : request.quota_bytes) = arguments.size->bytes;
   ROWAN_RETURN_IF_ERROR(session->CallShard(request));
-  PrintResult(options, ConvertToJson(volume), fmt::format("Resized volume {}.", volume.name));
+  std::vector<std::string> changes;
+  if (request.block_size_bytes) changes.push_back("a size of " + FormatSize(*request.block_size_bytes));
+  if (request.quota_bytes) {
+    changes.push_back(*request.quota_bytes > 0 ? "a quota of " + FormatSize(*request.quota_bytes) : "no quota");
+  }
+  PrintResult(options, ConvertToJson(volume),
+              fmt::format("Volume {} now has {}.", volume.name, fmt::join(changes, " and ")));
   return {};
 }
 
@@ -207,6 +216,32 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   return {};
 }
 
+struct PurgeArguments {
+  std::string name;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The deleted volume; a live volume of that name is never affected");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+Status RunPurge(const GlobalOptions& options, const PurgeArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(auto volumes, session->CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  std::erase_if(volumes,
+                [&](const VolumeOverview& volume) { return volume.info.name != arguments.name || !IsDeleted(volume); });
+  if (volumes.empty()) return MakeError(ErrorCode::kNotFound, "there is no deleted volume named {:?}", arguments.name);
+  ROWAN_RETURN_IF_ERROR(
+      ConfirmAction(fmt::format("Purge every deleted volume named {}?", arguments.name), arguments.is_confirmed));
+  for (const VolumeOverview& volume : volumes) {
+    ROWAN_RETURN_IF_ERROR(session->CallCatalog(PurgeVolumeRequest{volume.info.id, volume.deletion_time}));
+  }
+  PrintResult(options, {{"name", arguments.name}, {"purged_count", volumes.size()}},
+              fmt::format("Purged every deleted volume named {}.", arguments.name));
+  return {};
+}
+
 struct RestoreArguments {
   std::string name;
   std::string new_name;
@@ -235,6 +270,7 @@ void AddVolumeCommands(Command& root) {
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);
   group.AddCommand("delete", "Delete a volume that is neither mounted nor released", RunDelete);
+  group.AddCommand("purge", "Free the space of a deleted volume now", RunPurge);
   group.AddCommand("restore", "Restore a volume that was deleted within the last day", RunRestore);
 }
 

@@ -19,7 +19,9 @@ def test_deleted_snapshot_can_be_restored_until_gc(shots_cluster):
     cluster.run("snapshot", "create", "shots", "monday")
     with pytest.raises(CommandError, match="another snapshot"):
         cluster.run("snapshot", "restore", "shots", "monday")
-    cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+    with pytest.raises(CommandError, match="both a live and a deleted snapshot"):
+        cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+    cluster.run("snapshot", "delete", "shots", "monday", "--purge", "--force")
     cluster.run("snapshot", "restore", "shots", "monday")
     assert cluster.run_json("snapshot", "list", "shots") == snapshots
     cluster.run("export", "shots@monday:frame", cluster.root / "frame")
@@ -56,7 +58,17 @@ def test_purge_does_not_take_a_live_volume_for_its_deleted_namesake(shots_cluste
         shots_cluster.run("volume", "delete", "shots", "--purge")
     shots_cluster.run("volume", "restore", "shots", "old")
     shots_cluster.run("volume", "delete", "old", "--purge")
-    assert [entry["id"] for entry in shots_cluster.run_json("volume", "list", "--deleted")] == [live["id"]]
+    assert [entry["id"] for entry in shots_cluster.run_json("volume", "list")] == [live["id"]]
+    assert shots_cluster.run_json("volume", "list", "--deleted") == []
+
+
+def test_purge_takes_a_deleted_snapshot(shots_cluster):
+    for name in ("monday", "tuesday"):
+        shots_cluster.run("snapshot", "create", "shots", name)
+        shots_cluster.run("snapshot", "delete", "shots", name)
+    shots_cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+    assert shots_cluster.run_json("snapshot", "list", "shots") == []
+    assert [entry["name"] for entry in shots_cluster.run_json("snapshot", "list", "shots", "--deleted")] == ["tuesday"]
 
 
 def test_mounted_channel_is_not_deleted(cluster, fuse):

@@ -128,6 +128,16 @@ struct DeleteVolumeRequest {
   bool is_permanent = false;
 };
 
+// Frees a deleted volume's space now. kConflict if the volume is live; it succeeds if the volume is already purged.
+struct PurgeVolumeRequest {
+  static constexpr Method kMethod{228, "PurgeVolume", Role::kAdmin};
+  using Response = Empty;
+
+  VolumeId volume;
+  // From VolumeOverview, so that a delayed duplicate cannot purge a volume that was restored and deleted again.
+  WallTime deletion_time{};
+};
+
 // Starts to move a volume's map to another shard; it keeps serving. kBusy while it is moving or being published.
 struct MoveVolumeRequest {
   static constexpr Method kMethod{229, "MoveVolume", Role::kAdmin};
