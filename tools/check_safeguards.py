@@ -42,7 +42,7 @@ SAFEGUARDS = {
         Edit("src/volume/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),
     ],
     "abandoned-sequences": [
-        Edit("src/client/session.cc", "if (is_outcome_known) return;", "if (is_outcome_known || true) return;"),
+        Edit("src/client/session.cc", "AbandonMutation(sequence, opens_file);", "std::ignore = opens_file;"),
     ],
     "quorum-confirmation": [
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),

@@ -25,6 +25,11 @@ constexpr size_t kMaxProbeCount = 12;
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kMinHealthyDuration = 10s;
 
+struct RetainedServers {
+  std::vector<Endpoint> servers;
+  FeatureVersion feature_version = kFeatureVersion1;
+};
+
 std::string_view GetKindName(NodeKind kind) { return kind == NodeKind::kSite ? "site" : "gateway"; }
 
 }  // namespace
@@ -56,11 +61,13 @@ Task<Status> ServerPool::Connect() {
   if (servers_.empty()) co_return MakeError(ErrorCode::kInvalidArgument, "the configuration names no {}", kind_name);
 
   const auto find_preferred = [&] { return std::ranges::find(servers_, options_.preferred_server, &Endpoint::name); };
+  const bool knows_servers =
+      InheritServers() && (options_.preferred_server.empty() || find_preferred() != servers_.end());
   size_t index = find_preferred() != servers_.end() ? find_preferred() - servers_.begin()
                                                     : runtime().GetRandomBelow(servers_.size());
   const TimePoint deadline = runtime().Now() + kConnectTimeout;
   Backoff backoff(runtime(), 1ms, 100ms);
-  for (size_t attempt = 1;; ++attempt) {
+  for (size_t attempt = 1; !knows_servers; ++attempt) {
     preferred_address_ = servers_[index++ % servers_.size()].address;
     const Status status = co_await RefreshServers(preferred_address_);
     if (status.ok()) break;
@@ -83,6 +90,18 @@ Task<Status> ServerPool::Connect() {
   co_return {};
 }
 
+bool ServerPool::InheritServers() {
+  std::vector<RetainedRecord> records = TakeInheritedRecords(options_.retained_memory, RecordKind::kServerPool);
+  if (records.empty()) return false;
+  record_ = std::move(records.front());
+  const auto inherited = record_.Load<RetainedServers>();
+  feature_version_ = inherited.feature_version;
+  for (const Endpoint& server : inherited.servers) {
+    if (std::ranges::count(servers_, server.name, &Endpoint::name) == 0) servers_.push_back(server);
+  }
+  return true;
+}
+
 Task<Status> ServerPool::RefreshServers(Address address) {
   ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout));
   std::vector<Endpoint>& servers = options_.kind == NodeKind::kSite ? list.sites : list.gateways;
@@ -91,6 +110,7 @@ Task<Status> ServerPool::RefreshServers(Address address) {
   }
   servers_ = std::move(servers);
   feature_version_ = std::max(feature_version_, list.feature_version);
+  record_.Store(RetainedServers{servers_, feature_version_});
   // Each client has its own order, so that a failed server's clients spread over all others.
   for (size_t count = servers_.size(); count > 1; --count) {
     std::swap(servers_[count - 1], servers_[runtime().GetRandomBelow(count)]);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/retained_memory.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/gateway.h"
 #include "runtime/synchronization.h"
@@ -28,6 +29,8 @@ struct ServerPoolOptions {
   bool uses_leases = true;
   // Of each live volume. With 0, leases only spare the gateway its validation.
   uint64_t cache_bytes = 256 * kMiB;
+  // If set, the pool and its one client keep their state there, and resume a predecessor's without any server.
+  RetainedMemory* retained_memory = nullptr;
 };
 
 class ServerPool {
@@ -83,6 +86,7 @@ class ServerPool {
   const ServerPoolOptions& options() const { return options_; }
 
  private:
+  bool InheritServers();
   Task<Status> RefreshServers(Address address);
   Task<> ReturnToPreferredServer();
   Task<> RunBalancing(VolumeId volume);
@@ -95,6 +99,7 @@ class ServerPool {
   ServerPoolOptions options_;
   std::vector<Endpoint> servers_;
   FeatureVersion feature_version_ = kFeatureVersion1;
+  RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};
   Address preferred_address_;
   Address current_address_;
   // Operations since the last request for advice.

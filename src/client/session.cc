@@ -12,59 +12,103 @@ Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) 
   co_return generation;
 }
 
+Session::Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, SessionId id)
+    : pool_(pool),
+      reader_(reader),
+      journal_(journal),
+      state_{id},
+      record_(pool.options().retained_memory, RecordKind::kSession) {}
+
+bool Session::TryResume(RetainedRecord& record) {
+  auto state = record.Load<State>();
+  if (state.id != id()) return false;
+  state_ = std::move(state);
+  record_ = std::move(record);
+  next_sequence_ = state_.sequence_limit;
+  for (const uint64_t sequence : journal_.ListInheritedSequences(id())) unfinished_sequences_.insert(sequence);
+  return true;
+}
+
+uint64_t Session::AllocateSequence() {
+  constexpr uint64_t kReservedSequenceCount = 1024;
+  if (next_sequence_ == state_.sequence_limit) {
+    state_.sequence_limit += kReservedSequenceCount;
+    record_.Store(state_);
+  }
+  unfinished_sequences_.insert(next_sequence_);
+  return next_sequence_++;
+}
+
+void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
+  unfinished_sequences_.erase(sequence);
+  state_.abandoned_sequences.insert(sequence);
+  if (opens_file && state_.abandoned_creations.size() < kMaxAbandonedSequences)
+    state_.abandoned_creations.insert(sequence);
+  record_.Store(state_);
+}
+
 Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, Privilege privilege) {
-  const uint64_t sequence = next_sequence_++;
-  unfinished_sequences_.insert(sequence);
   const auto* creation = std::get_if<CreateInode>(&operation);
   const bool opens_file = creation != nullptr && creation->is_open_for_writing;
-  bool is_outcome_known = false;
+  const uint64_t fingerprint = MutationJournal::ComputeFingerprint(operation, data.size());
+  const std::optional<MutationJournal::Handle> resumed = id() ? journal_.ResumeMutation(fingerprint) : std::nullopt;
+  const auto handle = resumed ? *resumed
+                              : journal_.BeginMutation({.fingerprint = fingerprint,
+                                                        .session = id(),
+                                                        .sequence = AllocateSequence(),
+                                                        .opens_file = opens_file});
+  const MutationJournal::Entry& entry = MutationJournal::GetEntry(handle);
+  const uint64_t sequence = entry.sequence;
+  const bool needs_attempt = !entry.result && entry.session == id();
+  Result<MutationResult> result = entry.result.value_or(MakeError(ErrorCode::kOutcomeUnknown));
   const absl::Cleanup finish = [&] {
-    unfinished_sequences_.erase(sequence);
-    if (is_outcome_known) return;
-    abandoned_sequences_.insert(sequence);
-    if (opens_file && abandoned_creations_.size() < kMaxAbandonedSequences) abandoned_creations_.insert(sequence);
+    if (needs_attempt) {
+      unfinished_sequences_.erase(sequence);
+      if (result.code() == ErrorCode::kOutcomeUnknown) AbandonMutation(sequence, opens_file);
+    }
+    journal_.FinishMutation(handle, result);
   };
+  if (!needs_attempt) co_return std::as_const(result);
   MutateRequest request{.mutation = {.volume = reader_.view().volume,
-                                     .session = id_,
+                                     .session = id(),
                                      .sequence = sequence,
                                      .operation = std::move(operation),
                                      .privilege = privilege},
                         .data = std::move(data)};
   reader_.PrepareMutation(request);
-  Result<MutationResult> result = co_await MutateWithRetries(request);
+  result = co_await MutateWithRetries(request, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
-  is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
-  co_return result;
+  co_return std::as_const(result);  // `finish` still reads it.
 }
 
 Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request) {
   Mutation& mutation = request.mutation;
   mutation.floor = reader_.floor();
   mutation.lowest_unfinished_sequence = *unfinished_sequences_.begin();
-  abandoned_sequences_.erase(abandoned_sequences_.begin(),
-                             abandoned_sequences_.lower_bound(mutation.lowest_unfinished_sequence));
+  state_.abandoned_sequences.erase(state_.abandoned_sequences.begin(),
+                                   state_.abandoned_sequences.lower_bound(mutation.lowest_unfinished_sequence));
   // The lowest sequence began before any of them was abandoned, so it need not be ordered after them.
   mutation.abandoned_sequences.clear();
   if (mutation.sequence > mutation.lowest_unfinished_sequence) {
-    if (abandoned_sequences_.size() > kMaxAbandonedSequences) {
+    if (state_.abandoned_sequences.size() > kMaxAbandonedSequences) {
       co_return MakeError(ErrorCode::kUnavailable, "{} abandoned mutations wait for an earlier one",
-                          abandoned_sequences_.size());
+                          state_.abandoned_sequences.size());
     }
-    mutation.abandoned_sequences.assign(abandoned_sequences_.begin(), abandoned_sequences_.end());
+    mutation.abandoned_sequences.assign(state_.abandoned_sequences.begin(), state_.abandoned_sequences.end());
   }
   // A mutation that began earlier does not refuse them, so it cannot settle them either.
-  mutation.abandoned_creations.assign(abandoned_creations_.begin(),
-                                      abandoned_creations_.lower_bound(mutation.sequence));
+  mutation.abandoned_creations.assign(state_.abandoned_creations.begin(),
+                                      state_.abandoned_creations.lower_bound(mutation.sequence));
   ROWAN_CO_ASSIGN_OR_RETURN(MutationResult result, co_await attempts.Call(request));
-  for (const uint64_t sequence : mutation.abandoned_creations) abandoned_creations_.erase(sequence);
-  for (const uint64_t sequence : mutation.abandoned_sequences) abandoned_sequences_.erase(sequence);
+  for (const uint64_t sequence : mutation.abandoned_creations) state_.abandoned_creations.erase(sequence);
+  for (const uint64_t sequence : mutation.abandoned_sequences) state_.abandoned_sequences.erase(sequence);
+  if (!mutation.abandoned_creations.empty()) record_.Store(state_);
   reader_.RaiseFloor(result.version);
   co_return result;
 }
 
-Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request) {
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
-  bool is_outcome_unknown = false;
   bool has_retried_stamp = false;
 
   for (ServerPool::Attempts attempts(pool_);;) {

@@ -4,7 +4,9 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <set>
 
+#include "client/mutation_journal.h"
 #include "client/view_reader.h"
 
 namespace rowan {
@@ -12,30 +14,44 @@ namespace rowan {
 class Session {
  public:
   // With SessionId(), it can only send OpenSession.
-  Session(ServerPool& pool, ViewReader& reader, SessionId id) : pool_(pool), reader_(reader), id_(id) {}
+  Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, SessionId id);
+
+  // Continues where the process that has left `record` has stopped. Returns false if it is that of another session.
+  bool TryResume(RetainedRecord& record);
+  // Gives up on a mutation that may still apply.
+  void AbandonMutation(uint64_t sequence, bool opens_file);
 
   // Retries until the outcome is final or io_timeout passes. Any error but kOutcomeUnknown means that the mutation has
   // not applied and never will.
   Task<Result<MutationResult>> Mutate(Operation operation, BufferList data = {},
                                       Privilege privilege = Privilege::kUnrestricted);
   // Whether the shard has yet to learn of one, which it does with the next mutation.
-  bool has_abandoned_creations() const { return !abandoned_creations_.empty(); }
+  bool has_abandoned_creations() const { return !state_.abandoned_creations.empty(); }
 
-  SessionId id() const { return id_; }
+  SessionId id() const { return state_.id; }
 
  private:
+  struct State {
+    SessionId id;
+    // No mutation has this or a higher sequence.
+    uint64_t sequence_limit = 1;
+    // Those above the lowest unfinished one that may still apply, until the shard has acknowledged their refusal (I4).
+    std::set<uint64_t> abandoned_sequences;
+    std::set<uint64_t> abandoned_creations;
+  };
+
+  uint64_t AllocateSequence();
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
-  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, bool is_outcome_unknown);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);
 
   ServerPool& pool_;
   ViewReader& reader_;
-  SessionId id_;
+  MutationJournal& journal_;
+  State state_;
+  RetainedRecord record_;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> unfinished_sequences_;
-  // Those above the lowest unfinished one that may still apply, until the shard has acknowledged their refusal (I4).
-  absl::btree_set<uint64_t> abandoned_sequences_;
-  absl::btree_set<uint64_t> abandoned_creations_;
   std::map<Address, Generation> generations_;
 };
 

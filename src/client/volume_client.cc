@@ -5,7 +5,7 @@
 
 #include "base/log.h"
 #include "client/session.h"
-#include "runtime/record_file.h"
+#include "client/state_file.h"
 
 namespace rowan {
 namespace {
@@ -18,30 +18,53 @@ struct SavedState {
   Version floor;
 };
 
+// What a process needs to continue the session of its predecessor.
+struct RetainedState {
+  VolumeInfo volume;
+  Version snapshot;
+  SessionId session;
+  Version floor;
+  std::set<SessionId> expired_sessions;
+  std::set<InodeId> inodes_with_lost_locks;
+};
+
 class SessionVolumeClient final : public VolumeClient {
  public:
   SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
       : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {}
 
   Task<Status> Start() {
-    SavedState saved;
-    if (!options_.state_path.empty()) {
-      const Result<SavedState> loaded = co_await LoadRecord<SavedState>(pool_.runtime().disk(), options_.state_path);
-      if (loaded.ok() && loaded->volume == volume_.id) saved = *loaded;
-      // A live read is fresh without a floor, and the predecessor's session expires by itself.
-      if (!loaded.ok() && loaded.code() != ErrorCode::kNotFound) {
-        LogWarning("ignoring client state: {}", loaded.status());
-      }
-    }
+    SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
+    if (saved.volume != volume_.id) saved = {};
     reader_.RaiseFloor(saved.floor);
     ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
-    tasks_.Spawn(RunRenewals());
+    tasks_.Spawn(RunRenewals(/*is_resumed=*/false));
     co_return {};
+  }
+
+  void Resume(RetainedRecord record) {
+    auto state = record.Load<RetainedState>();
+    record_ = std::move(record);
+    reader_.RaiseFloor(state.floor);
+    expired_sessions_ = std::move(state.expired_sessions);
+    inodes_with_lost_locks_ = std::move(state.inodes_with_lost_locks);
+    for (RetainedRecord& lock : TakeInheritedRecords(retained_memory(), RecordKind::kLockedInode)) {
+      const auto inode = lock.Load<InodeId>();
+      locked_inodes_.emplace(inode, std::move(lock));
+    }
+    session_ = std::make_shared<Session>(pool_, reader_, journal_, state.session);
+    for (RetainedRecord& session : TakeInheritedRecords(retained_memory(), RecordKind::kSession)) {
+      if (session_->TryResume(session)) break;
+    }
+    tasks_.Spawn(pool_.StartBalancing(volume_.id));
+    tasks_.Spawn(RunRenewals(/*is_resumed=*/true));
   }
 
   const VolumeInfo& volume() const override { return volume_; }
   SessionId session() const override { return session_ ? session_->id() : SessionId(); }
   ViewReader& reader() override { return reader_; }
+  RetainedMemory* retained_memory() const override { return pool_.options().retained_memory; }
+  MutationJournal& mutation_journal() override { return journal_; }
   FeatureVersion feature_version() const override { return pool_.feature_version(); }
 
   Task<Result<MutationResult>> Mutate(Operation operation) override { return Apply(std::move(operation), {}); }
@@ -62,7 +85,7 @@ class SessionVolumeClient final : public VolumeClient {
 
   void ForgetLocks(InodeId inode) override {
     locked_inodes_.erase(inode);
-    inodes_with_lost_locks_.erase(inode);
+    if (inodes_with_lost_locks_.erase(inode) > 0) RetainState();
   }
 
   Task<Status> Close() override {
@@ -72,7 +95,7 @@ class SessionVolumeClient final : public VolumeClient {
     if (session == nullptr) co_return {};
     const Result<MutationResult> result =
         co_await RunWithTimeout(pool_.runtime(), kCloseTimeout, session->Mutate(CloseSession{}));
-    ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(session->id()));
+    co_await SaveState(session->id());
     co_return result.code() == ErrorCode::kSessionExpired ? Status{} : result.status();
   }
 
@@ -100,25 +123,35 @@ class SessionVolumeClient final : public VolumeClient {
   void RecordLocks(InodeId inode, SessionId session, bool has_locks) {
     if (session != this->session()) {
       if (has_locks && !locked_inodes_.contains(inode)) inodes_with_lost_locks_.insert(inode);
+      RetainState();
     } else if (has_locks) {
-      locked_inodes_.insert(inode);
+      const auto [entry, is_new] = locked_inodes_.try_emplace(inode, retained_memory(), RecordKind::kLockedInode);
+      if (is_new) entry->second.Store(inode);
     } else {
       locked_inodes_.erase(inode);
     }
   }
 
+  std::vector<InodeId> ListLockedInodes() const {
+    std::vector<InodeId> inodes;
+    for (const auto& [inode, record] : locked_inodes_) inodes.push_back(inode);
+    return inodes;
+  }
+
   // An inode leaves `locked_inodes_` only at the end, so that a cancelled attempt is repeated in full.
   Task<> ReclaimLocks(Session& successor, SessionId expired_session) {
     std::set<InodeId> reclaimed_inodes;
-    for (const InodeId inode : std::set(locked_inodes_)) {
+    for (const InodeId inode : ListLockedInodes()) {
       const auto result = co_await successor.Mutate(SetLock{.inode = inode, .expired_session = expired_session});
       if (result.ok()) reclaimed_inodes.insert(inode);
       if (!result.ok() && result.code() != ErrorCode::kStale) break;
     }
-    for (const InodeId inode : std::set(locked_inodes_)) {
+    for (const InodeId inode : ListLockedInodes()) {
       if (reclaimed_inodes.contains(inode)) continue;
       LogWarning("the locks on inode {} of volume {:?} are lost", inode, volume_.name);
-      inodes_with_lost_locks_.insert(locked_inodes_.extract(inode));
+      inodes_with_lost_locks_.insert(inode);
+      RetainState();
+      locked_inodes_.erase(inode);
     }
   }
 
@@ -135,7 +168,7 @@ class SessionVolumeClient final : public VolumeClient {
   }
 
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor) {
-    Session opener(pool_, reader_, SessionId());
+    Session opener(pool_, reader_, journal_, SessionId());
     while (true) {
       Result<MutationResult> opened =
           co_await opener.Mutate(OpenSession{options_.host_name,
@@ -152,24 +185,30 @@ class SessionVolumeClient final : public VolumeClient {
   Task<Status> OpenNewSession(SessionId predecessor) {
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
     // Saved before its first use, so that a successor can close every session that has mutations in flight.
-    ROWAN_CO_RETURN_IF_ERROR(co_await SaveState(opened.session));
-    auto successor = std::make_shared<Session>(pool_, reader_, opened.session);
+    co_await SaveState(opened.session);
+    auto successor = std::make_shared<Session>(pool_, reader_, journal_, opened.session);
     co_await ReclaimLocks(*successor, predecessor);
     if (const Version snapshot = reader_.view().snapshot) {
       const Status status = (co_await successor->Mutate(CreatePin{snapshot})).status();
       if (!status.ok()) LogWarning("cannot pin snapshot {:?}: {}", options_.snapshot_name, status);
     }
     session_ = std::move(successor);
+    RetainState();
     co_return {};
   }
 
-  Task<Status> SaveState(SessionId session) {
-    if (options_.state_path.empty()) co_return {};
-    co_return co_await SaveRecord(pool_.runtime().disk(), options_.state_path,
-                                  SavedState{volume_.id, session, reader_.floor()});
+  Task<> SaveState(SessionId session) {
+    if (!options_.state_path.empty()) co_await state_file_.Save(SavedState{volume_.id, session, reader_.floor()});
   }
 
-  Task<> RunRenewals() {
+  void RetainState() {
+    record_.Store(RetainedState{volume_, reader_.view().snapshot, session(), reader_.floor(), expired_sessions_,
+                                inodes_with_lost_locks_});
+  }
+
+  Task<> RunRenewals(bool is_resumed) {
+    // Otherwise a series of short-lived processes would never renew. This report gives up no inode.
+    if (is_resumed) std::ignore = co_await pool_.Call(RenewSessionRequest{{volume_.id, session(), Version()}});
     Version learned_version = reader_.floor();
     while (true) {
       // The interval also lets lookups that began before `learned_version` was learned reach the held list (I14).
@@ -180,6 +219,7 @@ class SessionVolumeClient final : public VolumeClient {
       const SessionId session = request.report.session;
       const Result<Version> version = co_await pool_.Call(std::move(request));
       if (version.ok()) learned_version = *version;
+      RetainState();
       // Any mutation carries them to the shard, and this one changes nothing.
       if (version.ok() && session_->has_abandoned_creations()) {
         std::ignore =
@@ -195,18 +235,32 @@ class SessionVolumeClient final : public VolumeClient {
   VolumeClientOptions options_;
   VolumeInfo volume_;
   ViewReader reader_;
+  StateFile state_file_{pool_.runtime(), options_.state_path};
+  RetainedRecord record_{retained_memory(), RecordKind::kVolumeClient};
+  MutationJournal journal_{retained_memory(), [this](const MutationJournal::Entry& entry) {
+                             if (session_ && entry.session == session_->id())
+                               session_->AbandonMutation(entry.sequence, entry.opens_file);
+                           }};
   // Null after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;
   std::set<SessionId> expired_sessions_;
   Semaphore session_mutex_{1};
   WaitQueue mutation_started_;
-  std::set<InodeId> locked_inodes_;
+  std::map<InodeId, RetainedRecord> locked_inodes_;
   std::set<InodeId> inodes_with_lost_locks_;
   std::function<std::vector<InodeId>()> list_held_inodes_;
   TaskGroup tasks_;
 };
 
 Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeClientOptions options) {
+  if (auto records = TakeInheritedRecords(pool.options().retained_memory, RecordKind::kVolumeClient);
+      !records.empty()) {
+    const auto state = records.front().Load<RetainedState>();
+    options.is_writer &= !state.snapshot;
+    auto client = std::make_unique<SessionVolumeClient>(pool, std::move(options), state.volume, state.snapshot);
+    client->Resume(std::move(records.front()));
+    co_return std::unique_ptr<VolumeClient>(std::move(client));
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
   co_await pool.StartBalancing(volume.id);
   Version snapshot;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "client/mutation_journal.h"
 #include "client/view_reader.h"
 
 namespace rowan {
@@ -39,6 +40,9 @@ class VolumeClient {
   virtual const VolumeInfo& volume() const = 0;
   virtual SessionId session() const = 0;
   virtual ViewReader& reader() = 0;
+  // As in ServerPoolOptions.
+  virtual RetainedMemory* retained_memory() const = 0;
+  virtual MutationJournal& mutation_journal() = 0;
   // Operations and fields of a later feature version than this must not be sent.
   virtual FeatureVersion feature_version() const = 0;
 

@@ -1,0 +1,137 @@
+#include "client/retained_memory.h"
+
+#include <atomic>
+#include <bit>
+
+#include "base/units.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kChunkBytes = 16 * kMiB;
+constexpr size_t kMinBlockBytes = 64;
+// An empty chunk keeps this much, so that a record that is stored repeatedly causes no page faults.
+constexpr size_t kMaxIdleChunkBytes = 256 * kKiB;
+
+// Wastes at most a fifth of a large block.
+size_t RoundUpToBlockSize(size_t byte_count) {
+  const size_t step = std::max(kMinBlockBytes, std::bit_floor(byte_count) / 4);
+  return (byte_count + step - 1) / step * step;
+}
+
+// The successor reads the memory only after this process has ended, so only the compiler could reorder stores.
+void OrderStores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+}  // namespace
+
+// The value follows it.
+struct RetainedMemory::Block {
+  // 0 for a free block. It is written last, and grows with each store.
+  uint64_t sequence;
+  // The sequence of the block that this one replaces, which is freed only afterwards.
+  uint64_t replaced_sequence;
+  RecordKind kind;
+  uint32_t value_bytes;
+  uint32_t chunk_index;
+};
+
+struct alignas(kMinBlockBytes) RetainedMemory::ChunkHeader {
+  Block* GetBlock(size_t index) {
+    return reinterpret_cast<Block*>(reinterpret_cast<char*>(this + 1) + index * block_bytes);
+  }
+
+  uint64_t block_bytes;
+  // The memory after this many blocks is untouched.
+  uint64_t block_count;
+};
+
+RetainedMemory::RetainedMemory(int file) : memory_(file, kChunkBytes) {
+  std::vector<Block*> used_blocks;
+  uint64_t replaced_sequence = 0;
+  for (char* address : memory_.chunks()) {
+    Chunk& chunk = chunks_.emplace_back(reinterpret_cast<ChunkHeader*>(address));
+    for (size_t index = 0; index < chunk.header->block_count; ++index) {
+      Block* block = chunk.header->GetBlock(index);
+      (block->sequence == 0 ? chunk.free_blocks : used_blocks).push_back(block);
+      if (block->sequence <= last_sequence_) continue;
+      last_sequence_ = block->sequence;
+      replaced_sequence = block->replaced_sequence;
+    }
+    if (!IsFull(chunk)) available_chunks_[chunk.header->block_bytes].push_back(chunks_.size() - 1);
+  }
+  // Only the last store can have been interrupted.
+  for (Block* block : used_blocks) {
+    block->sequence == replaced_sequence ? FreeBlock(block) : inherited_blocks_[block->kind].push_back(block);
+  }
+}
+
+std::vector<RetainedRecord> RetainedMemory::TakeInheritedRecords(RecordKind kind) {
+  std::vector<RetainedRecord> records;
+  for (Block* block : std::exchange(inherited_blocks_[kind], {})) records.emplace_back(this, kind).block_ = block;
+  return records;
+}
+
+void RetainedMemory::EnableErasure() {
+  is_erasure_enabled_ = true;
+  for (Block* block : std::exchange(deferred_erasures_, {})) FreeBlock(block);
+}
+
+RetainedMemory::Block* RetainedMemory::WriteBlock(RecordKind kind, std::string_view bytes, Block* old_block) {
+  Block* block = AllocateBlock(sizeof(Block) + bytes.size());
+  block->replaced_sequence = old_block != nullptr ? old_block->sequence : 0;
+  block->kind = kind;
+  block->value_bytes = bytes.size();
+  bytes.copy(reinterpret_cast<char*>(block + 1), bytes.size());
+  OrderStores();
+  block->sequence = ++last_sequence_;
+  OrderStores();
+  if (old_block != nullptr) FreeBlock(old_block);
+  return block;
+}
+
+void RetainedMemory::EraseBlock(Block* block) {
+  is_erasure_enabled_ ? FreeBlock(block) : deferred_erasures_.push_back(block);
+}
+
+bool RetainedMemory::IsFull(const Chunk& chunk) {
+  return chunk.free_blocks.empty() &&
+         sizeof(ChunkHeader) + (chunk.header->block_count + 1) * chunk.header->block_bytes > kChunkBytes;
+}
+
+RetainedMemory::Block* RetainedMemory::AllocateBlock(size_t byte_count) {
+  const size_t block_bytes = RoundUpToBlockSize(byte_count);
+  ROWAN_CHECK(block_bytes < kChunkBytes);
+  std::vector<uint32_t>& available = available_chunks_[block_bytes];
+  if (available.empty()) {
+    available.push_back(chunks_.size());
+    chunks_.emplace_back(reinterpret_cast<ChunkHeader*>(memory_.AddChunk())).header->block_bytes = block_bytes;
+    OrderStores();
+  }
+  Chunk& chunk = chunks_[available.back()];
+  if (chunk.free_blocks.empty()) chunk.free_blocks.push_back(chunk.header->GetBlock(chunk.header->block_count++));
+  Block* block = chunk.free_blocks.back();
+  chunk.free_blocks.pop_back();
+  block->chunk_index = available.back();
+  if (IsFull(chunk)) available.pop_back();
+  return block;
+}
+
+void RetainedMemory::FreeBlock(Block* block) {
+  block->sequence = 0;
+  OrderStores();
+  Chunk& chunk = chunks_[block->chunk_index];
+  ChunkHeader& header = *chunk.header;
+  if (IsFull(chunk)) available_chunks_[header.block_bytes].push_back(block->chunk_index);
+  chunk.free_blocks.push_back(block);
+  const size_t touched_bytes = header.block_count * header.block_bytes;
+  if (chunk.free_blocks.size() < header.block_count || touched_bytes <= kMaxIdleChunkBytes) return;
+  header.block_count = 0;
+  chunk.free_blocks = std::vector<Block*>();
+  SharedMemory::DiscardPages({reinterpret_cast<char*>(header.GetBlock(0)), touched_bytes});
+}
+
+std::string_view RetainedRecord::GetBytes() const {
+  return {reinterpret_cast<const char*>(block_ + 1), block_->value_bytes};
+}
+
+}  // namespace rowan
