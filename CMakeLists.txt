@@ -42,7 +42,7 @@ add_layer(payload DEPENDS rpc)
 add_layer(object_log DEPENDS cluster payload)
 add_layer(store_client DEPENDS cluster payload)
 add_layer(commit DEPENDS store_client)
-add_layer(catalog DEPENDS cluster lease raft)
+add_layer(catalog DEPENDS cluster lease payload raft)
 
 add_layer(store DEPENDS object_log store_client)
 add_layer(meta DEPENDS catalog commit raft volume)

@@ -46,7 +46,7 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
 void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report) {
   std::erase_if(inspections, [&](const Inspection& inspection) {
     if (inspection.IsSuspect()) return false;
-    report.under_replicated_object_count += inspection.intact_count < inspection.expected_count;
+    report.under_replicated_object_count += inspection.IsComplete() ? 0 : 1;
     return true;
   });
 }
@@ -65,13 +65,13 @@ Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> sus
   ROWAN_RETURN_IF_ERROR(session_.RefreshTopology());
   AuditObjectsRequest audit{shard};
   for (const Inspection& suspect : suspects) {
-    const PlacementGroupId id = suspect.usage.object.placement_group;
+    const PlacementGroupId id = suspect.usage.object.placement.group();
     const PlacementGroup* group = FindPlacementGroup(session_.topology(), id);
     const bool has_moved = group != nullptr && (id.value() > inspected_groups.size() ||
                                                 ListHolders(*group) != ListHolders(inspected_groups[id.value() - 1]));
     if (suspect.IsReadable()) {
       ++report.under_replicated_object_count;
-    } else if (suspect.unanswered_count > 0 || has_moved) {
+    } else if (suspect.MayBeReadable() || has_moved) {
       ++report.unreachable_object_count;
     } else if (++report.lost_object_count <= kMaxListedObjects) {
       report.lost_objects.insert(suspect.usage.object);

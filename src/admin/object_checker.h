@@ -18,11 +18,11 @@ namespace rowan {
 struct VolumeCheckReport {
   uint64_t object_count = 0;
   uint64_t object_bytes = 0;
-  // Has an intact copy, but not on every store of its placement group.
+  // Can be read, but some store of its placement group lacks an intact copy or fragment.
   uint64_t under_replicated_object_count = 0;
-  // No store that answered has an intact copy, but another might.
+  // Cannot be read from the stores that answered, but might be with the others.
   uint64_t unreachable_object_count = 0;
-  // Every store answered, and none has an intact copy.
+  // Cannot be read, whatever the stores that did not answer have.
   uint64_t lost_object_count = 0;
   // Copies that failed verification, which makes their store repair them.
   uint64_t damaged_copy_count = 0;

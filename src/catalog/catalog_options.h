@@ -12,7 +12,7 @@ struct CatalogOptions {
   std::vector<NodeInfo> initial_nodes;
   // Shards per cell of a new cluster; 0 is one per meta server.
   uint32_t shards_per_cell = 0;
-  // Of a new cluster; 0 scales it to the store count.
+  // Per layout; 0 scales it to the store count.
   uint32_t placement_group_count = 0;
   // Of a new cluster. The simulation lowers it to test upgrades.
   FeatureVersion initial_feature_version = kLatestFeatureVersion;

@@ -13,9 +13,6 @@ namespace {
 constexpr size_t kMaxNodes = 16384;
 constexpr size_t kMaxAddressBytes = 300;
 constexpr size_t kMaxFailureDomainBytes = 255;
-constexpr size_t kPlacementGroupsPerStore = 16;
-constexpr size_t kMinPlacementGroups = 64;
-constexpr size_t kMaxPlacementGroups = 4096;
 
 Status ValidateNode(const NodeInfo& node) {
   ROWAN_RETURN_IF_ERROR(ValidateName("node", node.name));
@@ -124,12 +121,8 @@ Result<TopologyChange> MakeInitialTopology(const CatalogOptions& options, uint64
                       std::back_inserter(change.groups));
   }
 
-  const size_t store_count = std::ranges::count(change.nodes, NodeKind::kStore, &NodeInfo::kind);
-  const size_t group_count =
-      options.placement_group_count != 0
-          ? options.placement_group_count
-          : std::clamp(std::bit_ceil(store_count * kPlacementGroupsPerStore), kMinPlacementGroups, kMaxPlacementGroups);
-  change.placement_groups = PlanInitialPlacement(change.nodes, group_count, placement_seed);
+  change.placement_groups =
+      PlanInitialPlacement(change.nodes, options.placement_group_count, change.feature_version, placement_seed);
   return change;
 }
 

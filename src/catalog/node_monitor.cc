@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/placement.h"
+#include "payload/placement.h"
 
 namespace rowan {
 namespace {
@@ -117,7 +118,8 @@ uint64_t NodeMonitor::UpdateAvailableBytes() {
           report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
     }
   }
-  const uint64_t available_bytes = ComputeAvailableBytes(free_bytes_by_domain);
+  const uint64_t available_bytes =
+      ComputeAvailableBytes(free_bytes_by_domain, GetCurrentDataFragmentCount(replica_.state().topology));
   if (is_complete) available_bytes_ = available_bytes;
   return available_bytes;
 }

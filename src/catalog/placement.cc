@@ -1,117 +1,86 @@
 #include "catalog/placement.h"
 
 #include <algorithm>
-#include <limits>
+#include <bit>
+#include <span>
 
-#include "base/checksum.h"
+#include "catalog/store_selector.h"
+#include "payload/placement.h"
 
 namespace rowan {
 namespace {
 
-constexpr uint32_t kUnlimited = std::numeric_limits<uint32_t>::max();
+// A store with a quarter of the mean capacity then still gets its share to within 5%.
+constexpr size_t kMembershipsPerStore = 48;
+// Also the size of the first cohort.
+constexpr size_t kMinGroupsPerLayout = 64;
+constexpr size_t kMaxGroupsPerLayout = 4096;
 
-// Tracks the stores' loads while groups are assigned and moved.
-class StoreSelector {
- public:
-  struct Store {
-    NodeId id;
-    size_t domain = 0;
-    bool accepts_groups = false;
-    uint32_t group_count = 0;
-    uint32_t incoming_count = 0;
-  };
+// The members that must have everything for a change to finish, and that must be live for one to start.
+size_t GetMinSourceCount(const PlacementGroup& group) { return std::max<size_t>(group.data_fragment_count, 2); }
 
-  explicit StoreSelector(uint64_t seed) : seed_(seed) {}
-
-  void AddStore(const NodeInfo& node, bool accepts_groups) {
-    const size_t domain = domains_.try_emplace(node.failure_domain, domains_.size()).first->second;
-    stores_[node.id] = {node.id, domain, accepts_groups};
+// The bytes per member that fit into groups of `member_count` distinct failure domains.
+uint64_t ComputeMemberBytes(const std::map<std::string, uint64_t>& bytes_by_domain, size_t member_count) {
+  if (bytes_by_domain.size() < member_count) return 0;
+  std::vector<uint64_t> sizes;
+  uint64_t total_bytes = 0;
+  for (const auto& [domain, bytes] : bytes_by_domain) total_bytes += sizes.emplace_back(bytes);
+  std::ranges::sort(sizes, std::greater());
+  uint64_t member_bytes = total_bytes;
+  // The `index` largest domains hold one member each, and the others must hold the remaining members.
+  for (size_t index = 0; index < member_count; total_bytes -= sizes[index++]) {
+    member_bytes = std::min(member_bytes, total_bytes / (member_count - index));
   }
-  Store& GetStore(NodeId id) { return stores_.at(id); }
-
-  // The least loaded store that can take the place of `replaced` (or of none) among `members`; null if there is none.
-  // Ties are broken by a hash, so that a store shares its groups with many others and is repaired from all of them.
-  Store* SelectStore(const std::vector<NodeId>& members, NodeId replaced, uint32_t max_incoming_count) {
-    std::vector<size_t> used_domains;
-    for (const NodeId member : members) {
-      if (member != replaced) used_domains.push_back(GetStore(member).domain);
-    }
-    std::vector<Store*> candidates;
-    for (auto& [id, store] : stores_) {
-      if (!store.accepts_groups || id == replaced || store.incoming_count >= max_incoming_count ||
-          std::ranges::count(used_domains, store.domain) > 0) {
-        continue;
-      }
-      if (!candidates.empty() && store.group_count < candidates.front()->group_count) candidates.clear();
-      if (candidates.empty() || store.group_count == candidates.front()->group_count) candidates.push_back(&store);
-    }
-    return candidates.empty() ? nullptr : candidates[ComputeChecksum("", seed_++) % candidates.size()];
-  }
-
-  void ReplaceMember(std::vector<NodeId>& members, NodeId replaced, Store& target) {
-    --GetStore(replaced).group_count;
-    ++target.group_count;
-    ++target.incoming_count;
-    std::ranges::replace(members, replaced, target.id);
-  }
-
-  // Moves a member to a store with at least 2 groups fewer. Each move lowers the variance, so balancing ends.
-  bool BalanceMembers(std::vector<NodeId>& members, uint32_t max_incoming_count) {
-    std::vector<NodeId> sources = members;
-    std::ranges::sort(sources, std::greater(), [&](NodeId id) { return std::pair(GetStore(id).group_count, id); });
-    for (const NodeId source : sources) {
-      // A busy target is waited for: the next best one would have to pass the group on.
-      Store* target = SelectStore(members, source, kUnlimited);
-      if (target == nullptr || target->incoming_count >= max_incoming_count ||
-          target->group_count + 2 > GetStore(source).group_count) {
-        continue;
-      }
-      ReplaceMember(members, source, *target);
-      return true;
-    }
-    return false;
-  }
-
- private:
-  uint64_t seed_;
-  std::map<std::string, size_t> domains_;
-  std::map<NodeId, Store> stores_;
-};
+  return member_bytes;
+}
 
 class ChangePlanner {
  public:
-  ChangePlanner(const Topology& topology, const StoreObservations& observations, const PlacementLimits& limits)
-      : topology_(topology), observations_(observations), limits_(limits), selector_(topology.version.value() << 32) {
+  ChangePlanner(const Topology& topology, const StoreObservations& observations, const PlacementLimits& limits,
+                uint64_t seed)
+      : topology_(topology), observations_(observations), limits_(limits), selector_(seed) {
+    for (const auto& [id, capacity] : observations.capacities)
+      mean_capacity_ += capacity / observations.capacities.size();
     for (const auto& [id, node] : topology.nodes) {
       if (node.kind != NodeKind::kStore) continue;
-      selector_.AddStore(node,
-                         IsLive(id) && node.state == NodeState::kActive && !observations.full_stores.contains(id));
+      selector_.AddStore(node, static_cast<double>(GetCapacity(id)),
+                         IsSettled(id) && !observations.full_stores.contains(id));
+    }
+    for (PlacementGroupId id(1); id.value() <= topology.placement_groups.size(); ++id) {
+      layouts_[GetGroup(id).data_fragment_count].push_back(id);
     }
   }
 
   PlacementChanges PlanChanges() && {
-    std::vector<PlacementGroupId> stable_groups = FinishChanges();
-    std::erase_if(stable_groups, [&](PlacementGroupId id) {
-      return ReplaceFirstMatch(id, [&](NodeId store) { return IsLost(store); });
-    });
-    std::erase_if(stable_groups, [&](PlacementGroupId id) {
-      return ReplaceFirstMatch(id, [&](NodeId store) { return GetNode(store).state == NodeState::kDraining; });
-    });
+    FinishChanges();
+    // The groups with the least redundancy get the stores' repair slots first.
+    ReplaceMembers(/*min_dead_count=*/2, [&](NodeId store) { return IsLost(store); });
+    ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) { return IsLost(store); });
+    ReplaceMembers(/*min_dead_count=*/0, [&](NodeId store) { return GetNode(store).state == NodeState::kDraining; });
     // Balancing would compete with repair, and its loads would be wrong once a store returns or is replaced.
-    const auto is_settled = [&](NodeId store) { return IsLive(store) && GetNode(store).state == NodeState::kActive; };
-    if (std::ranges::all_of(CountPlacementGroups(topology_), [&](auto& entry) { return is_settled(entry.first); })) {
-      for (const PlacementGroupId id : stable_groups) {
-        std::vector<NodeId> members = GetGroup(id).stores;
-        if (selector_.BalanceMembers(members, limits_.max_balancing_moves_per_store)) StartChange(id, members);
-      }
+    if (observations_.are_stores_stable &&
+        std::ranges::all_of(CountPlacementGroups(topology_), [&](auto& entry) { return IsSettled(entry.first); })) {
+      for (const auto& [data_fragment_count, groups] : layouts_) BalanceLayout(groups);
+      AddGroups(/*data_fragment_count=*/1);
+      if (const uint32_t count = ChooseLayout(); count > 1) AddGroups(count);
     }
     return std::move(changes_);
   }
 
  private:
   const NodeInfo& GetNode(NodeId store) const { return topology_.nodes.at(store); }
-  const PlacementGroup& GetGroup(PlacementGroupId id) const { return topology_.placement_groups[id.value() - 1]; }
+  // With the changes so far.
+  const PlacementGroup& GetGroup(PlacementGroupId id) const {
+    const auto changed = changes_.find(id);
+    return changed != changes_.end() ? changed->second : topology_.placement_groups[id.value() - 1];
+  }
+  bool CanChange(PlacementGroupId id) const { return !changes_.contains(id) && GetGroup(id).previous_stores.empty(); }
+  uint64_t GetCapacity(NodeId store) const {
+    const auto found = observations_.capacities.find(store);
+    return found != observations_.capacities.end() ? found->second : std::max<uint64_t>(mean_capacity_, kMiB);
+  }
   bool IsLive(NodeId store) const { return GetNode(store).is_live && GetNode(store).state != NodeState::kRemoved; }
+  bool IsSettled(NodeId store) const { return IsLive(store) && GetNode(store).state == NodeState::kActive; }
   bool IsLost(NodeId store) const {
     return GetNode(store).state == NodeState::kRemoved ||
            (!IsLive(store) && observations_.failed_stores.contains(store));
@@ -128,80 +97,151 @@ class ChangePlanner {
         return false;
       }
     }
-    return filled_count >= kCopyCount - 1;
+    return filled_count >= GetMinSourceCount(GetGroup(id));
   }
 
-  // Also counts the loads. Returns the groups that are not changing.
-  std::vector<PlacementGroupId> FinishChanges() {
-    std::vector<PlacementGroupId> stable_groups;
-    for (PlacementGroupId id(1); id.value() <= topology_.placement_groups.size(); ++id) {
-      const PlacementGroup& group = GetGroup(id);
-      const bool is_complete = !group.previous_stores.empty() && IsChangeComplete(id);
-      if (is_complete) changes_[id] = {group.epoch, group.stores};
-      if (group.previous_stores.empty()) stable_groups.push_back(id);
-      for (const NodeId store : group.stores) {
-        ++selector_.GetStore(store).group_count;
-        if (!group.previous_stores.empty() && !is_complete && std::ranges::count(group.previous_stores, store) == 0) {
-          ++selector_.GetStore(store).incoming_count;
-        }
+  // Also counts the groups that each store is still being filled with.
+  void FinishChanges() {
+    for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
+      if (group->previous_stores.empty()) continue;
+      if (IsChangeComplete(id)) {
+        (changes_[id] = *group).previous_stores.clear();
+        continue;
+      }
+      for (const NodeId store : group->stores) {
+        if (!ContainsStore(group->previous_stores, store)) ++selector_.GetStore(store).incoming_count;
       }
     }
-    return stable_groups;
   }
 
-  // Replaces a member that satisfies `predicate`, provided that the other two are live to seal the epoch.
+  void CountLoads(std::span<const PlacementGroupId> groups) {
+    selector_.ClearGroupCounts();
+    for (const PlacementGroupId id : groups) selector_.CountMembers(GetGroup(id).stores);
+  }
+
+  // In each group with at least `min_dead_count` members that are not live, replaces one that satisfies `predicate`.
   template <typename Predicate>
-  bool ReplaceFirstMatch(PlacementGroupId id, Predicate predicate) {
-    std::vector<NodeId> members = GetGroup(id).stores;
-    for (const NodeId replaced : GetGroup(id).stores) {
-      if (!predicate(replaced)) continue;
-      if (!std::ranges::all_of(members, [&](NodeId store) { return store == replaced || IsLive(store); })) continue;
-      StoreSelector::Store* target = selector_.SelectStore(members, replaced, limits_.max_repairs_per_store);
-      if (target == nullptr) continue;
-      selector_.ReplaceMember(members, replaced, *target);
-      StartChange(id, members);
-      return true;
+  void ReplaceMembers(size_t min_dead_count, Predicate predicate) {
+    for (const auto& [data_fragment_count, groups] : layouts_) {
+      CountLoads(groups);
+      for (const PlacementGroupId id : groups) {
+        if (CanChange(id)) ReplaceFirstMatch(id, min_dead_count, predicate);
+      }
     }
-    return false;
   }
 
-  void StartChange(PlacementGroupId id, const std::vector<NodeId>& members) {
-    changes_[id] = {GetGroup(id).epoch + 1, members, GetGroup(id).stores};
+  template <typename Predicate>
+  void ReplaceFirstMatch(PlacementGroupId id, size_t min_dead_count, Predicate predicate) {
+    const PlacementGroup& group = GetGroup(id);
+    const size_t live_count = std::ranges::count_if(group.stores, [&](NodeId store) { return IsLive(store); });
+    if (live_count + min_dead_count > group.stores.size()) return;
+    for (const NodeId replaced : group.stores) {
+      // The members that stay must be able to seal the epoch and to supply the new one.
+      if (!predicate(replaced) || live_count - (IsLive(replaced) ? 1 : 0) < GetMinSourceCount(group)) continue;
+      StoreSelector::Store* target = selector_.SelectStore(group.stores, replaced, limits_.max_repairs_per_store);
+      if (target == nullptr) continue;
+      std::vector<NodeId> members = group.stores;
+      selector_.ReplaceMember(members, replaced, *target);
+      return StartChange(id, std::move(members));
+    }
+  }
+
+  // A later cohort evens out the rounding of the earlier ones, so it waits until those are balanced.
+  void BalanceLayout(std::span<const PlacementGroupId> groups) {
+    bool is_balanced = true;
+    for (size_t begin = 0; begin < groups.size() && is_balanced;) {
+      const size_t end = GetCohortEnd(begin, groups.size());
+      CountLoads(groups.first(end));
+      for (; begin < end; ++begin) {
+        const PlacementGroupId id = groups[begin];
+        std::vector<NodeId> members = GetGroup(id).stores;
+        const auto result = CanChange(id) ? selector_.BalanceMembers(members, limits_.max_balancing_moves_per_store)
+                                          : StoreSelector::BalanceResult::kTargetBusy;
+        if (result == StoreSelector::BalanceResult::kMoved) StartChange(id, std::move(members));
+        is_balanced &= result == StoreSelector::BalanceResult::kBalanced;
+      }
+    }
+  }
+
+  static size_t GetCohortEnd(size_t begin, size_t group_count) {
+    return std::min(group_count, std::max(kMinGroupsPerLayout, std::bit_ceil(begin + 1)));
+  }
+
+  // The data fragment count for new objects. Stores that are merely down do not make it smaller.
+  uint32_t ChooseLayout() const {
+    if (!topology_.HasFeatureVersion(kFeatureVersion2)) return 1;
+    std::map<std::string, uint64_t> capacity_by_domain;
+    bool has_dead_store = false;
+    for (const auto& [id, node] : topology_.nodes) {
+      if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
+      has_dead_store |= !node.is_live;
+      if (node.is_live) capacity_by_domain[node.failure_domain] += GetCapacity(id);
+    }
+    return std::max(ChooseDataFragmentCount(capacity_by_domain),
+                    has_dead_store ? GetCurrentDataFragmentCount(topology_) : 1);
+  }
+
+  void AddGroups(uint32_t data_fragment_count) {
+    const size_t member_count = data_fragment_count + kParityFragmentCount;
+    const size_t store_count = std::ranges::count_if(topology_.nodes, [&](const auto& entry) {
+      return entry.second.kind == NodeKind::kStore && IsSettled(entry.first);
+    });
+    std::vector<PlacementGroupId>& groups = layouts_[data_fragment_count];
+    size_t target_count = limits_.groups_per_layout != 0
+                              ? limits_.groups_per_layout
+                              : std::clamp(std::bit_ceil(store_count * kMembershipsPerStore / member_count),
+                                           kMinGroupsPerLayout, kMaxGroupsPerLayout);
+    // Only a new group makes an earlier layout the current one again.
+    if (data_fragment_count > 1 && data_fragment_count != GetCurrentDataFragmentCount(topology_)) {
+      target_count = std::max(target_count, groups.size() + 1);
+    }
+    if (groups.size() >= target_count || last_group_.value() + target_count > Placement::kMaxGroupCount) return;
+    CountLoads(groups);
+    while (groups.size() < target_count) {
+      std::vector<std::vector<NodeId>> cohort(GetCohortEnd(groups.size(), target_count) - groups.size());
+      for (std::vector<NodeId>& members : cohort) members = selector_.SelectMembers(member_count);
+      if (cohort.front().empty()) return;
+      for (bool has_moved = true; std::exchange(has_moved, false);) {
+        for (std::vector<NodeId>& members : cohort) {
+          has_moved |=
+              selector_.BalanceMembers(members, StoreSelector::kUnlimited) == StoreSelector::BalanceResult::kMoved;
+        }
+      }
+      for (std::vector<NodeId>& members : cohort) {
+        changes_[groups.emplace_back(++last_group_)] = {Epoch(1), std::move(members), {}, data_fragment_count};
+      }
+    }
+  }
+
+  void StartChange(PlacementGroupId id, std::vector<NodeId> members) {
+    PlacementGroup& group = changes_.emplace(id, GetGroup(id)).first->second;
+    ++group.epoch;
+    group.previous_stores = std::exchange(group.stores, std::move(members));
   }
 
   const Topology& topology_;
   const StoreObservations& observations_;
   const PlacementLimits& limits_;
   StoreSelector selector_;
+  uint64_t mean_capacity_ = 0;  // Stands in for the capacity of a store that has reported none.
+  // By data fragment count, oldest group first.
+  std::map<uint32_t, std::vector<PlacementGroupId>> layouts_;
+  PlacementGroupId last_group_{topology_.placement_groups.size()};
   PlacementChanges changes_;
 };
 
 }  // namespace
 
-PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, size_t group_count, uint64_t seed) {
-  StoreSelector selector(seed);
-  for (const NodeInfo& node : nodes) {
-    if (node.kind == NodeKind::kStore) selector.AddStore(node, /*accepts_groups=*/true);
-  }
-  PlacementChanges groups;
-  for (PlacementGroupId id(1); id.value() <= group_count; ++id) {
-    PlacementGroup& group = groups[id] = {.epoch = Epoch(1)};
-    while (group.stores.size() < kCopyCount) {
-      StoreSelector::Store* store = selector.SelectStore(group.stores, NodeId(), kUnlimited);
-      ROWAN_CHECK(store != nullptr);
-      ++store->group_count;
-      group.stores.push_back(store->id);
-    }
-  }
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (auto& [id, group] : groups) has_moved |= selector.BalanceMembers(group.stores, kUnlimited);
-  }
-  return groups;
+PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout,
+                                      FeatureVersion feature_version, uint64_t seed) {
+  Topology topology{.feature_version = feature_version};
+  for (const NodeInfo& node : nodes) (topology.nodes[node.id] = node).is_live = true;
+  return ChangePlanner(topology, {}, {.groups_per_layout = groups_per_layout}, seed).PlanChanges();
 }
 
 PlacementChanges PlanPlacementChanges(const Topology& topology, const StoreObservations& observations,
                                       const PlacementLimits& limits) {
-  return ChangePlanner(topology, observations, limits).PlanChanges();
+  return ChangePlanner(topology, observations, limits, topology.version.value() << 32).PlanChanges();
 }
 
 std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology) {
@@ -228,19 +268,24 @@ size_t CountDownFailureDomains(const Topology& topology) {
   return std::ranges::count_if(live_store_surplus, [](const auto& entry) { return entry.second < 0; });
 }
 
-uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain) {
-  std::vector<uint64_t> sizes;
-  uint64_t total_bytes = 0;
-  for (const auto& [domain, free_bytes] : free_bytes_by_domain) total_bytes += sizes.emplace_back(free_bytes);
-  std::ranges::sort(sizes, std::greater());
-  // While a third domain is down, writes continue with two copies.
-  const size_t copy_count = std::min<size_t>(kCopyCount, sizes.size());
-  uint64_t available_bytes = copy_count > 1 ? total_bytes : 0;
-  // The `index` largest domains hold one copy each, and the others must hold the remaining copies.
-  for (size_t index = 0; index < copy_count; total_bytes -= sizes[index++]) {
-    available_bytes = std::min(available_bytes, total_bytes / (copy_count - index));
+uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain,
+                               uint32_t data_fragment_count) {
+  // While a third domain is down, writes continue with two copies. They also fall back to copies if coding fails.
+  const size_t copy_count = std::clamp<size_t>(free_bytes_by_domain.size(), kCopyCount - 1, kCopyCount);
+  return std::max(
+      ComputeMemberBytes(free_bytes_by_domain, copy_count),
+      data_fragment_count * ComputeMemberBytes(free_bytes_by_domain, data_fragment_count + kParityFragmentCount));
+}
+
+uint32_t ChooseDataFragmentCount(const std::map<std::string, uint64_t>& capacity_by_domain) {
+  uint32_t best_count = 1;
+  for (uint32_t count = 2; count <= kMaxDataFragmentCount && count + kParityFragmentCount < capacity_by_domain.size();
+       ++count) {
+    if (ComputeAvailableBytes(capacity_by_domain, count) > ComputeAvailableBytes(capacity_by_domain, best_count)) {
+      best_count = count;
+    }
   }
-  return available_bytes;
+  return best_count;
 }
 
 }  // namespace rowan

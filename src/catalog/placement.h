@@ -1,8 +1,12 @@
 // Decides which stores hold each placement group. These are pure functions of their arguments.
 //
-// Invariants: a group has 3 stores in distinct failure domains. A change replaces one store and increments the epoch.
-// The next change starts only after at least 2 of the new members hold everything from the epochs before, so every
-// object is always on 2 members of either `stores` or `previous_stores`.
+// Invariants: a group with k data fragments (1 for copies) has k + 2 stores in distinct failure domains. A change
+// replaces one store and increments the epoch. The next change starts only after at least k, and at least 2, of the new
+// members hold everything from the epochs before, so every object can always be read from `stores` and
+// `previous_stores` together.
+//
+// The groups with one k are a *layout*. The catalog doubles the groups of a layout as stores are added, and the groups
+// of one doubling are a *cohort*. Older cohorts have more data per group, so they are balanced first, by themselves.
 #pragma once
 
 #include <map>
@@ -21,20 +25,27 @@ struct StoreObservations {
   std::set<NodeId> full_stores;    // Not to be given more groups.
   // The stores that report a changing group's current epoch as filled.
   std::map<PlacementGroupId, std::set<NodeId>> filled_stores;
+  // NodeReport::nominal_capacity_bytes of the stores that have reported one.
+  std::map<NodeId, uint64_t> capacities;
+  // False while stores are still joining or have yet to report, so the number of groups and their balance should wait.
+  bool are_stores_stable = true;
 
   bool operator==(const StoreObservations&) const = default;
 };
 
-// Bounds on the groups that one store is being filled with.
 struct PlacementLimits {
+  // Bounds on the groups that one store is being filled with.
   uint32_t max_repairs_per_store = 0;
   uint32_t max_balancing_moves_per_store = 0;
+  uint32_t groups_per_layout = 0;  // 0 scales it to the store count.
 };
 
-// Requires stores in at least 3 failure domains among `nodes`. The result needs no balancing.
-PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, size_t group_count, uint64_t seed);
+// Requires stores in at least 3 failure domains among `nodes`. If they are equally large, the result is balanced.
+PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32_t groups_per_layout,
+                                      FeatureVersion feature_version, uint64_t seed);
 
-// Finishes the changes that are complete, then starts repairs, drains and balancing moves, in that order of priority.
+// Finishes the changes that are complete, then starts repairs, drains and balancing moves, in that order of priority,
+// and adds the groups that the stores call for.
 PlacementChanges PlanPlacementChanges(const Topology& topology, const StoreObservations& observations,
                                       const PlacementLimits& limits);
 
@@ -45,7 +56,12 @@ std::map<NodeId, uint32_t> CountPlacementGroups(const Topology& topology);
 // more likely a partition or a power failure than lost disks, so automatic replacement stops.
 size_t CountDownFailureDomains(const Topology& topology);
 
-// The most new data that fits if each failure domain takes at most one copy, so one large domain adds little.
-uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain);
+// The most new data that fits if each failure domain takes at most one copy or fragment of an object, so one large
+// domain adds little.
+uint64_t ComputeAvailableBytes(const std::map<std::string, uint64_t>& free_bytes_by_domain,
+                               uint32_t data_fragment_count = 1);
+
+// The layout in which the most data fits while one failure domain is spare; 1 for copies.
+uint32_t ChooseDataFragmentCount(const std::map<std::string, uint64_t>& capacity_by_domain);
 
 }  // namespace rowan

@@ -58,7 +58,7 @@ void Attachment::HandleFence(Generation generation) {
   generation_ = Generation();
 }
 
-Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const ObjectPlacement& placement) {
+Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const PlacementChoice& choice) {
   if (!generation_) return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
   struct Holder {
     ~Holder() { open_objects->sequences.erase(id.sequence); }
@@ -66,9 +66,9 @@ Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume,
     std::shared_ptr<OpenObjects> open_objects;
   };
   const auto holder = std::make_shared<Holder>();
-  holder->id = {volume, generation_, open_objects_->next_sequence++, placement.group};
+  holder->id = {volume, generation_, open_objects_->next_sequence++, choice.placement};
   // Skipped sequences are never used, like those of failed puts.
-  while (placement.preferred_index && GetPreferredStoreIndex(holder->id, kCopyCount) != *placement.preferred_index) {
+  while (choice.preferred_index && GetPreferredStoreIndex(holder->id, kCopyCount) != *choice.preferred_index) {
     holder->id.sequence = open_objects_->next_sequence++;
   }
   holder->open_objects = open_objects_;

@@ -34,7 +34,7 @@ class Attachment {
   Generation generation() const { return generation_; }
 
   // kUnavailable while detached.
-  Result<ObjectReservation> ReserveObject(VolumeId volume, const ObjectPlacement& placement);
+  Result<ObjectReservation> ReserveObject(VolumeId volume, const PlacementChoice& choice);
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
   // Each batch of mutations then carries what `source` returns when the batch is sent.
   void SetLeaseReturnSource(std::function<LeaseReturn()> source) { take_lease_return_ = std::move(source); }

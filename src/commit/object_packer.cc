@@ -14,6 +14,7 @@ ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Atta
       attachment_(attachment),
       volume_(volume),
       max_cached_write_bytes_(options.max_cached_write_bytes),
+      put_options_(options.puts),
       small_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
       large_writes_(runtime, options.large_writes, std::bind_front(&ObjectPacker::StoreObject, this)) {}
 
@@ -30,10 +31,11 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
   // A retry can choose another placement group. None starts late, so that the caller is answered in time (I8).
   const TimePoint last_start_time = runtime_.Now() + timeout / 4;
   const bool should_cache = pieces.front().size() <= max_cached_write_bytes_;
-  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data, should_cache);
+  const Coding coding = redundancy_ == Redundancy::kAuto ? Coding::kWithQuorum : Coding::kNever;
+  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data, should_cache, coding);
   for (size_t attempt = 1; !reservation.ok() && attempt < kMaxPutAttempts && runtime_.Now() < last_start_time;
        ++attempt) {
-    reservation = co_await PutUnderFreshId(data, should_cache);
+    reservation = co_await PutUnderFreshId(data, should_cache, coding);
   }
   ROWAN_CO_RETURN_IF_ERROR(reservation);
 
@@ -49,12 +51,13 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
   co_return results;
 }
 
-Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data, bool should_cache) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const ObjectPlacement placement, payload_client_.ChoosePlacement(data.size()));
-  ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, placement));
+Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data, bool should_cache,
+                                                                          Coding coding) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, payload_client_.ChoosePlacement(data.size(), coding));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, choice));
   TaskGroup caching;
   if (should_cache) caching.Spawn(CacheWhileStoresWrite(*reservation, data));
-  ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data), put_options_));
   co_await caching.Join();
   co_return reservation;
 }

@@ -21,6 +21,7 @@ struct PackingOptions {
   BatcherOptions large_writes{.max_in_flight = 16, .max_batch_cost = kMiB};
   // Writes of up to this size also enter the payload cache.
   size_t max_cached_write_bytes = kMaxSmallWriteBytes;
+  PutOptions puts;
 };
 
 class ObjectPacker {
@@ -30,10 +31,12 @@ class ObjectPacker {
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);
+  // Applies to the objects that are put from now on.
+  void set_redundancy(Redundancy redundancy) { redundancy_ = redundancy; }
 
  private:
   Task<Result<std::vector<Result<PackedData>>>> StoreObject(std::vector<BufferList> pieces, Duration timeout);
-  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache);
+  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache, Coding coding);
   Task<> CacheWhileStoresWrite(ObjectId object, BufferList data);
 
   Runtime& runtime_;
@@ -41,6 +44,8 @@ class ObjectPacker {
   Attachment& attachment_;
   VolumeId volume_;
   size_t max_cached_write_bytes_;
+  PutOptions put_options_;
+  Redundancy redundancy_ = Redundancy::kCopies;
   Batcher<BufferList, Result<PackedData>> small_writes_;
   Batcher<BufferList, Result<PackedData>> large_writes_;
 };

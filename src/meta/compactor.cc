@@ -17,7 +17,6 @@ Compactor::Compactor(NodeContext context, Shard& shard, PayloadClient& payload, 
     : context_(context),
       shard_(shard),
       payload_(payload),
-      reserve_payload_(context, {.cache_bytes = 0, .uses_reserve = true}),
       options_(options),
       attachment_(context, shard.group().id(), {}) {
   tasks_.Spawn(Run());
@@ -36,7 +35,7 @@ Task<> Compactor::Run() {
 
 Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
-  PayloadClient& target = mode == CompactionMode::kUrgent ? reserve_payload_ : payload_;
+  const PackingOptions packing{.max_cached_write_bytes = 0, .puts = {.uses_reserve = mode == CompactionMode::kUrgent}};
   Semaphore buffer_space(mode == CompactionMode::kPeriodic ? kMaxPeriodicBufferBytes : kMaxBufferBytes);
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
@@ -52,7 +51,8 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
     std::vector<Task<Result<uint64_t>>> relocations;
     for (CompactionCandidate& candidate : *candidates) {
       const VolumeId volume = candidate.extents.front().source.object.volume;
-      ObjectPacker& packer = packers.try_emplace(volume, context_.runtime, target, attachment_, volume).first->second;
+      ObjectPacker& packer =
+          packers.try_emplace(volume, context_.runtime, payload_, attachment_, volume, packing).first->second;
       relocations.push_back(Relocate(std::move(candidate), packer, buffer_space));
     }
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.

@@ -23,8 +23,6 @@ class Compactor {
   NodeContext context_;
   Shard& shard_;
   PayloadClient& payload_;
-  // For urgent passes, whose copies may use the stores' reserve.
-  PayloadClient reserve_payload_;
   ShardOptions options_;
   Attachment attachment_;
   Semaphore pass_mutex_{1};

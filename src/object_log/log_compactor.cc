@@ -38,7 +38,11 @@ Task<> LogCompactor::RefreshCapacity() {
     // The margin is for the index and the node's other files.
     capacity_bytes_ =
         SubtractSaturating(used_bytes + space->available_bytes, std::min(space->total_bytes / 32, 128 * kMiB));
-    if (options_.capacity_bytes != 0) capacity_bytes_ = std::min(capacity_bytes_, options_.capacity_bytes);
+    nominal_capacity_bytes_ = space->total_bytes;
+    if (options_.capacity_bytes != 0) {
+      capacity_bytes_ = std::min(capacity_bytes_, options_.capacity_bytes);
+      nominal_capacity_bytes_ = std::min(nominal_capacity_bytes_, options_.capacity_bytes);
+    }
   }
   writer_.set_segment_bytes(GetSegmentBytes());
   const TimePoint now = runtime_.Now();

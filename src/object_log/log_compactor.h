@@ -17,6 +17,7 @@ class LogCompactor {
   // Measures the file system again, and lets the memory of recent puts decay.
   Task<> RefreshCapacity();
   uint64_t GetLiveBytesLimit(PutKind kind) const;
+  uint64_t nominal_capacity_bytes() const { return nominal_capacity_bytes_; }
   // False if a record of `size` bytes must wait for compaction.
   bool HasCapacity(uint64_t size) const;
   void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
@@ -49,6 +50,7 @@ class LogCompactor {
   LogWriter& writer_;
 
   uint64_t capacity_bytes_ = 0;
+  uint64_t nominal_capacity_bytes_ = 0;
   uint64_t recent_put_bytes_ = 0;
   TimePoint last_refresh_time_;
   std::vector<Run> runs_;

@@ -2,16 +2,18 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "payload/placement.h"
+
 namespace rowan {
 namespace {
 
 // A key is one of these bytes followed by big-endian 64-bit fields.
-constexpr char kBucketTable = 'b';   // group, generation, quotient -> ObjectDigest
-constexpr char kGroupTable = 'g';    // group -> ObjectDigest
-constexpr char kSummaryTable = 'm';  // -> Summary
-constexpr char kObjectTable = 'o';   // group, generation, sequence, volume -> ObjectLocation
-constexpr char kRecordTable = 'r';   // segment, first offset -> LogRecords
-constexpr char kSegmentTable = 's';  // segment -> live bytes
+constexpr char kBucketTable = 'b';     // partition, generation, quotient -> ObjectDigest
+constexpr char kPartitionTable = 'g';  // partition -> ObjectDigest
+constexpr char kSummaryTable = 'm';    // -> Summary
+constexpr char kObjectTable = 'o';     // partition, generation, sequence, volume, placement if coded -> ObjectLocation
+constexpr char kRecordTable = 'r';     // segment, first offset -> LogRecords
+constexpr char kSegmentTable = 's';    // segment -> live bytes
 
 constexpr size_t kMaxRecordListSize = 512;
 
@@ -31,11 +33,15 @@ uint64_t GetKeyField(std::string_view key, size_t index) {
 }
 
 std::string MakeObjectKey(const ObjectId& id) {
-  return MakeKey(kObjectTable, {id.placement_group.value(), id.generation.value(), id.sequence, id.volume.value()});
+  const Placement partition = id.placement.GetPartition();
+  std::string key = MakeKey(
+      kObjectTable, {partition.value(), id.generation.value(), id.sequence, id.volume.value(), id.placement.value()});
+  if (id.placement == partition) key.resize(key.size() - sizeof(uint64_t));
+  return key;
 }
 
 std::string MakeBucketKey(const BucketId& id) {
-  return MakeKey(kBucketTable, {id.placement_group.value(), id.generation.value(), id.quotient});
+  return MakeKey(kBucketTable, {id.partition.value(), id.generation.value(), id.quotient});
 }
 
 }  // namespace
@@ -68,18 +74,19 @@ Task<Status> ObjectIndex::Open() {
 
 void ObjectIndex::LoadTotals() {
   live_bytes_by_segment_.clear();
-  group_digests_.clear();
+  partition_digests_.clear();
   unsaved_records_.clear();
   dirty_segments_.clear();
-  dirty_groups_.clear();
+  dirty_partitions_.clear();
   store_->Scan(MakeKey(kSegmentTable), MakeKey(kSegmentTable + 1), [&](std::string_view key, std::string_view value) {
     live_bytes_by_segment_[GetKeyField(key, 0)] = DecodeEntry<uint64_t>(value);
     return true;
   });
-  store_->Scan(MakeKey(kGroupTable), MakeKey(kGroupTable + 1), [&](std::string_view key, std::string_view value) {
-    group_digests_[PlacementGroupId(GetKeyField(key, 0))] = DecodeEntry<ObjectDigest>(value);
-    return true;
-  });
+  store_->Scan(MakeKey(kPartitionTable), MakeKey(kPartitionTable + 1),
+               [&](std::string_view key, std::string_view value) {
+                 partition_digests_[Placement(GetKeyField(key, 0))] = DecodeEntry<ObjectDigest>(value);
+                 return true;
+               });
 }
 
 Task<Status> ObjectIndex::Destroy() {
@@ -97,8 +104,8 @@ Task<Status> ObjectIndex::Checkpoint() {
     live_bytes == 0 ? store_->Delete(key) : store_->Put(key, EncodeToString(live_bytes));
     if (live_bytes == 0) DeleteRecordLists(segment);
   }
-  for (const PlacementGroupId group : std::exchange(dirty_groups_, {})) {
-    store_->Put(MakeKey(kGroupTable, {group.value()}), EncodeToString(GetGroupDigest(group)));
+  for (const Placement partition : std::exchange(dirty_partitions_, {})) {
+    store_->Put(MakeKey(kPartitionTable, {partition.value()}), EncodeToString(GetPartitionDigest(partition)));
   }
   store_->Put(MakeKey(kSummaryTable), EncodeToString(summary_));
   ROWAN_CO_RETURN_IF_ERROR(status());
@@ -192,21 +199,22 @@ void ObjectIndex::AddLiveBytes(const ObjectLocation& location, int sign) {
 void ObjectIndex::AddToDigests(const ObjectId& object, int sign) {
   const std::string key = MakeBucketKey(GetBucket(object));
   ObjectDigest bucket_digest = GetBucketDigest(GetBucket(object));
-  const uint64_t hash = HashObjectId(object);
-  for (ObjectDigest* digest : {&bucket_digest, &group_digests_[object.placement_group]}) {
+  const uint64_t hash = HashObjectId(GetWholeId(object));
+  for (ObjectDigest* digest : {&bucket_digest, &partition_digests_[object.placement.GetPartition()]}) {
     digest->object_count += sign;
     digest->hash ^= hash;
   }
   bucket_digest.object_count == 0 ? store_->Delete(key) : store_->Put(key, EncodeToString(bucket_digest));
   summary_.object_count += sign;
-  dirty_groups_.insert(object.placement_group);
+  dirty_partitions_.insert(object.placement.GetPartition());
 }
 
 void ObjectIndex::ScanObjects(const ObjectId& first, const std::function<bool(const LogRecord&)>& visitor) {
   if (!store_) return;
   store_->Scan(MakeObjectKey(first), MakeKey(kObjectTable + 1), [&](std::string_view key, std::string_view value) {
+    const uint64_t coded_placement = GetKeyField(key, 4);
     const ObjectId object{VolumeId(GetKeyField(key, 3)), Generation(GetKeyField(key, 1)), GetKeyField(key, 2),
-                          PlacementGroupId(GetKeyField(key, 0))};
+                          Placement(coded_placement != 0 ? coded_placement : GetKeyField(key, 0))};
     return visitor({object, DecodeEntry<ObjectLocation>(value)});
   });
 }
@@ -215,8 +223,8 @@ std::vector<BucketDigest> ObjectIndex::ListBuckets(const BucketId& first, size_t
   std::vector<BucketDigest> buckets;
   if (!store_) return buckets;
   store_->Scan(MakeBucketKey(first), MakeKey(kBucketTable + 1), [&](std::string_view key, std::string_view value) {
-    if (GetKeyField(key, 0) != first.placement_group.value() || buckets.size() == limit) return false;
-    const BucketId bucket{first.placement_group, Generation(GetKeyField(key, 1)), GetKeyField(key, 2)};
+    if (GetKeyField(key, 0) != first.partition.value() || buckets.size() == limit) return false;
+    const BucketId bucket{first.partition, Generation(GetKeyField(key, 1)), GetKeyField(key, 2)};
     buckets.push_back({bucket, DecodeEntry<ObjectDigest>(value)});
     return true;
   });
@@ -228,9 +236,9 @@ ObjectDigest ObjectIndex::GetBucketDigest(const BucketId& bucket) {
   return value ? DecodeEntry<ObjectDigest>(*value) : ObjectDigest();
 }
 
-ObjectDigest ObjectIndex::GetGroupDigest(PlacementGroupId placement_group) const {
-  const auto found = group_digests_.find(placement_group);
-  return found == group_digests_.end() ? ObjectDigest() : found->second;
+ObjectDigest ObjectIndex::GetPartitionDigest(Placement partition) const {
+  const auto found = partition_digests_.find(partition);
+  return found == partition_digests_.end() ? ObjectDigest() : found->second;
 }
 
 uint64_t ObjectIndex::GetLiveBytes(SegmentNumber segment) const {

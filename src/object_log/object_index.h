@@ -51,7 +51,7 @@ class ObjectIndex {
   std::vector<LogRecord> ListSegmentRecords(SegmentNumber segment, uint64_t min_offset);
   std::vector<BucketDigest> ListBuckets(const BucketId& first, size_t limit);
   ObjectDigest GetBucketDigest(const BucketId& bucket);
-  ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
+  ObjectDigest GetPartitionDigest(Placement partition) const;
   uint64_t GetLiveBytes(SegmentNumber segment) const;
 
   // Has the index rebuilt.
@@ -64,6 +64,7 @@ class ObjectIndex {
   const ReplayStart& replay_start() const { return summary_.replay_start; }
   uint64_t object_count() const { return summary_.object_count; }
   uint64_t live_bytes() const { return summary_.live_bytes; }
+  const absl::btree_map<Placement, ObjectDigest>& partition_digests() const { return partition_digests_; }
   const absl::btree_map<SegmentNumber, uint64_t>& live_bytes_by_segment() const { return live_bytes_by_segment_; }
 
  private:
@@ -94,16 +95,16 @@ class ObjectIndex {
 
   Summary summary_;
   absl::btree_map<SegmentNumber, uint64_t> live_bytes_by_segment_;
-  absl::flat_hash_map<PlacementGroupId, ObjectDigest> group_digests_;
+  absl::btree_map<Placement, ObjectDigest> partition_digests_;
   // Saved many to a key, so that they cost a put almost nothing.
   absl::btree_map<SegmentNumber, std::vector<LogRecord>> unsaved_records_;
   absl::btree_set<SegmentNumber> dirty_segments_;
-  absl::btree_set<PlacementGroupId> dirty_groups_;
+  absl::btree_set<Placement> dirty_partitions_;
   bool is_dirty_ = false;
 };
 
 inline BucketId GetBucket(const ObjectId& object) {
-  return {object.placement_group, object.generation, object.sequence / BucketId::kSequencesPerBucket};
+  return {object.placement.GetPartition(), object.generation, object.sequence / BucketId::kSequencesPerBucket};
 }
 
 }  // namespace rowan

@@ -314,7 +314,7 @@ Result<std::vector<StoredObject>> ObjectLog::ListObjects(const std::optional<Obj
 
 Result<std::vector<ObjectId>> ObjectLog::ListBucketObjects(const BucketId& bucket) {
   std::vector<ObjectId> objects;
-  const ObjectId first{{}, bucket.generation, bucket.quotient * BucketId::kSequencesPerBucket, bucket.placement_group};
+  const ObjectId first{{}, bucket.generation, bucket.quotient * BucketId::kSequencesPerBucket, bucket.partition};
   state_->index.ScanObjects(first, [&](const LogRecord& record) {
     if (GetBucket(record.object) != bucket) return false;
     objects.push_back(record.object);
@@ -336,15 +336,23 @@ Result<ObjectDigest> ObjectLog::GetBucketDigest(const BucketId& bucket) {
   return digest;
 }
 
-ObjectDigest ObjectLog::GetGroupDigest(PlacementGroupId placement_group) const {
-  return state_->index.GetGroupDigest(placement_group);
+ObjectDigest ObjectLog::GetPartitionDigest(Placement partition) const {
+  return state_->index.GetPartitionDigest(partition);
+}
+
+std::vector<Placement> ObjectLog::ListPartitions() const {
+  std::vector<Placement> partitions;
+  for (const auto& [partition, digest] : state_->index.partition_digests()) {
+    if (digest.object_count > 0) partitions.push_back(partition);
+  }
+  return partitions;
 }
 
 Status ObjectLog::status() const { return state_->GetStatus(); }
 
 ObjectLogUsage ObjectLog::GetUsage() const {
   return {state_->index.object_count(), state_->index.live_bytes(), state_->segments.total_bytes(),
-          state_->compactor.GetLiveBytesLimit(PutKind::kNew)};
+          state_->compactor.GetLiveBytesLimit(PutKind::kNew), state_->compactor.nominal_capacity_bytes()};
 }
 
 uint64_t ObjectLog::index_id() const { return state_->index.id(); }

@@ -39,6 +39,8 @@ struct ObjectLogUsage {
   uint64_t live_bytes = 0;      // With record headers and checksums.
   uint64_t disk_bytes = 0;      // Of all segment files.
   uint64_t capacity_bytes = 0;  // The live bytes at which Put returns kNoSpace.
+  // The configured capacity or the size of the file system, whichever is smaller.
+  uint64_t nominal_capacity_bytes = 0;
 };
 
 struct StoredObject {
@@ -76,14 +78,15 @@ class ObjectLog : public RangeReader {
   // Makes earlier deletions durable, and returns all the space that is worth the copying.
   Task<Status> Compact();
 
-  // Up to `limit` objects that follow `after`, ordered by placement group, generation and sequence.
+  // Up to `limit` objects that follow `after`, ordered by partition, generation and sequence.
   Result<std::vector<StoredObject>> ListObjects(const std::optional<ObjectId>& after, size_t limit);
   Result<std::vector<ObjectId>> ListBucketObjects(const BucketId& bucket);
-  // Up to `limit` non-empty buckets of the placement group of `first`, from `first` on.
+  // Up to `limit` non-empty buckets of the partition of `first`, from `first` on.
   Result<std::vector<BucketDigest>> ListBuckets(const BucketId& first, size_t limit);
   Result<ObjectDigest> GetBucketDigest(const BucketId& bucket);
-  // Meaningful only while status() is ok.
-  ObjectDigest GetGroupDigest(PlacementGroupId placement_group) const;
+  // These two are meaningful only while status() is ok. Empty partitions are not listed.
+  ObjectDigest GetPartitionDigest(Placement partition) const;
+  std::vector<Placement> ListPartitions() const;
 
   Status status() const;
   ObjectLogUsage GetUsage() const;

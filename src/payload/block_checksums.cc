@@ -7,10 +7,29 @@
 #include "base/checksum.h"
 
 namespace rowan {
+namespace {
+
+// The seed of the first block. A data fragment keeps the checksums that its blocks have in the whole object. Either way
+// the seed depends on the fragment index, so no fragment passes for another.
+uint64_t GetChecksumSeed(ObjectId object) {
+  const Placement placement = object.placement;
+  if (!placement.is_fragment() || placement.fragment_index() >= placement.data_fragment_count()) {
+    return HashObjectId(object);
+  }
+  object.placement = placement.GetWhole();
+  return HashObjectId(object) + uint64_t{placement.fragment_index()} * placement.fragment_block_count();
+}
+
+void WriteChecksum(char* encoded_block, size_t block_size, uint64_t seed) {
+  const uint64_t checksum = ComputeChecksum({encoded_block + sizeof(uint64_t), block_size}, seed);
+  std::memcpy(encoded_block, &checksum, sizeof(checksum));
+}
+
+}  // namespace
 
 uint64_t HashObjectId(const ObjectId& object) {
   const std::array fields = {object.volume.value(), object.generation.value(), object.sequence,
-                             object.placement_group.value()};
+                             object.placement.value()};
   return ComputeChecksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
 }
 
@@ -22,7 +41,7 @@ Status ValidateObjectRange(const ObjectRange& range) {
 
 Buffer EncodeBlocks(const ObjectId& object, const BufferList& data) {
   Buffer encoded = Buffer::Allocate(GetEncodedSize(data.size()));
-  uint64_t seed = HashObjectId(object);
+  uint64_t seed = GetChecksumSeed(object);
   auto next_source = data.buffers().begin();
   std::string_view source;
   for (size_t offset = 0; offset < encoded.size(); offset += kEncodedBlockBytes) {
@@ -35,14 +54,20 @@ Buffer EncodeBlocks(const ObjectId& object, const BufferList& data) {
       source.remove_prefix(copied_size);
       filled_size += copied_size;
     }
-    const uint64_t checksum = ComputeChecksum({block, block_size}, seed++);
-    std::memcpy(checksum_field, &checksum, sizeof(checksum));
+    WriteChecksum(checksum_field, block_size, seed++);
   }
   return encoded;
 }
 
+void WriteChecksums(const ObjectId& object, std::span<char> blocks) {
+  uint64_t seed = GetChecksumSeed(object);
+  for (size_t offset = 0; offset < blocks.size(); offset += kEncodedBlockBytes) {
+    WriteChecksum(&blocks[offset], std::min(kEncodedBlockBytes, blocks.size() - offset) - sizeof(uint64_t), seed++);
+  }
+}
+
 Status VerifyBlocks(const ObjectId& object, size_t first_block, std::string_view blocks) {
-  const uint64_t seed = HashObjectId(object);
+  const uint64_t seed = GetChecksumSeed(object);
   for (size_t index = first_block; blocks.size() > sizeof(uint64_t); ++index) {
     uint64_t checksum = 0;
     std::memcpy(&checksum, blocks.data(), sizeof(checksum));

@@ -26,6 +26,8 @@ Status ValidateObjectRange(const ObjectRange& range);
 
 // `data` is the whole object.
 Buffer EncodeBlocks(const ObjectId& object, const BufferList& data);
+// Fills in the checksums of `blocks`, which are the whole object in its encoded layout.
+void WriteChecksums(const ObjectId& object, std::span<char> blocks);
 // Returns kCorrupt unless `blocks` is one or more intact blocks, starting with index `first_block`.
 Status VerifyBlocks(const ObjectId& object, size_t first_block, std::string_view blocks);
 // Copies the data out of verified blocks.
@@ -36,6 +38,8 @@ Buffer StripChecksums(std::string_view blocks);
 template <>
 struct fmt::formatter<rowan::ObjectId> : fmt::formatter<fmt::string_view> {
   auto format(const rowan::ObjectId& id, fmt::format_context& context) const {
-    return fmt::format_to(context.out(), "{}/{}/{}/{}", id.volume, id.generation, id.sequence, id.placement_group);
+    auto end =
+        fmt::format_to(context.out(), "{}/{}/{}/{}", id.volume, id.generation, id.sequence, id.placement.group());
+    return id.placement.is_fragment() ? fmt::format_to(end, " (fragment {})", id.placement.fragment_index()) : end;
   }
 };

@@ -11,13 +11,10 @@
 
 namespace rowan {
 
-// The copies that make an object durable (I2).
-inline constexpr size_t kWriteQuorum = 2;
+using StoreList = absl::InlinedVector<NodeId, kMaxMemberCount + 1>;
 
-using StoreList = absl::InlinedVector<NodeId, 4>;
-
-struct ObjectPlacement {
-  PlacementGroupId group;
+struct PlacementChoice {
+  Placement placement;
   // If set, the object's id should make this member of the group its preferred store (GetPreferredStoreIndex).
   std::optional<size_t> preferred_index;
 };
@@ -46,7 +43,37 @@ inline StoreList ListHolders(const PlacementGroup& group) {
   return holders;
 }
 
-// The index of the store that all clients read `object` from, so that it takes only one page cache.
+// The index of a holder of `group`. A store that is in both lists has the same index in each.
+inline uint32_t GetMemberIndex(const PlacementGroup& group, NodeId holder) {
+  const std::vector<NodeId>& members = ContainsStore(group.stores, holder) ? group.stores : group.previous_stores;
+  return std::ranges::find(members, holder) - members.begin();
+}
+
+// What `holder` keeps of the group `id`.
+inline Placement GetPartition(PlacementGroupId id, const PlacementGroup& group, NodeId holder) {
+  return group.is_coded() ? Placement(id).GetFragment(GetMemberIndex(group, holder)) : id;
+}
+
+// The id under which the member at `member_index` stores its copy or fragment of `object`.
+inline ObjectId GetStoredId(ObjectId object, size_t member_index) {
+  if (object.placement.is_coded()) object.placement = object.placement.GetFragment(member_index);
+  return object;
+}
+
+// The inverse of GetStoredId: the id that maps use.
+inline ObjectId GetWholeId(ObjectId stored) {
+  stored.placement = stored.placement.GetWhole();
+  return stored;
+}
+
+// The data fragment count for new coded objects, which is that of the newest coded group; 1 if there is none.
+inline uint32_t GetCurrentDataFragmentCount(const Topology& topology) {
+  const auto& groups = topology.placement_groups;
+  const auto newest = std::find_if(groups.rbegin(), groups.rend(), [](const auto& group) { return group.is_coded(); });
+  return newest == groups.rend() ? 1 : newest->data_fragment_count;
+}
+
+// The index of the store that all clients read the copied `object` from, so that it takes only one page cache.
 inline size_t GetPreferredStoreIndex(const ObjectId& object, size_t store_count) {
   return HashObjectId(object) % store_count;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "payload/placement.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/shard_admin.h"
 
@@ -18,14 +19,16 @@ Task<Result<std::optional<GroupId>>> FindShard(ClusterView& cluster, VolumeId vo
   co_return co_await cluster.GetGroupClient(kCatalogGroup).Call(LocateVolumeRequest{volume}, kCheckTimeout);
 }
 
-Task<> CheckOnShard(ClusterView& cluster, CheckObjectsRequest request, ObjectVerdicts& verdicts) {
-  const Result<std::vector<ObjectState>> states =
-      co_await cluster.GetGroupClient(request.group).Call(request, kCheckTimeout);
+Task<> CheckOnShard(ClusterView& cluster, GroupId shard, std::vector<ObjectId> objects, ObjectVerdicts& verdicts) {
+  CheckObjectsRequest request{shard};
+  for (const ObjectId& object : objects) request.objects.push_back(GetWholeId(object));
+  const Result<std::vector<ObjectState>> states = co_await cluster.GetGroupClient(shard).Call(request, kCheckTimeout);
   if (!states.ok()) verdicts.status = states.status();
-  for (size_t index = 0; index < request.objects.size(); ++index) {
-    const ObjectId& object = request.objects[index];
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const ObjectId& object = objects[index];
     const ObjectState state = states.ok() && index < states->size() ? (*states)[index] : ObjectState::kUndecided;
     (state == ObjectState::kDead ? verdicts.dead : verdicts.not_proven_dead).push_back(object);
+    if (state == ObjectState::kReferenced) verdicts.referenced.insert(object);
   }
 }
 
@@ -48,7 +51,7 @@ Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> ob
   }
   TaskGroup checks;
   for (auto& [shard, shard_objects] : objects_by_shard) {
-    checks.Spawn(CheckOnShard(cluster, {shard, std::move(shard_objects)}, verdicts));
+    checks.Spawn(CheckOnShard(cluster, shard, std::move(shard_objects), verdicts));
   }
   co_await checks.Join();
   co_return verdicts;

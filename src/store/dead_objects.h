@@ -1,6 +1,7 @@
 // Asks the shards which objects are dead (I13). Only an answer is a proof: after any failure an object counts as alive.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -12,10 +13,13 @@ struct ObjectVerdicts {
   // Their shard says kDead, or the catalog says that their volume has been purged.
   std::vector<ObjectId> dead;
   std::vector<ObjectId> not_proven_dead;
+  // Those of `not_proven_dead` that a commit has named, so their puts have succeeded.
+  std::set<ObjectId> referenced;
   // The last failure, if some objects could not be checked.
   Status status;
 };
 
+// `objects` and the verdicts are stored ids.
 Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> objects);
 
 }  // namespace rowan

@@ -19,7 +19,7 @@ Result<std::vector<ObjectId>> ListPage(ObjectLog& log, const std::optional<Objec
 
 GarbageSweeper::GarbageSweeper(const StoreContext& context) : context_(context) {
   tasks_.Spawn(SweepPeriodically());
-  tasks_.Spawn(DropGroupsWhenLeft());
+  tasks_.Spawn(DropPartitionsWhenLeft());
 }
 
 Task<Result<StoreGarbageReport>> GarbageSweeper::CollectNow() {
@@ -64,52 +64,54 @@ Task<Result<uint64_t>> GarbageSweeper::Sweep(Duration page_interval) {
   co_return deleted_count;
 }
 
-Task<> GarbageSweeper::DropGroupsWhenLeft() {
+Task<> GarbageSweeper::DropPartitionsWhenLeft() {
   while (true) {
     co_await context_.runtime.Sleep(kDropInterval);
-    for (PlacementGroupId group(1); context_.FindGroup(group) != nullptr; ++group) {
-      if (context_.log.GetGroupDigest(group).object_count > 0 && ShouldDrop(group)) {
-        std::ignore = co_await DropGroup(group);  // The next round tries again.
-      }
+    for (const Placement partition : context_.log.ListPartitions()) {
+      if (ShouldDrop(partition)) std::ignore = co_await DropPartition(partition);  // The next round tries again.
     }
   }
 }
 
-bool GarbageSweeper::ShouldDrop(PlacementGroupId group) const {
-  return context_.cluster.is_topology_confirmed() && !context_.HoldsGroup(group);
+bool GarbageSweeper::ShouldDrop(Placement partition) const {
+  return context_.cluster.is_topology_confirmed() && context_.FindGroup(partition.group()) != nullptr &&
+         !context_.HoldsPartition(partition);
 }
 
-Task<Status> GarbageSweeper::DropGroup(PlacementGroupId group) {
-  for (ObjectId cursor{.placement_group = group}; ShouldDrop(group);) {
+Task<Status> GarbageSweeper::DropPartition(Placement partition) {
+  for (ObjectId cursor{.placement = partition}; ShouldDrop(partition);) {
     ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects, ListPage(context_.log, cursor));
-    std::erase_if(objects, [&](const ObjectId& object) { return object.placement_group != group; });
+    std::erase_if(objects, [&](const ObjectId& object) { return object.placement.GetPartition() != partition; });
     if (objects.empty()) break;
     cursor = objects.back();
-    ROWAN_CO_RETURN_IF_ERROR(co_await HandOverObjects(group, std::move(objects)));
+    ROWAN_CO_RETURN_IF_ERROR(co_await HandOverObjects(partition.group(), std::move(objects)));
   }
   co_return Status();
 }
 
-Task<Status> GarbageSweeper::HandOverObjects(PlacementGroupId group, std::vector<ObjectId> objects) {
-  const PlacementGroup placement = *context_.FindGroup(group);
-  std::vector<size_t> copy_counts(objects.size());
+Task<Status> GarbageSweeper::HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects) {
+  const PlacementGroup group = *context_.FindGroup(id);
+  std::vector<size_t> present_counts(objects.size());
   StoreList reachable_stores;
-  for (const NodeId store : placement.stores) {
-    const NodeInfo* node = FindStore(context_.cluster.topology(), store);
-    if (node == nullptr || !node->is_live) continue;
-    const auto copies = co_await context_.CallPeer(store, InspectObjectsRequest{objects});
+  for (size_t member_index = 0; member_index < group.stores.size(); ++member_index) {
+    const NodeId store = group.stores[member_index];
+    if (!context_.IsLive(store)) continue;
+    InspectObjectsRequest request;
+    for (const ObjectId& object : objects) request.objects.push_back(GetStoredId(object, member_index));
+    const auto copies = co_await context_.CallPeer(store, std::move(request));
     if (!copies.ok() || copies->size() != objects.size()) continue;
     reachable_stores.push_back(store);
     for (size_t index = 0; index < objects.size(); ++index) {
-      copy_counts[index] += (*copies)[index].state == CopyState::kPresent ? 1 : 0;
+      present_counts[index] += (*copies)[index].state == CopyState::kPresent ? 1 : 0;
     }
   }
-  if (reachable_stores.size() < kWriteQuorum || context_.FindGroup(group)->epoch != placement.epoch) {
-    co_return MakeError(ErrorCode::kUnavailable, "placement group {} is not ready for a handover", group);
+  if (reachable_stores.size() < group.GetWriteQuorum() || context_.FindGroup(id)->epoch != group.epoch) {
+    co_return MakeError(ErrorCode::kUnavailable, "placement group {} is not ready for a handover", id);
   }
+  const size_t required_count = group.is_coded() ? group.stores.size() : group.GetWriteQuorum();
   std::vector<ObjectId> remaining_objects;
   for (size_t index = 0; index < objects.size(); ++index) {
-    if (copy_counts[index] < kWriteQuorum) {
+    if (present_counts[index] < required_count) {
       remaining_objects.push_back(objects[index]);
     } else {
       ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(objects[index]));

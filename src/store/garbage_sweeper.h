@@ -1,8 +1,8 @@
 // Deletes what this store need not keep: dead objects whose deletion it missed, orphans that no commit ever named, and
 // the groups that it has left.
 //
-// An object that is not proven dead (I13) goes only when this store is in neither list of its group and a write quorum
-// of the current members shows that it has the object. Otherwise they are asked to pull it first.
+// An object that is not proven dead (I13) goes only when this store no longer holds its partition, and the current
+// members show two copies or all fragments of it. Otherwise they are asked to pull it first.
 #pragma once
 
 #include "store/store_context.h"
@@ -21,10 +21,10 @@ class GarbageSweeper {
   // Returns the number of deleted objects, or the last error if some could not be checked.
   Task<Result<uint64_t>> Sweep(Duration page_interval);
 
-  Task<> DropGroupsWhenLeft();
-  bool ShouldDrop(PlacementGroupId group) const;
-  Task<Status> DropGroup(PlacementGroupId group);
-  Task<Status> HandOverObjects(PlacementGroupId group, std::vector<ObjectId> objects);
+  Task<> DropPartitionsWhenLeft();
+  bool ShouldDrop(Placement partition) const;
+  Task<Status> DropPartition(Placement partition);
+  Task<Status> HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects);
 
   const StoreContext& context_;
   TaskGroup tasks_;

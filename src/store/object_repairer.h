@@ -1,9 +1,10 @@
-// Copies objects from other stores: those that this one lacks, and those whose copy here is damaged (I9).
+// Restores the copies and fragments that this store lacks, and those that are damaged here (I9).
 #pragma once
 
+#include <map>
 #include <set>
 
-#include "store/store_context.h"
+#include "store/object_fetcher.h"
 
 namespace rowan {
 
@@ -11,20 +12,24 @@ class ObjectRepairer {
  public:
   explicit ObjectRepairer(const StoreContext& context);
 
-  // On success, every object that `source` had in `group` at the start is here, is dead, or has no intact copy.
+  // On success, every object that `source` had in `group` at the start is here, is dead, or is lost.
   Task<Status> PullGroup(NodeId source, uint64_t incarnation, PlacementGroupId group);
-  // The same for `objects`. It tries `source` first, and tells it which of them are dead.
+  // The same for `objects`, as `source` stores them. It tries `source` first, and tells it which of them are dead.
   Task<Status> PullObjects(NodeId source, std::vector<ObjectId> objects);
 
   // Reads from the log, and schedules a repair if the copy is damaged.
   Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
   size_t GetCorruptObjectCount() const { return corrupt_objects_.size(); }
+  // The corrupt objects for which the other stores have answered that they cannot supply a replacement.
+  size_t CountIrreparableObjects() const;
 
  private:
   Task<Status> PullBucket(NodeId source, uint64_t incarnation, BucketDigest remote);
-  // Returns kCorrupt if every store that may hold the object says that it has no intact copy.
-  Task<Status> CopyObject(ObjectId object, NodeId source);
-  Task<> PullObject(ObjectId object, NodeId source, Semaphore::Permit permit, Status& first_error);
+  // This store's copy or fragment of the same object. kUnavailable unless it holds the group.
+  Result<ObjectId> GetLocalId(const ObjectId& object) const;
+  Task<> PullObject(ObjectSource source, bool is_referenced, Semaphore::Permit permit, Status& result);
+  Task<Status> StoreBlocks(ObjectId target, Buffer blocks);
+  Task<Status> RepairCorruptObject(ObjectId object);
   Task<> RepairCorruptObjects();
 
   const StoreContext& context_;
@@ -33,7 +38,7 @@ class ObjectRepairer {
   // Several peers usually offer the same objects, so a group is pulled from one at a time.
   std::set<PlacementGroupId> busy_groups_;
   WaitQueue group_released_;
-  std::set<ObjectId> corrupt_objects_;
+  std::map<ObjectId, ErrorCode> corrupt_objects_;  // With the result of the last attempt to repair each.
   WaitQueue corruption_found_;
   TaskGroup tasks_;
 };

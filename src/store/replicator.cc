@@ -76,11 +76,15 @@ GroupReplicator::SharedGroup* GroupReplicator::FindSharedGroup(NodeId peer, Plac
   return found == found_peer->second.groups.end() ? nullptr : &found->second;
 }
 
+ObjectDigest GroupReplicator::GetLocalDigest(PlacementGroupId id) const {
+  return context_.log.GetPartitionDigest(GetPartition(id, *context_.FindGroup(id), context_.GetSelf()));
+}
+
 std::vector<ReplicaState> GroupReplicator::ListLocalStates(NodeId peer) const {
   std::vector<ReplicaState> states;
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     for (const auto& [id, shared] : found->second.groups) {
-      states.push_back({id, context_.FindGroup(id)->epoch, context_.log.GetGroupDigest(id), catch_up_.IsComplete(id)});
+      states.push_back({id, context_.FindGroup(id)->epoch, GetLocalDigest(id), catch_up_.IsComplete(id)});
     }
   }
   return states;
@@ -155,11 +159,25 @@ Task<> GroupReplicator::SynchronizeWithPeer(NodeId peer) {
       queue.push_back(comparison);
     }
   }
+  OrderPulls(queue);
   TaskGroup workers;
   while (workers.size() < std::min(queue.size(), kConcurrentGroupsPerPeer)) {
     workers.Spawn(PullGroups(peer, *exchange, queue));
   }
   co_await workers.Join();
+}
+
+// The groups with the least redundancy go to the back, from where they are pulled first. Equals are in random order, so
+// that the pulls from different peers seldom wait for the same group.
+void GroupReplicator::OrderPulls(std::vector<Comparison>& queue) const {
+  for (size_t count = queue.size(); count > 1; --count) {
+    std::swap(queue[context_.runtime.GetRandomBelow(count)], queue[count - 1]);
+  }
+  std::ranges::sort(queue, {}, [this](const Comparison& comparison) {
+    const PlacementGroup& group = *context_.FindGroup(comparison.local.placement_group);
+    return std::ranges::count_if(ListHolders(group), [this](NodeId store) { return !context_.IsLive(store); }) +
+           (comparison.local.is_complete ? 0 : 1);
+  });
 }
 
 bool GroupReplicator::ShouldPull(NodeId peer, const Comparison& comparison) {
@@ -177,8 +195,6 @@ bool GroupReplicator::ShouldPull(NodeId peer, const Comparison& comparison) {
 
 Task<> GroupReplicator::PullGroups(NodeId peer, const Exchange& exchange, std::vector<Comparison>& queue) {
   while (!queue.empty()) {
-    // In random order, so that the pulls from different peers seldom wait for the same group.
-    std::swap(queue[context_.runtime.GetRandomBelow(queue.size())], queue.back());
     const Comparison comparison = queue.back();
     queue.pop_back();
     const Status status =
@@ -202,7 +218,10 @@ void GroupReplicator::RecordPull(NodeId peer, const Exchange& exchange, Comparis
 
 void GroupReplicator::EvaluateGroup(PlacementGroupId id) {
   const PlacementGroup& group = *context_.FindGroup(id);
-  if (!catch_up_.IsComplete(id) && HasCaughtUp(id, group)) catch_up_.MarkComplete(id);
+  if (!catch_up_.IsComplete(id) && HasCaughtUp(id, group)) {
+    catch_up_.MarkComplete(id);
+    if (catch_up_.incomplete_groups().empty()) context_.cluster.RequestHeartbeat();
+  }
   const bool must_fill = !group.previous_stores.empty() && ContainsStore(group.stores, context_.GetSelf());
   if (!must_fill) {
     filled_epochs_.erase(id);
@@ -224,7 +243,7 @@ bool GroupReplicator::HasCaughtUp(PlacementGroupId id, const PlacementGroup& gro
   for (const NodeId peer : ListHolders(group)) {
     const SharedGroup* shared = FindSharedGroup(peer, id);
     if (shared == nullptr || !AreInOneList(group, context_.GetSelf(), peer)) continue;
-    if (!shared->pulled && (catch_up_.IsLost(id) || FindStore(context_.cluster.topology(), peer)->is_live)) {
+    if (!shared->pulled && (catch_up_.IsLost(id) || context_.IsLive(peer))) {
       return false;
     }
     ++(shared->pulled ? pulled_count : skipped_count);
@@ -246,13 +265,17 @@ bool GroupReplicator::HasPulledSealedMembers(PlacementGroupId id, const Placemen
     }
   }
   // Any write quorum of the previous members meets these.
-  return has_pulled_all || complete_count + kWriteQuorum > group.previous_stores.size();
+  return has_pulled_all || complete_count + group.GetWriteQuorum() > group.previous_stores.size();
 }
 
 void GroupReplicator::FillReport(NodeReport& report) {
   if (!Refresh().ok()) return;
   for (const auto& [id, epoch] : filled_epochs_) {
     if (epoch == context_.FindGroup(id)->epoch) report.filled_epochs.push_back({id, epoch});
+  }
+  if (const size_t count = catch_up_.incomplete_groups().size(); count > 0) {
+    report.AddProblem(Severity::kDegraded,
+                      fmt::format("is still refilling {} placement groups; wait before you stop another store", count));
   }
   if (!urgent_groups_.empty() && context_.runtime.Now() > last_progress_time_ + kStallReportDelay) {
     report.problems.push_back(
@@ -280,7 +303,7 @@ Task<Status> GroupReplicator::MeasureReplication(StoreStatus& status) {
   }
   for (PlacementGroupId id(1); const PlacementGroup* group = context_.FindGroup(id); ++id) {
     if (!ContainsStore(group->stores, context_.GetSelf())) continue;
-    const ObjectDigest local = context_.log.GetGroupDigest(id);
+    const ObjectDigest local = GetLocalDigest(id);
     bool is_under_replicated = !group->previous_stores.empty();
     uint64_t min_object_count = local.object_count;
     for (const NodeId peer : group->stores) {

@@ -1,5 +1,5 @@
 // Keeps this store's placement groups equal to its peers', by comparing digests and pulling what it lacks. The same
-// pulls fill a missed third copy, a store that lost data, and a group whose members change.
+// pulls fill a missed copy or fragment, a store that lost data, and a group whose members change.
 //
 // A changing group is filled once two previous members that are sealed and complete have been pulled, or all of them.
 #pragma once
@@ -57,12 +57,14 @@ class GroupReplicator {
   // Brings `peers_` up to date with the topology and the log. Fails while either is unusable.
   Status Refresh();
   void RefreshPeers();
+  ObjectDigest GetLocalDigest(PlacementGroupId id) const;
   std::vector<ReplicaState> ListLocalStates(NodeId peer) const;
 
   Task<> WatchTopology();
   Task<> FollowPeer(NodeId peer);
   Task<> SynchronizeWithPeer(NodeId peer);
   Task<Result<Exchange>> ExchangeStates(NodeId peer);
+  void OrderPulls(std::vector<Comparison>& queue) const;
   bool ShouldPull(NodeId peer, const Comparison& comparison);
   Task<> PullGroups(NodeId peer, const Exchange& exchange, std::vector<Comparison>& queue);
   void RecordPull(NodeId peer, const Exchange& exchange, Comparison comparison);

@@ -36,7 +36,7 @@ Task<> ScrubPeriodically(const StoreContext& context, ObjectRepairer& repairer) 
   // A pass may take longer than the store runs, so each start first scrubs from a random group to the last.
   const uint64_t group_count = context.cluster.topology().placement_groups.size();
   co_await ScrubObjects(context, repairer,
-                        {.placement_group = PlacementGroupId(1 + context.runtime.GetRandomBelow(group_count))});
+                        {.placement = PlacementGroupId(1 + context.runtime.GetRandomBelow(group_count))});
   while (true) {
     co_await ScrubObjects(context, repairer, {});
     co_await context.runtime.Sleep(interval);

@@ -21,6 +21,16 @@ struct StoreContext : NodeContext {
     const PlacementGroup* group = FindGroup(id);
     return group != nullptr && ContainsStore(ListHolders(*group), GetSelf());
   }
+  // True if this store is the member that keeps the stored objects with `placement`. A store that has left a coded
+  // group and joined it again may still have fragments with its former index.
+  bool HoldsPartition(Placement placement) const {
+    const PlacementGroupId id = placement.group();
+    return HoldsGroup(id) && placement.GetPartition() == GetPartition(id, *FindGroup(id), GetSelf());
+  }
+  bool IsLive(NodeId store) const {
+    const NodeInfo* node = FindStore(cluster.topology(), store);
+    return node != nullptr && node->is_live;
+  }
 
   template <typename Request>
   Task<Result<typename Request::Response>> CallPeer(NodeId peer, Request request) const {

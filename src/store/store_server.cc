@@ -48,9 +48,16 @@ class StoreService {
     const ObjectLogUsage usage = context_.log.GetUsage();
     report.capacity_bytes = usage.capacity_bytes;
     report.used_bytes = usage.live_bytes;
-    if (const Status status = context_.log.status(); !status.ok()) report.problems.push_back(status.ToString());
-    if (usage.live_bytes >= usage.capacity_bytes - usage.capacity_bytes / 20) {
-      report.problems.push_back("the store is more than 95% full; delete data or add a store");
+    report.nominal_capacity_bytes = usage.nominal_capacity_bytes;
+    const Status status = context_.log.status();
+    const bool is_full = usage.live_bytes >= usage.capacity_bytes - usage.capacity_bytes / 20;
+    report.is_disk_unwritable = is_full || !status.ok();
+    if (!status.ok()) report.problems.push_back(status.ToString());
+    if (is_full) report.problems.push_back("the store is more than 95% full; delete data or add a store");
+    if (const size_t count = repairer_.CountIrreparableObjects(); count > 0) {
+      report.AddProblem(
+          Severity::kDataAtRisk,
+          fmt::format("{} objects have no intact copy; run `rowan fsck` to list the affected files", count));
     }
     if (const size_t count = repairer_.GetCorruptObjectCount(); count > 0) {
       report.problems.push_back(
@@ -62,7 +69,7 @@ class StoreService {
   // The seal: the topology only advances, and a restarted store confirms it with the catalog, where each epoch is
   // durable. Returns kWouldBlock if this store's topology may be behind the request's.
   Status CheckEpoch(const PutObjectRequest& request) const {
-    const PlacementGroupId id = request.object.placement_group;
+    const PlacementGroupId id = request.object.placement.group();
     const PlacementGroup* group = context_.FindGroup(id);
     if (group != nullptr && group->epoch > request.epoch) {
       return MakeError(ErrorCode::kStaleEpoch, "placement group {} has epoch {}, not {}", id, group->epoch,
@@ -71,8 +78,17 @@ class StoreService {
     if (group == nullptr || group->epoch < request.epoch || !context_.cluster.is_topology_confirmed()) {
       return MakeError(ErrorCode::kWouldBlock);
     }
-    if (ContainsStore(group->stores, context_.GetSelf())) return {};
-    return MakeError(ErrorCode::kInvalidArgument, "{} is not in placement group {}", context_.cluster.self().name, id);
+    if (ContainsStore(group->stores, context_.GetSelf()) && context_.HoldsPartition(request.object.placement))
+      return {};
+    return MakeError(ErrorCode::kInvalidArgument, "object {} does not belong on {}", request.object,
+                     context_.cluster.self().name);
+  }
+
+  // False for a parity fragment or a standby copy, which is read only if another store fails.
+  bool IsReadFirst(const ObjectId& object) const {
+    const PlacementGroup& group = *context_.FindGroup(object.placement.group());
+    const size_t index = GetMemberIndex(group, context_.GetSelf());
+    return group.is_coded() ? index < group.data_fragment_count : index == GetPreferredStoreIndex(object, kCopyCount);
   }
 
   Task<Result<Empty>> PutObject(const PeerIdentity&, PutObjectRequest request) {
@@ -81,14 +97,12 @@ class StoreService {
       context_.cluster.RequestHeartbeat();
       if (!co_await WaitUntil(context_.runtime, context_.cluster.topology_changed(), start_time + kTopologyTimeout)) {
         co_return MakeError(ErrorCode::kUnavailable, "{} cannot confirm epoch {} of placement group {}",
-                            context_.cluster.self().name, request.epoch, request.object.placement_group);
+                            context_.cluster.self().name, request.epoch, request.object.placement.group());
       }
       epoch_status = CheckEpoch(request);
     }
     ROWAN_CO_RETURN_IF_ERROR(epoch_status);
-    const auto& stores = context_.FindGroup(request.object.placement_group)->stores;
-    const bool is_preferred = stores[GetPreferredStoreIndex(request.object, stores.size())] == context_.GetSelf();
-    PutKind kind = is_preferred ? PutKind::kNew : PutKind::kStandby;
+    PutKind kind = IsReadFirst(request.object) ? PutKind::kNew : PutKind::kStandby;
     if (request.uses_reserve) kind = PutKind::kRelocation;
     ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind));
     // The epoch may have been sealed, and this store's objects listed, during the write.
@@ -101,7 +115,7 @@ class StoreService {
     ++read_count_;
     Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
     if (blocks.code() == ErrorCode::kNotFound) {
-      const PlacementGroup* group = context_.FindGroup(request.object.placement_group);
+      const PlacementGroup* group = context_.FindGroup(request.object.placement.group());
       if (group != nullptr && group->epoch > request.epoch) co_return MakeError(ErrorCode::kStaleEpoch);
     }
     co_return blocks;

@@ -1,5 +1,6 @@
 #include "store_client/object_inspector.h"
 
+#include "payload/erasure_code.h"
 #include "payload/placement.h"
 #include "rpc/schema/store.h"
 
@@ -12,31 +13,35 @@ constexpr Duration kInspectionTimeout = 120s;
 }  // namespace
 
 Task<> ObjectInspector::InspectObjects(const Topology& topology, std::vector<Inspection>& inspections) {
-  std::map<NodeId, std::vector<Inspection*>> inspections_by_store;
+  std::map<NodeId, std::vector<Item>> items_by_store;
   for (Inspection& inspection : inspections) {
     inspection = {inspection.usage};
-    const PlacementGroup* group = FindPlacementGroup(topology, inspection.usage.object.placement_group);
+    const PlacementGroup* group = FindPlacementGroup(topology, inspection.usage.object.placement.group());
     if (group == nullptr) continue;
     inspection.expected_count = group->stores.size();
-    for (const NodeId store : ListHolders(*group)) inspections_by_store[store].push_back(&inspection);
+    inspection.required_count = group->data_fragment_count;
+    for (size_t holder_index = 0; const NodeId store : ListHolders(*group)) {
+      items_by_store[store].push_back(
+          {&inspection, group->is_coded() ? GetMemberIndex(*group, store) : holder_index++});
+    }
   }
   TaskGroup tasks;
-  for (auto& [id, store_inspections] : inspections_by_store) {
+  for (auto& [id, items] : items_by_store) {
     if (const NodeInfo* store = FindStore(topology, id)) {
-      tasks.Spawn(InspectStore(*store, std::move(store_inspections)));
+      tasks.Spawn(InspectStore(*store, std::move(items)));
     }
   }
   co_await tasks.Join();
 }
 
-Task<> ObjectInspector::InspectStore(NodeInfo store, std::vector<Inspection*> inspections) {
+Task<> ObjectInspector::InspectStore(NodeInfo store, std::vector<Item> items) {
   size_t index = 0;
-  while (index < inspections.size() && !store_failures_.contains(store.name)) {
+  while (index < items.size() && !store_failures_.contains(store.name)) {
     InspectObjectsRequest request{.verifies_checksums = verifies_checksums_};
     uint64_t verified_bytes = 0;
-    for (const Inspection* inspection : std::span(inspections).subspan(index)) {
+    for (const auto [inspection, member_index] : std::span(items).subspan(index)) {
       if (verified_bytes >= kMaxVerifiedBytesPerRequest || request.objects.size() == kMaxStoreListSize) break;
-      request.objects.push_back(inspection->usage.object);
+      request.objects.push_back(GetStoredId(inspection->usage.object, member_index));
       if (verifies_checksums_) verified_bytes += inspection->usage.size;
     }
     auto copies = co_await rpc_client_.Call(store.address, request, kInspectionTimeout, silence_timeout_);
@@ -48,13 +53,16 @@ Task<> ObjectInspector::InspectStore(NodeInfo store, std::vector<Inspection*> in
       break;
     }
     for (const CopyInfo& copy : *copies) {
-      Inspection& inspection = *inspections[index++];
+      const auto [inspection, member_index] = items[index++];
       if (copy.state == CopyState::kMissing) continue;
-      const bool is_intact = copy.state == CopyState::kPresent && copy.size == inspection.usage.size;
-      ++(is_intact ? inspection.intact_count : inspection.damaged_count);
+      const size_t expected_size =
+          GetStoredSize(GetStoredId(inspection->usage.object, member_index), inspection->usage.size);
+      const bool is_intact = copy.state == CopyState::kPresent && copy.size == expected_size;
+      if (is_intact) inspection->intact.set(member_index);
+      inspection->damaged_count += is_intact ? 0 : 1;
     }
   }
-  for (; index < inspections.size(); ++index) ++inspections[index]->unanswered_count;
+  for (; index < items.size(); ++index) items[index].inspection->unanswered.set(items[index].index);
 }
 
 }  // namespace rowan

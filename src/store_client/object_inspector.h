@@ -1,6 +1,7 @@
-// Asks the stores which copies they have of given objects. `rowan fsck` and the shards' audits share it.
+// Asks the stores which copies or fragments they have of given objects. `rowan fsck` and the shards' audits share it.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,12 +16,16 @@ namespace rowan {
 struct Inspection {
   ObjectUsage usage;
   uint32_t expected_count = 0;
-  uint32_t intact_count = 0;
+  uint32_t required_count = 1;
   uint32_t damaged_count = 0;
-  uint32_t unanswered_count = 0;
+  // By fragment index, or for a copied object by holder.
+  std::bitset<kMaxMemberCount> intact;
+  std::bitset<kMaxMemberCount> unanswered;
 
-  bool IsReadable() const { return intact_count > 0; }
-  bool IsSuspect() const { return intact_count + unanswered_count < expected_count || !IsReadable(); }
+  bool IsComplete() const { return intact.count() >= expected_count; }
+  bool IsReadable() const { return intact.count() >= required_count; }
+  bool MayBeReadable() const { return (intact | unanswered).count() >= required_count; }
+  bool IsSuspect() const { return (intact | unanswered).count() < expected_count || !IsReadable(); }
 };
 
 class ObjectInspector {
@@ -35,7 +40,13 @@ class ObjectInspector {
   const std::map<std::string, Status>& store_failures() const { return store_failures_; }
 
  private:
-  Task<> InspectStore(NodeInfo store, std::vector<Inspection*> inspections);
+  // One store's part of an inspection.
+  struct Item {
+    Inspection* inspection;
+    size_t index;  // In its bit sets.
+  };
+
+  Task<> InspectStore(NodeInfo store, std::vector<Item> items);
 
   RpcClient& rpc_client_;
   const bool verifies_checksums_;

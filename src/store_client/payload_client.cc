@@ -1,7 +1,8 @@
 #include "store_client/payload_client.h"
 
-#include "payload/block_checksums.h"
+#include "payload/erasure_code.h"
 #include "store_client/block_cache.h"
+#include "store_client/group_chooser.h"
 #include "store_client/replica_reader.h"
 #include "store_client/replica_writer.h"
 
@@ -63,6 +64,7 @@ struct PayloadClient::State {
         cache(options.cache_bytes),
         health(context, options),
         reader(context, options, health),
+        chooser(context, options, health),
         writer(context, options, health),
         hit_count(context.runtime.metrics().GetValue("payload_cache_hits_total")),
         miss_count(context.runtime.metrics().GetValue("payload_cache_misses_total")) {}
@@ -140,6 +142,7 @@ struct PayloadClient::State {
   BlockCache cache;
   StoreHealth health;
   ReplicaReader reader;
+  GroupChooser chooser;
   ReplicaWriter writer;
   BlockSource local_source;
   uint64_t& hit_count;
@@ -153,22 +156,13 @@ PayloadClient::~PayloadClient() = default;
 
 void PayloadClient::SetLocalSource(BlockSource source) { state_->local_source = std::move(source); }
 
-Result<PlacementGroupId> PayloadClient::ChoosePlacementGroup() { return state_->writer.ChoosePlacementGroup(); }
-
-Result<ObjectPlacement> PayloadClient::ChoosePlacement(size_t object_bytes) {
-  if (object_bytes <= state_->options.max_home_object_bytes) {
-    if (const std::optional<ObjectPlacement> placement = state_->writer.ChooseHomePlacement()) return *placement;
-  }
-  ROWAN_ASSIGN_OR_RETURN(const PlacementGroupId group, ChoosePlacementGroup());
-  return ObjectPlacement{group};
+Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Coding coding) {
+  return state_->chooser.ChoosePlacement(object_bytes, coding);
 }
 
-Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data) {
-  if (data.empty() || data.size() > kMaxObjectBytes) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "object {} has {} bytes; expected 1 to {}", object, data.size(),
-                        kMaxObjectBytes);
-  }
-  co_return co_await state_->writer.Put(object, EncodeBlocks(object, data));
+Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data, PutOptions options) {
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Buffer> member_blocks, EncodeForMembers(object, std::move(data)));
+  co_return co_await state_->writer.Put(object, std::move(member_blocks), options);
 }
 
 void PayloadClient::CacheObject(const ObjectId& object, const BufferList& data) {
@@ -213,11 +207,13 @@ void PayloadClient::StartRead(ObjectRange range, ReadCallback callback) {
 Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {
   std::map<NodeId, std::vector<ObjectId>> objects_by_store;
   for (const ObjectId& object : objects) {
-    const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), object.placement_group);
+    const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), object.placement.group());
     if (group == nullptr) {
-      co_return MakeError(ErrorCode::kUnavailable, "placement group {} is unknown", object.placement_group);
+      co_return MakeError(ErrorCode::kUnavailable, "placement group {} is unknown", object.placement.group());
     }
-    for (const NodeId store : ListHolders(*group)) objects_by_store[store].push_back(object);
+    for (const NodeId store : ListHolders(*group)) {
+      objects_by_store[store].push_back(GetStoredId(object, GetMemberIndex(*group, store)));
+    }
   }
   std::vector<Task<Status>> deletions;
   for (const auto& [store, store_objects] : objects_by_store) {

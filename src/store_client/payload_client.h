@@ -20,13 +20,27 @@ struct PayloadOptions {
   // within the second. A budget keeps such reads to a few percent, unless the store stays silent for the second.
   Duration min_hedge_delay = 30ms;
   Duration max_hedge_delay = 150ms;
-  // Per store: the third copies in flight, above which it gets only those that a put needs.
+  // Per store: the bytes in flight of puts that have succeeded without it, above which it gets only what a put needs.
   size_t max_backlog_bytes = 64 * kMiB;
   // Either moves puts on to another placement group.
   uint64_t group_rotation_bytes = 8 * kMiB;
   Duration group_rotation_interval = 250ms;
   // Larger objects are bound by bandwidth, not by messages, so they spread over all stores.
   size_t max_home_object_bytes = 128 * kKiB;
+  // Smaller objects are copied, because their cost is in messages and flushes (journal/erasure-coding.md).
+  size_t min_coded_object_bytes = 128 * kKiB;
+};
+
+// When an object that is large enough is coded.
+enum class Coding : uint8_t {
+  kNever,
+  kWithQuorum,        // If a write quorum of some coded group is available.
+  kWithAllFragments,  // If all members of some coded group are.
+};
+
+struct PutOptions {
+  // For data that has its full redundancy elsewhere, and must not be traded for less.
+  bool needs_all_fragments = false;
   // As PutObjectRequest::uses_reserve.
   bool uses_reserve = false;
 };
@@ -42,14 +56,13 @@ class PayloadClient : public RangeReader {
   // A cache miss asks `source` first, and the stores after any error.
   void SetLocalSource(BlockSource source);
 
-  // A group whose stores are responsive and have space. Successive calls stay on a few groups, and move on over time.
-  // Errors: kUnavailable, kNoSpace.
-  Result<PlacementGroupId> ChoosePlacementGroup();
-  // As ChoosePlacementGroup, but a gateway's small object goes to a home store (store_client/home_store.h) if possible.
-  Result<ObjectPlacement> ChoosePlacement(size_t object_bytes);
-  // Succeeds once two stores have made the object durable (I2); the third copy continues in the background. After a
+  // A group whose stores are responsive and have space: a coded one if `coding` and the size allow it, and otherwise
+  // one with copies, where a gateway's small object goes to a home store (home_store.h). Errors: kUnavailable,
+  // kNoSpace.
+  Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
+  // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
-  Task<Status> PutObject(ObjectId object, BufferList data);
+  Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});
   // Copies an object that has been put into the cache.
   void CacheObject(const ObjectId& object, const BufferList& data);
   // Verifies checksums, hedges, and reports bad copies for repair (I9). kNotFound if every store lacks the object, and

@@ -1,15 +1,8 @@
 #include "store_client/replica_reader.h"
 
-#include "payload/block_checksums.h"
+#include "store_client/coded_read.h"
 
 namespace rowan {
-namespace {
-
-// When all stores are busy, unlimited hedges add load until most reads are sent twice (journal/scaling.md).
-constexpr double kHedgesPerRead = 0.02;
-constexpr double kMaxHedgeBudget = 32;
-
-}  // namespace
 
 struct ReplicaReader::Attempt {
   ReadBlocksRequest request;
@@ -37,18 +30,13 @@ struct ReplicaReader::Read final : PendingCall, internal::ListHook {
   Callback callback;
   ReplicaReader* reader = nullptr;
   TimePoint start_time;
-  // Those of the epoch in `request`, in the order in which they are asked.
-  StoreList stores;
+  NodeId first_store;  // NodeId() if no single store was asked for all the blocks.
   // Present after the escalation.
   std::optional<Future<Result<Buffer>>> first_result;
 };
 
 ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health)
-    : context_(context),
-      options_(options),
-      health_(health),
-      hedge_budget_(kMaxHedgeBudget),
-      hedge_count_(context.runtime.metrics().GetValue("payload_hedged_reads_total")) {
+    : context_(context), options_(options), health_(health), hedges_(context, options, health) {
   tasks_.Spawn(WatchDirectReads());
 }
 
@@ -66,12 +54,28 @@ StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId
   StoreList ordered;
   StoreList suspects;
   for (const NodeId store : holders) {
-    if (const NodeInfo* node = FindStore(context_.cluster.topology(), store)) {
-      (node->is_live && health_.IsResponsive(store) ? ordered : suspects).push_back(store);
+    if (health_.IsUsable(store)) {
+      ordered.push_back(store);
+    } else if (FindStore(context_.cluster.topology(), store) != nullptr) {
+      suspects.push_back(store);
     }
   }
   ordered.insert(ordered.end(), suspects.begin(), suspects.end());
   return ordered;
+}
+
+NodeId ReplicaReader::PlanFirstCall(const PlacementGroup& group, ReadBlocksRequest& request) {
+  const Placement placement = request.object.placement;
+  if (!group.is_coded()) {
+    const StoreList stores = OrderStores(group, request.object);
+    return stores.empty() ? NodeId() : stores.front();
+  }
+  if (placement.fragment_block_count() == 0) return {};
+  const auto [index, rows] = LocateBlocks(placement, {request.first_block, request.block_count});
+  if (rows.count < request.block_count || index >= group.data_fragment_count) return {};
+  request.object = GetStoredId(request.object, index);
+  request.first_block = rows.first;
+  return health_.FindUsableHolder(group, index);
 }
 
 void ReplicaReader::StartRead(const ObjectId& object, uint32_t first_block, uint32_t block_count, Callback callback) {
@@ -82,14 +86,16 @@ void ReplicaReader::StartRead(const ObjectId& object, uint32_t first_block, uint
   read.start_time = context_.runtime.Now();
   direct_reads_.push_back(read);
   direct_read_started_.NotifyAll();
-  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead, kMaxHedgeBudget);
+  hedges_.RecordRead();
 
   const Topology& topology = context_.cluster.topology();
-  const PlacementGroup* group = FindPlacementGroup(topology, object.placement_group);
-  if (group != nullptr) read.stores = OrderStores(*group, object);
-  if (read.stores.empty()) return Escalate(read);
+  const PlacementGroup* group = FindPlacementGroup(topology, object.placement.group());
+  if (group == nullptr) return Escalate(read);
   read.request.epoch = group->epoch;
-  Status status = context_.rpc_client.StartCall(FindStore(topology, read.stores.front())->address, read.request,
+  ReadBlocksRequest first_request = read.request;
+  read.first_store = PlanFirstCall(*group, first_request);
+  if (!read.first_store) return Escalate(read);
+  Status status = context_.rpc_client.StartCall(FindStore(topology, read.first_store)->address, first_request,
                                                 options_.timeout, options_.silence_timeout, read);
   if (!status.ok()) read.Complete(std::move(status));
 }
@@ -124,34 +130,42 @@ Task<> ReplicaReader::FinishRead(std::unique_ptr<Read> read) { read->callback(co
 Task<Result<Buffer>> ReplicaReader::ReadInAnyEpoch(Read& read) {
   const ObjectId& object = read.request.object;
   const TimePoint deadline = read.start_time + options_.timeout;
-  if (!read.stores.empty()) {
-    Result<Buffer> blocks = co_await ReadInEpoch(read, /*has_first_call=*/true);
-    if (blocks.code() != ErrorCode::kStaleEpoch) co_return blocks;
-  }
-  while (true) {
-    const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement_group);
-    if (group != nullptr && group->epoch != read.request.epoch) {
-      read.request.epoch = group->epoch;
-      read.stores = OrderStores(*group, object);
-      Result<Buffer> blocks = co_await ReadInEpoch(read, /*has_first_call=*/false);
-      if (blocks.code() != ErrorCode::kStaleEpoch) co_return blocks;
+  for (Epoch tried_epoch;;) {
+    const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement.group());
+    if (group != nullptr && group->epoch != tried_epoch) {
+      if (group->epoch != read.request.epoch) read.first_store = NodeId();
+      read.request.epoch = tried_epoch = group->epoch;
+      Result<Buffer> blocks = co_await (group->is_coded() ? ReadFragments(read, *group) : ReadCopies(read, *group));
+      // A member that has been replaced may be dead, and then it cannot say that the epoch is stale.
+      const bool has_new_members =
+          blocks.code() == ErrorCode::kUnavailable && context_.runtime.Now() < deadline &&
+          FindPlacementGroup(context_.cluster.topology(), object.placement.group())->epoch != tried_epoch;
+      if (blocks.code() != ErrorCode::kStaleEpoch && !has_new_members) co_return blocks;
       continue;
     }
     context_.cluster.RequestHeartbeat();
     if (!co_await WaitUntil(context_.runtime, context_.cluster.topology_changed(), deadline)) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot learn the epoch of placement group {}",
-                          object.placement_group);
+                          object.placement.group());
     }
   }
 }
 
-Task<Result<Buffer>> ReplicaReader::ReadInEpoch(Read& read, bool has_first_call) {
+Task<Result<Buffer>> ReplicaReader::ReadFragments(Read& read, const PlacementGroup& group) {
+  CodedRead coded_read(context_, options_, health_, hedges_, group, read.request, read.start_time);
+  std::optional<CodedRead::StartedCall> first_call;
+  if (read.first_store && read.first_result) first_call = {read.first_store, read.first_result->Take()};
+  co_return co_await coded_read.Run(std::move(first_call));
+}
+
+Task<Result<Buffer>> ReplicaReader::ReadCopies(Read& read, const PlacementGroup& group) {
   const ReadBlocksRequest& request = read.request;
-  const StoreList& stores = read.stores;
+  StoreList stores = OrderStores(group, request.object);
+  std::ranges::partition(stores, [&](NodeId store) { return store == read.first_store; });
   Attempt attempt{request, read.start_time + options_.timeout};
   TaskGroup copies;
   for (size_t index = 0; index < stores.size() && !attempt.result.ok(); ++index) {
-    const bool is_asked = index == 0 && has_first_call && read.first_result;
+    const bool is_asked = stores[index] == read.first_store && read.first_result;
     ++attempt.pending_count;
     copies.Spawn(
         ReadCopy(attempt, stores[index], is_asked ? read.first_result->Take() : CallStore(attempt, stores[index])));
@@ -176,26 +190,8 @@ Task<> ReplicaReader::WaitForCopyOrHedge(Attempt& attempt, NodeId store, TimePoi
     co_await WaitUntil(runtime, attempt.copy_completed, wait_time + options_.min_hedge_delay);
     if (attempt.pending_count < pending_count) co_return;
     co_await runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
-    if (attempt.pending_count < pending_count) co_return;
-
-    const Duration elapsed = runtime.Now() - start_time;
-    if (hedge_budget_ >= 1 && (IsSilentSince(store, wait_time) || elapsed >= options_.max_hedge_delay)) {
-      --hedge_budget_;
-      break;
-    }
-    if (elapsed >= options_.max_hedge_delay && IsSilentSince(store, start_time)) break;
-    if (elapsed >= options_.timeout / 3) break;
+    if (attempt.pending_count < pending_count || hedges_.TryHedge(store, start_time, wait_time)) co_return;
   }
-  // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
-  if (IsSilentSince(store, runtime.Now() - options_.max_hedge_delay)) {
-    health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
-  }
-  ++hedge_count_;
-}
-
-bool ReplicaReader::IsSilentSince(NodeId store, TimePoint time) const {
-  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
-  return node == nullptr || context_.rpc_client.GetLastReceiveTime(node->address) < time;
 }
 
 Task<Result<Buffer>> ReplicaReader::CallStore(const Attempt& attempt, NodeId store) {

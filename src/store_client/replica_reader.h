@@ -7,7 +7,7 @@
 
 #include "payload/placement.h"
 #include "rpc/schema/store.h"
-#include "store_client/store_health.h"
+#include "store_client/hedge_policy.h"
 
 namespace rowan {
 
@@ -29,24 +29,25 @@ class ReplicaReader {
   struct Read;
 
   StoreList OrderStores(const PlacementGroup& group, const ObjectId& object);
+  // The store that can answer all of `request`, which this changes to name its fragment; NodeId() if there is none.
+  NodeId PlanFirstCall(const PlacementGroup& group, ReadBlocksRequest& request);
   Task<> WatchDirectReads();
   // Continues in a task a read whose first store is slow or has failed.
   void Escalate(Read& read);
   Task<> FinishRead(std::unique_ptr<Read> read);
   Task<Result<Buffer>> ReadInAnyEpoch(Read& read);
-  // `has_first_call` says that the first of the read's stores has been asked already.
-  Task<Result<Buffer>> ReadInEpoch(Read& read, bool has_first_call);
+  // These two read in the epoch of `group`, which they use only before they first suspend.
+  Task<Result<Buffer>> ReadFragments(Read& read, const PlacementGroup& group);
+  Task<Result<Buffer>> ReadCopies(Read& read, const PlacementGroup& group);
   Task<Result<Buffer>> CallStore(const Attempt& attempt, NodeId store);
   Task<> ReadCopy(Attempt& attempt, NodeId store, Task<Result<Buffer>> call);
   // Returns when a copy has completed, or when the next store should be asked too.
   Task<> WaitForCopyOrHedge(Attempt& attempt, NodeId store, TimePoint start_time);
-  bool IsSilentSince(NodeId store, TimePoint time) const;
 
   NodeContext context_;
   const PayloadOptions& options_;
   StoreHealth& health_;
-  double hedge_budget_;
-  uint64_t& hedge_count_;
+  HedgePolicy hedges_;
   // Owns the reads that have not been escalated, oldest first.
   internal::IntrusiveList<internal::ListHook> direct_reads_;
   WaitQueue direct_read_started_;

@@ -1,5 +1,5 @@
-// Chooses placement groups, and puts objects on their stores. A put succeeds with kWriteQuorum acknowledgements of one
-// epoch; those of different epochs never add up, because a seal covers only one.
+// Puts the copies or fragments of an object on the stores of its group. A put succeeds with a write quorum of
+// acknowledgements in one epoch; those of different epochs never add up, because a seal covers only one.
 #pragma once
 
 #include "payload/placement.h"
@@ -13,33 +13,21 @@ class ReplicaWriter {
   ReplicaWriter(NodeContext context, const PayloadOptions& options, StoreHealth& health)
       : context_(context), options_(options), health_(health) {}
 
-  Result<PlacementGroupId> ChoosePlacementGroup();
-  // Nothing unless this node has a home store in a healthy group.
-  std::optional<ObjectPlacement> ChooseHomePlacement();
-  Task<Status> Put(ObjectId object, Buffer blocks);
+  // `member_blocks` is the result of EncodeForMembers.
+  Task<Status> Put(ObjectId object, std::vector<Buffer> member_blocks, PutOptions put_options);
 
  private:
   struct Attempt;
-  // In ascending order of preference.
-  enum class GroupRating : uint8_t { kFull, kNoQuorum, kDegraded, kHealthy };
 
-  GroupRating RateGroup(const PlacementGroup& group);
-  std::optional<ObjectPlacement> FindHomePlacement();
-  Task<Status> PutInEpoch(PutObjectRequest request, StoreList stores, TimePoint deadline);
-  void StartCopy(const std::shared_ptr<Attempt>& attempt, NodeId store);
-  Task<> PutCopy(std::shared_ptr<Attempt> attempt, NodeId store);
+  Task<Status> PutInEpoch(std::shared_ptr<Attempt> attempt);
+  void StartCall(const std::shared_ptr<Attempt>& attempt, size_t index);
+  Task<> CallMember(std::shared_ptr<Attempt> attempt, size_t index);
 
   NodeContext context_;
   const PayloadOptions& options_;
   StoreHealth& health_;
-
-  PlacementGroupId current_group_;
-  GroupRating current_rating_ = GroupRating::kFull;
-  TimePoint rotation_time_;
-  uint64_t bytes_since_rotation_ = 0;
-  std::optional<ObjectPlacement> home_placement_;
-  TimePoint home_rotation_time_;
-  TaskGroup copies_;
+  uint64_t& sent_bytes_ = context_.runtime.metrics().GetValue("payload_sent_bytes_total");
+  TaskGroup calls_;
 };
 
 }  // namespace rowan

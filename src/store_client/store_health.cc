@@ -14,6 +14,18 @@ bool StoreHealth::IsResponsive(NodeId store) {
   return !records_[store].is_suspect && FindStore(context_.cluster.topology(), store) != nullptr;
 }
 
+bool StoreHealth::IsUsable(NodeId store) {
+  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+  return node != nullptr && node->is_live && !records_[store].is_suspect;
+}
+
+NodeId StoreHealth::FindUsableHolder(const PlacementGroup& group, size_t index) {
+  for (const std::vector<NodeId>* members : {&group.previous_stores, &group.stores}) {
+    if (index < members->size() && IsUsable((*members)[index])) return (*members)[index];
+  }
+  return {};
+}
+
 bool StoreHealth::IsFull(NodeId store) {
   const TimePoint full_until = records_[store].full_until;
   return full_until != TimePoint() && context_.runtime.Now() < full_until;

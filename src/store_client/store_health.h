@@ -16,6 +16,10 @@ class StoreHealth {
 
   // False from a failure until a probe succeeds, and for a store that is removed.
   bool IsResponsive(NodeId store);
+  // Responsive, and live in the catalog's opinion.
+  bool IsUsable(NodeId store);
+  // A usable holder of the fragment `index`, preferably the previous one; NodeId() if there is none.
+  NodeId FindUsableHolder(const PlacementGroup& group, size_t index);
   bool IsFarBehind(NodeId store) { return GetBacklogBytes(store) >= options_.max_backlog_bytes; }
   bool IsFull(NodeId store);
 

@@ -14,7 +14,7 @@ static_assert(sizeof(ChunkExtent) == 32 && std::endian::native == std::endian::l
 
 bool AreContiguous(const ChunkExtent& left, const ChunkExtent& right) {
   return left.GetEndOffset() == right.offset && left.sequence == right.sequence &&
-         left.generation == right.generation && left.placement_group == right.placement_group &&
+         left.generation == right.generation && left.placement == right.placement &&
          left.object_offset + left.length == right.object_offset;
 }
 
@@ -22,12 +22,9 @@ bool AreContiguous(const ChunkExtent& left, const ChunkExtent& right) {
 
 ChunkExtent ChunkExtent::Create(uint32_t offset, const ObjectRange& source) {
   const ObjectId& object = source.object;
-  return {offset,
-          source.length,
-          source.offset,
-          static_cast<uint32_t>(object.placement_group.value()),
-          object.generation,
-          object.sequence};
+  return {
+      offset,         source.length, source.offset, static_cast<uint32_t>(object.placement.value()), object.generation,
+      object.sequence};
 }
 
 ChunkExtent ChunkExtent::Clip(uint32_t begin, uint32_t end) const {

@@ -21,13 +21,13 @@ struct ChunkExtent {
   uint32_t offset = 0;  // Within the chunk.
   uint32_t length = 0;
   uint32_t object_offset = 0;
-  uint32_t placement_group = 0;
+  uint32_t placement = 0;
   Generation generation;
   uint64_t sequence = 0;
 
   static ChunkExtent Create(uint32_t offset, const ObjectRange& source);
   ObjectRange GetSource(VolumeId volume) const {
-    return {{volume, generation, sequence, PlacementGroupId(placement_group)}, object_offset, length};
+    return {{volume, generation, sequence, Placement(placement)}, object_offset, length};
   }
   uint32_t GetEndOffset() const { return offset + length; }
   // The part between two offsets within the chunk. They must overlap the extent.

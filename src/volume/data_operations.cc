@@ -34,8 +34,8 @@ Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
     return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are invalid for an object of {} bytes",
                      range.offset, range.length, payload.object_size);
   }
-  if (range.object.placement_group.value() > std::numeric_limits<uint32_t>::max()) {
-    return MakeError(ErrorCode::kInvalidArgument, "placement group {} exceeds 32 bits", range.object.placement_group);
+  if (range.object.placement.value() > std::numeric_limits<uint32_t>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument, "placement {:#x} exceeds 32 bits", range.object.placement.value());
   }
   return {};
 }

@@ -35,7 +35,7 @@ enum class VolumeTable : char {
   kLocksBySession = 'l',  // Session, inode.
   kHeader = 'm',
   kSnapshotNames = 'n',     // Name.
-  kObjects = 'o',           // Generation, sequence, placement group.
+  kObjects = 'o',           // Generation, sequence, placement.
   kImports = 'p',           // Path.
   kRemovalQueue = 'q',      // Queue index.
   kLive = 'r',              // RecordKey.
@@ -104,7 +104,7 @@ class Key {
     Append(id.value());
   }
   void Append(const RecordKey& key) { Append(key.kind), Append(key.inode), Append(key.index); }
-  void Append(const ObjectId& id) { Append(id.generation), Append(id.sequence), Append(id.placement_group); }
+  void Append(const ObjectId& id) { Append(id.generation), Append(id.sequence), Append(id.placement.value()); }
 
   char bytes_[39];
   uint8_t size_ = 0;
@@ -140,7 +140,7 @@ class KeyReader {
   }
   RecordKey ReadRecordKey() { return {static_cast<RecordKind>(ReadByte()), InodeId(ReadInteger()), ReadInteger()}; }
   ObjectId ReadObjectId(VolumeId volume) {
-    return {volume, Generation(ReadInteger()), ReadInteger(), PlacementGroupId(ReadInteger())};
+    return {volume, Generation(ReadInteger()), ReadInteger(), Placement(ReadInteger())};
   }
   std::string_view remaining() const { return remaining_; }
 

@@ -1,5 +1,6 @@
 #include "simulation/storage_audit.h"
 
+#include "payload/placement.h"
 #include "rpc/schema/catalog.h"
 #include "rpc/schema/store.h"
 
@@ -25,7 +26,7 @@ Task<Status> InspectCopies(SimulatedCluster& cluster, std::string store_name, In
     if (copies[index].state == CopyState::kPresent) continue;
     const ObjectId& object = request.objects[index];
     co_return MakeError(ErrorCode::kNotFound, "object {}.{} of placement group {} is {} on {}", object.generation,
-                        object.sequence, object.placement_group,
+                        object.sequence, object.placement.group(),
                         copies[index].state == CopyState::kMissing ? "missing" : "corrupt", store_name);
   }
   co_return {};
@@ -49,17 +50,21 @@ Task<Status> AuditStorage(SimulatedCluster& cluster, std::vector<VolumeInfo> vol
   ROWAN_CO_ASSIGN_OR_RETURN(const Topology topology, co_await cluster.CallCatalog(GetTopologyRequest{}));
   ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectId> objects, co_await ListReferencedObjects(cluster, volumes));
   std::map<std::string, InspectObjectsRequest> requests;
+  size_t expected_count = 0;
   for (const ObjectId& object : objects) {
-    const PlacementGroup& group = topology.placement_groups.at(object.placement_group.value() - 1);
-    if (!group.previous_stores.empty() || group.stores.size() != kCopyCount) {
-      co_return MakeError(ErrorCode::kBusy, "placement group {} is changing", object.placement_group);
+    const PlacementGroup& group = topology.placement_groups.at(object.placement.group().value() - 1);
+    if (!group.previous_stores.empty() || group.stores.size() != group.data_fragment_count + kParityFragmentCount) {
+      co_return MakeError(ErrorCode::kBusy, "placement group {} is changing", object.placement.group());
     }
-    for (const NodeId store : group.stores) requests[topology.nodes.at(store).name].objects.push_back(object);
+    for (const NodeId store : group.stores) {
+      requests[topology.nodes.at(store).name].objects.push_back(GetStoredId(object, GetMemberIndex(group, store)));
+    }
+    expected_count += group.stores.size();
   }
   for (const auto& [name, request] : requests) ROWAN_CO_RETURN_IF_ERROR(co_await InspectCopies(cluster, name, request));
 
   ROWAN_CO_ASSIGN_OR_RETURN(const StoreStatus total, co_await SumStoreStatuses(cluster));
-  if (total.object_count != kCopyCount * objects.size() || total.incomplete_group_count > 0) {
+  if (total.object_count != expected_count || total.incomplete_group_count > 0) {
     co_return MakeError(ErrorCode::kBusy,
                         "the stores have {} copies of {} referenced objects, and {} incomplete groups",
                         total.object_count, objects.size(), total.incomplete_group_count);

@@ -24,7 +24,7 @@ uint64_t ComputeExtentsChecksum(const std::vector<Extent>& extents) {
     const ObjectId& object = extent.source.object;
     // Log entries of format 1 hold checksums of this sequence, including its three constants.
     AppendVarints(bytes, {2, extent.file_offset, 3, 4, object.volume.value(), object.generation.value(),
-                          object.sequence, object.placement_group.value(), extent.source.offset, extent.source.length});
+                          object.sequence, object.placement.value(), extent.source.offset, extent.source.length});
   }
   return ComputeChecksum(bytes);
 }

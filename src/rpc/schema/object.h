@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "rpc/schema/placement.h"
 
 namespace rowan {
 
@@ -16,7 +17,7 @@ struct ObjectId {
   VolumeId volume;
   Generation generation;
   uint64_t sequence = 0;
-  PlacementGroupId placement_group;
+  Placement placement;
 
   auto operator<=>(const ObjectId&) const = default;
 

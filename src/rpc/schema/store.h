@@ -1,6 +1,9 @@
 // What gateways, sites, other stores and administrators ask of a store. All of it is safe to retry.
+//
+// To a store, a fragment is an object of its own, so every object id below is a result of GetStoredId.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -34,6 +37,8 @@ struct ReadBlocksRequest {
   Epoch epoch;
   uint32_t first_block = 0;
   uint32_t block_count = 0;
+
+  size_t GetMaxReplySize() const { return std::min(block_count * kChecksumBlockBytes, kMaxObjectBytes); }
 };
 
 // For objects that are proven dead (I13).
@@ -63,16 +68,16 @@ struct InspectObjectsRequest {
 // Identifies a set of objects.
 struct ObjectDigest {
   uint64_t object_count = 0;
-  uint64_t hash = 0;  // The XOR of HashObjectId.
+  uint64_t hash = 0;  // The XOR of HashObjectId of the whole objects, so the members of a coded group agree.
 
   bool operator==(const ObjectDigest&) const = default;
 };
 
-// The objects of one placement group and generation whose sequences have the same quotient by kSequencesPerBucket.
+// The objects of one partition and generation whose sequences have the same quotient by kSequencesPerBucket.
 struct BucketId {
   static constexpr uint64_t kSequencesPerBucket = 1024;
 
-  PlacementGroupId placement_group;
+  Placement partition;
   Generation generation;
   uint64_t quotient = 0;
 
@@ -88,7 +93,7 @@ struct ReplicaState {
   PlacementGroupId placement_group;
   // The store acknowledges no put of an earlier epoch, now or after a restart: this is the seal.
   Epoch epoch;
-  ObjectDigest digest;
+  ObjectDigest digest;  // Of the store's own partition.
   // The store has caught up since it last may have lost data (I15).
   bool is_complete = false;
 
@@ -110,10 +115,12 @@ struct GetReplicaStatesRequest {
   NodeId caller;
   LogIndex topology_version;
   uint64_t known_hash = 0;  // Of the caller's own states.
+
+  NodeId GetSender() const { return caller; }
 };
 
-// The non-empty buckets of the group of `first`, from `first` on. A list shorter than kMaxStoreListSize is the last.
-// This request and the next fail with kStale unless `incarnation` is the store's.
+// The non-empty buckets of the partition of `first`, from `first` on. A list shorter than kMaxStoreListSize is the
+// last. This request and the next fail with kStale unless `incarnation` is the store's.
 struct ListBucketsRequest {
   static constexpr Method kMethod{405, "ListBuckets", Role::kServer};
   using Response = std::vector<BucketDigest>;

@@ -3,15 +3,19 @@
 
 #include <rapidcheck.h>
 
+#include <random>
+
 #include "catalog/cluster_layout.h"
 #include "catalog/fan_out.h"
 #include "cluster/topology_change.h"
+#include "payload/placement.h"
 #include "unit/catalog/test_cluster.h"
 
 namespace rowan {
 namespace {
 
-constexpr PlacementLimits kLimits{.max_repairs_per_store = 6, .max_balancing_moves_per_store = 2};
+constexpr PlacementLimits kLimits{
+    .max_repairs_per_store = 6, .max_balancing_moves_per_store = 2, .groups_per_layout = 16};
 
 size_t DrawBelow(size_t bound) { return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<size_t>(0, bound)); }
 
@@ -26,33 +30,52 @@ std::vector<NodeInfo> MakeStores(size_t store_count, size_t domain_count) {
 
 Topology MakeTopology(const std::vector<NodeInfo>& stores, size_t group_count, uint64_t seed) {
   Topology topology;
-  const TopologyChange change{.nodes = stores, .placement_groups = PlanInitialPlacement(stores, group_count, seed)};
+  const TopologyChange change{
+      .nodes = stores,
+      .placement_groups = PlanInitialPlacement(stores, group_count, kLatestFeatureVersion, seed),
+      .feature_version = kLatestFeatureVersion};
   ROWAN_CHECK(ApplyTopologyChange(change, topology).ok());
   return topology;
 }
 
-size_t CountDomains(const Topology& topology, const std::vector<NodeId>& stores) {
+bool HasOneMemberPerDomain(const Topology& topology, const PlacementGroup& group) {
   std::set<std::string> domains;
-  for (const NodeId store : stores) domains.insert(topology.nodes.at(store).failure_domain);
-  return domains.size();
+  for (const NodeId store : group.stores) domains.insert(topology.nodes.at(store).failure_domain);
+  return domains.size() == group.stores.size() && domains.size() == group.data_fragment_count + kParityFragmentCount;
+}
+
+// Per store, its groups of one layout.
+std::map<NodeId, uint32_t> CountGroupsOfLayout(Topology topology, uint32_t data_fragment_count) {
+  std::erase_if(topology.placement_groups,
+                [&](const PlacementGroup& group) { return group.data_fragment_count != data_fragment_count; });
+  return CountPlacementGroups(topology);
 }
 
 // Applies plans, and checks each against the invariants in placement.h.
 struct PlacementModel {
   // Returns false if the plan is empty.
   bool ApplyPlan() {
-    const PlacementChanges changes = PlanPlacementChanges(topology, observations, kLimits);
+    const PlacementChanges changes = PlanPlacementChanges(topology, observations, limits);
     for (const auto& [id, next] : changes) {
+      RC_ASSERT(HasOneMemberPerDomain(topology, next));
+      if (id.value() > topology.placement_groups.size()) continue;
       const PlacementGroup& previous = topology.placement_groups[id.value() - 1];
-      RC_ASSERT(next.stores.size() == kCopyCount && CountDomains(topology, next.stores) == kCopyCount);
+      const size_t min_source_count = std::max(next.data_fragment_count, 2U);
+      RC_ASSERT(next.data_fragment_count == previous.data_fragment_count);
       if (next.previous_stores.empty()) {
         RC_ASSERT(next.epoch == previous.epoch && next.stores == previous.stores);
-        RC_ASSERT(observations.filled_stores[id].size() >= 2U);
+        RC_ASSERT(observations.filled_stores[id].size() >= min_source_count);
       } else {
         RC_ASSERT(previous.previous_stores.empty());
         RC_ASSERT(next.epoch == previous.epoch + 1 && next.previous_stores == previous.stores);
         RC_ASSERT(std::ranges::count_if(next.stores, [&](NodeId store) { return IsNew(next, store); }) == 1);
-        for (const NodeId store : next.stores) RC_ASSERT(topology.nodes.at(store).is_live);
+        size_t live_count = 0;
+        for (size_t index = 0; index < next.stores.size(); ++index) {
+          const NodeId store = next.stores[index];
+          RC_ASSERT((IsNew(next, store) ? topology.nodes.at(store).is_live : store == previous.stores[index]));
+          live_count += topology.nodes.at(store).is_live ? 1 : 0;
+        }
+        RC_ASSERT(live_count > min_source_count);
       }
       observations.filled_stores.erase(id);
     }
@@ -96,6 +119,7 @@ struct PlacementModel {
 
   Topology topology;
   StoreObservations observations;
+  PlacementLimits limits = kLimits;
 };
 
 TEST(Placement, InitialPlacementIsValidAndNeedsNoBalancing) {
@@ -104,12 +128,13 @@ TEST(Placement, InitialPlacementIsValidAndNeedsNoBalancing) {
     const size_t store_count = domain_count + DrawBelow(30);
     const Topology topology = MakeTopology(MakeStores(store_count, domain_count), 128, DrawBelow(1000));
     for (const PlacementGroup& group : topology.placement_groups) {
-      RC_ASSERT(CountDomains(topology, group.stores) == kCopyCount);
+      RC_ASSERT(HasOneMemberPerDomain(topology, group));
     }
     RC_ASSERT(PlanPlacementChanges(topology, {}, kLimits).empty());
     if (store_count % domain_count != 0) return;
-    for (const auto& [store, count] : CountPlacementGroups(topology)) {
-      RC_ASSERT(std::abs(static_cast<double>(count) - 128.0 * kCopyCount / static_cast<double>(store_count)) < 2);
+    for (const uint32_t layout : {1U, GetCurrentDataFragmentCount(topology)}) {
+      const double share = 128.0 * (layout + kParityFragmentCount) / static_cast<double>(store_count);
+      for (const auto& [store, count] : CountGroupsOfLayout(topology, layout)) RC_ASSERT(std::abs(count - share) < 2);
     }
   }));
 }
@@ -132,6 +157,12 @@ TEST(Placement, RandomFailuresKeepTheInvariantsAndSettle) {
     model.topology.nodes.at(drained_store).state = NodeState::kDraining;
     for (const auto& [id, node] : model.topology.nodes) model.SetLiveness(id, id != lost_store);
     model.RunUntilSettled();
+    const std::map<NodeId, uint32_t> copy_counts = CountGroupsOfLayout(model.topology, 1);
+    RC_ASSERT(!copy_counts.contains(drained_store) && !copy_counts.contains(lost_store));
+    // A coded layout has only one spare failure domain.
+    const NodeInfo added = MakeNode(store_count + 1, "added", NodeKind::kStore);
+    model.topology.nodes[added.id] = added;
+    model.RunUntilSettled();
     const std::map<NodeId, uint32_t> counts = CountPlacementGroups(model.topology);
     RC_ASSERT(!counts.contains(drained_store) && !counts.contains(lost_store));
   }));
@@ -144,8 +175,59 @@ TEST(Placement, NewStoreReceivesItsShare) {
     const NodeInfo added = MakeNode(store_count + 1, "added", NodeKind::kStore);
     model.topology.nodes[added.id] = added;
     model.RunUntilSettled();
-    RC_ASSERT(CountPlacementGroups(model.topology)[added.id] + 1 >= 128 * kCopyCount / (store_count + 1));
+    RC_ASSERT(CountGroupsOfLayout(model.topology, 1)[added.id] + 1 >= 128 * kCopyCount / (store_count + 1));
   }));
+}
+
+TEST(Placement, GrowsFrom3To240StoresOfMixedSizesWithAShareForEach) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    std::mt19937_64 random(seed);
+    PlacementModel model{MakeTopology(MakeStores(3, 3), 0, seed)};
+    model.limits.groups_per_layout = 0;
+    double total_capacity = 0;
+    for (const NodeInfo& store : MakeStores(240, /*domain_count=*/10)) {
+      model.topology.nodes[store.id] = store;
+      total_capacity += static_cast<double>(model.observations.capacities[store.id] = (4000 << random() % 3) * kGiB);
+    }
+    model.RunUntilSettled();
+    EXPECT_GE(GetCurrentDataFragmentCount(model.topology), 6);
+    for (const uint32_t layout : {1U, GetCurrentDataFragmentCount(model.topology)}) {
+      std::map<NodeId, uint32_t> counts = CountGroupsOfLayout(model.topology, layout);
+      double total_count = 0;
+      for (const auto& [store, count] : counts) total_count += count;
+      for (const auto& [store, capacity] : model.observations.capacities) {
+        const double fill = counts[store] / total_count / (static_cast<double>(capacity) / total_capacity);
+        EXPECT_NEAR(fill, 1, 0.15) << "store " << store.value() << ", layout " << layout;
+      }
+    }
+  }
+}
+
+TEST(Placement, LayoutLeavesASpareDomainAndFitsTheirSizes) {
+  const auto choose = [](std::vector<uint64_t> sizes) {
+    std::map<std::string, uint64_t> capacities;
+    for (const uint64_t size : sizes) capacities.emplace(std::to_string(capacities.size()), size * kGiB);
+    return ChooseDataFragmentCount(capacities);
+  };
+  for (const auto [domain_count, expected] : {std::pair(4, 1), {5, 2}, {7, 4}, {11, 8}, {40, 8}}) {
+    EXPECT_EQ(choose(std::vector<uint64_t>(domain_count, 1)), expected);
+  }
+  EXPECT_EQ(choose({2, 2, 2, 2, 2, 1, 1, 1, 1, 1}), 5);
+  EXPECT_EQ(choose({100, 100, 100, 1, 1, 1, 1}), 1);
+}
+
+TEST(Placement, CodedGroupsWaitForTheFeatureVersion) {
+  Topology topology;
+  const std::vector<NodeInfo> stores = MakeStores(7, 7);
+  ASSERT_THAT(
+      ApplyTopologyChange({.nodes = stores, .placement_groups = PlanInitialPlacement(stores, 16, kFeatureVersion1, 1)},
+                          topology),
+      IsOk());
+  EXPECT_EQ(GetCurrentDataFragmentCount(topology), 1);
+  EXPECT_TRUE(PlanPlacementChanges(topology, {}, kLimits).empty());
+  topology.feature_version = kFeatureVersion2;
+  ASSERT_THAT(ApplyTopologyChange({.placement_groups = PlanPlacementChanges(topology, {}, kLimits)}, topology), IsOk());
+  EXPECT_EQ(GetCurrentDataFragmentCount(topology), 4);
 }
 
 TEST(Placement, FullStoreOrMissingSpareDomainReceivesNothing) {
@@ -210,6 +292,8 @@ TEST(AvailableBytesTest, CountsOneCopyPerFailureDomain) {
   EXPECT_EQ(ComputeAvailableBytes({{"a", 9000}, {"b", 10}}), 10);
   EXPECT_EQ(ComputeAvailableBytes({{"a", 9000}}), 0);
   EXPECT_EQ(ComputeAvailableBytes({}), 0);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 30}, {"b", 30}, {"c", 30}, {"d", 30}}, /*data_fragment_count=*/2), 60);
+  EXPECT_EQ(ComputeAvailableBytes({{"a", 30}, {"b", 30}, {"c", 30}}, /*data_fragment_count=*/2), 30);
 }
 
 }  // namespace

@@ -95,11 +95,11 @@ class ObjectLogTest : public testing::TestWithParam<uint64_t> {
     for (const PlacementGroupId group : {PlacementGroupId(1), PlacementGroupId(2), PlacementGroupId(3)}) {
       ObjectDigest expected;
       for (const auto& [object, size] : sizes_) {
-        if (object.placement_group == group) {
+        if (object.placement.group() == group) {
           expected = {expected.object_count + 1, expected.hash ^ HashObjectId(object)};
         }
       }
-      EXPECT_EQ(log_->GetGroupDigest(group), expected);
+      EXPECT_EQ(log_->GetPartitionDigest(group), expected);
       ObjectDigest bucket_total;
       const Result<std::vector<BucketDigest>> buckets = log_->ListBuckets({group}, SIZE_MAX);
       for (const auto& [bucket, digest] : *buckets) {

@@ -8,8 +8,8 @@
 
 namespace rowan {
 
-inline ObjectId MakeObjectId(uint64_t sequence, uint64_t placement_group = 1) {
-  return {VolumeId(7), Generation(3), sequence, PlacementGroupId(placement_group)};
+inline ObjectId MakeObjectId(uint64_t sequence, uint64_t placement = 1) {
+  return {VolumeId(7), Generation(3), sequence, Placement(placement)};
 }
 
 inline Buffer MakeObjectData(const ObjectId& object, size_t size) {

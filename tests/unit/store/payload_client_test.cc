@@ -128,7 +128,7 @@ TEST_P(PayloadClientTest, PrefersAGroupWithoutTheDeadStore) {
   for (int count = 0; count < 20; ++count) {
     PutObjects(1);
     simulator_.RunFor(300ms);
-    if (count >= 10) EXPECT_EQ(*client_->ChoosePlacementGroup(), PlacementGroupId(3));
+    if (count >= 10) EXPECT_EQ(client_->ChoosePlacement(1, Coding::kNever)->placement.group(), PlacementGroupId(3));
   }
 }
 
@@ -138,7 +138,7 @@ TEST_P(PayloadClientTest, FullStoresRefusePutsUntilObjectsAreDeleted) {
   Status status;
   while (status.ok()) status = simulator_.Run(PutNext(50000));
   EXPECT_EQ(status.code, ErrorCode::kNoSpace);
-  EXPECT_EQ(client_->ChoosePlacementGroup().code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(client_->ChoosePlacement(1, Coding::kNever).code(), ErrorCode::kNoSpace);
   ExpectAllReadable();
   simulator_.RunFor(1s);
   EXPECT_FALSE(reports_[NodeId(1)].problems.empty());

@@ -19,31 +19,6 @@ class PlacementChangeTest : public StoreCluster {
     GetStore(3).Kill();
     PutObjects(20);
   }
-
-  void InjectRandomFault(uint64_t store) {
-    SimulatedHost& host = GetStore(store);
-    const Duration duration(random_() % 2'000'000'000);
-    switch (random_() % 5) {
-      case 0:
-        host.CutPower();
-        simulator_.RunFor(duration);
-        return StartStore(store);
-      case 1:
-        host.Pause(random_() % 2 == 0);
-        simulator_.RunFor(duration);
-        return host.Resume();
-      case 2:
-        simulator_.SetLinkBlocked(random_() % 2 == 0 ? "catalog" : "client", host.name(), true);
-        break;
-      case 3:
-        simulator_.SetLinkBlocked("catalog", "client", true);
-        break;
-      default:
-        host.CorruptDisk("objects/index");
-    }
-    simulator_.RunFor(duration);
-    simulator_.UnblockAllLinks();
-  }
 };
 
 TEST_P(PlacementChangeTest, ReplacesADeadStore) {
@@ -154,32 +129,7 @@ TEST_P(PlacementChangeTest, FormerMemberHandsOverWhatTheOthersLack) {
 }
 
 TEST_P(PlacementChangeTest, KeepsEveryAcknowledgedObjectThroughChangesAndFaults) {
-  store_options_.log.checkpoint_interval = 1s;
-  store_options_.log.index_cache_entries = 8;
-  simulator_.SetNetworkLatency(Duration(random_() % 10'000'000));
-  StartCluster();
-  for (int count = 0; count < 3; ++count) client_tasks_->Spawn(PutForever());
-  for (int change = 0; change < 4; ++change) {
-    const std::vector<NodeId> stores = topology_.placement_groups.front().stores;
-    uint64_t new_store = 0;
-    while (new_store == 0 || std::ranges::count(stores, NodeId(new_store)) > 0) {
-      new_store = random_() % (kStoreCount + 1);
-    }
-    ReplaceStore(stores[random_() % 3].value(), new_store);
-    if (random_() % 2 == 0) WipeStore(stores[random_() % 3].value());
-    for (int count = 0; count < 3; ++count) InjectRandomFault(1 + random_() % kStoreCount);
-    for (int count = 0; count < 300 && IsChanging(); ++count) simulator_.RunFor(100ms);
-    ASSERT_FALSE(IsChanging());
-    ExpectAllReadable();
-    simulator_.RunFor(7s);
-  }
-  client_tasks_->Cancel();
-  simulator_.RunFor(15s);
-  ASSERT_GT(sizes_.size(), 100);
-  for (NodeId store(1); store.value() <= kStoreCount; ++store) {
-    const bool is_member = std::ranges::count(topology_.placement_groups.front().stores, store) > 0;
-    EXPECT_EQ(CountCopies(store.value()), is_member ? sizes_.size() : 0) << "store " << store.value();
-  }
+  RunChangesWithFaults(/*max_object_bytes=*/5000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PlacementChangeTest, testing::Range<uint64_t>(1, 13));

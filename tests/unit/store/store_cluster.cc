@@ -12,18 +12,21 @@ constexpr GroupId kShard(2);
 
 }  // namespace
 
-StoreCluster::StoreCluster() {
+StoreCluster::StoreCluster(uint32_t data_fragment_count)
+    : store_count_(data_fragment_count + kParityFragmentCount + 2) {
   SetLogLevel(LogLevel::kError);
   topology_.version = LogIndex(1);
   for (const GroupId group : {kCatalogGroup, kShard}) {
     topology_.groups[group] = {.id = group, .members = {{NodeId(100), kCatalogAddress}}, .has_started = true};
   }
-  for (NodeId id(1); id.value() <= kStoreCount; ++id) {
+  for (NodeId id(1); id.value() <= store_count_; ++id) {
     const std::string name = fmt::format("store{}", id);
     topology_.nodes[id] = {id, name, NodeKind::kStore, name + ":1", name};
     simulator_.AddHost(name);
   }
-  topology_.placement_groups.assign(kGroupCount, {Epoch(1), {NodeId(1), NodeId(2), NodeId(3)}});
+  PlacementGroup group{.epoch = Epoch(1), .data_fragment_count = data_fragment_count};
+  while (group.stores.size() < store_count_ - 2) group.stores.emplace_back(group.stores.size() + 1);
+  topology_.placement_groups.assign(kGroupCount, group);
   simulator_.AddHost("catalog").Start([this](Runtime& runtime) { return RunCatalog(runtime); });
   simulator_.AddHost("client");
 }
@@ -104,7 +107,7 @@ Task<> StoreCluster::RunNode(Runtime& runtime, NodeInfo self) {
 }
 
 void StoreCluster::StartCluster() {
-  for (uint64_t store = 1; store <= kStoreCount; ++store) StartStore(store);
+  for (uint64_t store = 1; store <= store_count_; ++store) StartStore(store);
   simulator_.GetHost("client").Start(
       [this](Runtime& runtime) { return RunNode(runtime, {NodeId(50), "client", NodeKind::kGateway, "client:1"}); });
   simulator_.RunFor(2s);
@@ -145,11 +148,13 @@ NodeInfo& StoreCluster::UpdateNode(uint64_t store) {
 }
 
 Task<Status> StoreCluster::PutNext(size_t size) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementGroupId group, client_->ChoosePlacementGroup());
-  const ObjectId object = MakeObjectId(++last_sequence_, group.value());
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_->PutObject(object, MakeObjectData(object, size)));
-  sizes_[object] = size;
-  co_return Status();
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, client_->ChoosePlacement(size, Coding::kWithQuorum));
+  const ObjectId object = MakeObjectId(++last_sequence_, choice.placement.value());
+  const Status status = co_await client_->PutObject(object, MakeObjectData(object, size));
+  if (status.ok()) sizes_[object] = size;
+  // The writer's watermark passes a failed put. Repair waits for that if the put has left too few fragments.
+  if (!status.ok() && object.placement.is_coded()) dead_objects_.insert(object);
+  co_return status;
 }
 
 void StoreCluster::PutObjects(size_t count, size_t size) {
@@ -158,10 +163,65 @@ void StoreCluster::PutObjects(size_t count, size_t size) {
   }
 }
 
-Task<> StoreCluster::PutForever() {
+Task<> StoreCluster::PutForever(size_t max_size) {
   while (true) {
-    std::ignore = co_await PutNext(1 + random_() % 5000);
+    std::ignore = co_await PutNext(1 + random_() % max_size);
     co_await simulator_.GetHost("client").runtime().Sleep(Duration(random_() % 60'000'000));
+  }
+}
+
+void StoreCluster::InjectRandomFault(uint64_t store) {
+  SimulatedHost& host = GetStore(store);
+  const Duration duration(random_() % 2'000'000'000);
+  switch (random_() % 5) {
+    case 0:
+      host.CutPower();
+      simulator_.RunFor(duration);
+      return StartStore(store);
+    case 1:
+      host.Pause(random_() % 2 == 0);
+      simulator_.RunFor(duration);
+      return host.Resume();
+    case 2:
+      simulator_.SetLinkBlocked(random_() % 2 == 0 ? "catalog" : "client", host.name(), true);
+      break;
+    case 3:
+      simulator_.SetLinkBlocked("catalog", "client", true);
+      break;
+    default:
+      host.CorruptDisk("objects/index");
+  }
+  simulator_.RunFor(duration);
+  simulator_.UnblockAllLinks();
+}
+
+void StoreCluster::RunChangesWithFaults(size_t max_object_bytes) {
+  store_options_.log.checkpoint_interval = 1s;
+  store_options_.log.index_cache_entries = 8;
+  simulator_.SetNetworkLatency(Duration(random_() % 10'000'000));
+  StartCluster();
+  for (int count = 0; count < 3; ++count) client_tasks_->Spawn(PutForever(max_object_bytes));
+  for (int change = 0; change < 4; ++change) {
+    const std::vector<NodeId> stores = topology_.placement_groups.front().stores;
+    uint64_t new_store = 0;
+    while (new_store == 0 || std::ranges::count(stores, NodeId(new_store)) > 0) {
+      new_store = random_() % (store_count_ + 1);
+    }
+    ReplaceStore(stores[random_() % stores.size()].value(), new_store);
+    if (random_() % 2 == 0) WipeStore(stores[random_() % stores.size()].value());
+    for (int count = 0; count < 3; ++count) InjectRandomFault(1 + random_() % store_count_);
+    for (int count = 0; count < 300 && IsChanging(); ++count) simulator_.RunFor(100ms);
+    ASSERT_FALSE(IsChanging());
+    ExpectAllReadable();
+    simulator_.RunFor(7s);
+  }
+  client_tasks_->Cancel();
+  simulator_.RunFor(15s);
+  ASSERT_GT(sizes_.size(), 100);
+  for (NodeId store(1); store.value() <= store_count_; ++store) {
+    const bool is_member = std::ranges::count(topology_.placement_groups.front().stores, store) > 0;
+    EXPECT_EQ(CountCopies(store.value()), is_member ? sizes_.size() : 0) << "store " << store.value();
+    if (!is_member) EXPECT_EQ(CountStoredObjects(store.value()), 0);
   }
 }
 
@@ -175,7 +235,10 @@ void StoreCluster::ExpectAllReadable() {
 
 size_t StoreCluster::CountCopies(uint64_t store, CopyState state) {
   std::vector<ObjectId> objects;
-  for (const auto& [object, size] : sizes_) objects.push_back(object);
+  for (const auto& [object, size] : sizes_) {
+    const PlacementGroup& group = *FindPlacementGroup(topology_, object.placement.group());
+    objects.push_back(GetStoredId(object, GetMemberIndex(group, NodeId(store))));
+  }
   size_t count = 0;
   for (std::span<const ObjectId> rest = objects; !rest.empty();) {
     const auto page = rest.first(std::min(rest.size(), kMaxStoreListSize));

@@ -14,13 +14,12 @@
 
 namespace rowan {
 
-// Stores have the ids 1 to kStoreCount. Every placement group starts on stores 1, 2 and 3.
+// Stores have the ids 1 to `store_count_`. Every placement group starts on all but the last two, in that order.
 class StoreCluster : public testing::TestWithParam<uint64_t> {
  protected:
-  static constexpr uint64_t kStoreCount = 5;
   static constexpr uint64_t kGroupCount = 4;
 
-  StoreCluster();
+  explicit StoreCluster(uint32_t data_fragment_count = 1);
   ~StoreCluster() override;
 
   void StartCluster();
@@ -37,10 +36,13 @@ class StoreCluster : public testing::TestWithParam<uint64_t> {
   // Records the object in `sizes_` if the put succeeds.
   Task<Status> PutNext(size_t size);
   void PutObjects(size_t count, size_t size = 6000);
-  Task<> PutForever();
+  // Replaces members under puts and random faults, and expects that every acknowledged object ends up complete.
+  void RunChangesWithFaults(size_t max_object_bytes);
   void ExpectAllReadable();
-  // How many of the objects in `sizes_` are in `state` on the store.
+  // How many of the objects in `sizes_` are in `state` on the store. Of a coded group, only a fragment with the
+  // store's own index counts.
   size_t CountCopies(uint64_t store, CopyState state = CopyState::kPresent);
+  uint64_t CountStoredObjects(uint64_t store) { return CallStore(store, GetStoreStatusRequest{})->object_count; }
   uint64_t GetMetric(uint64_t store, const std::string& name) {
     return GetStore(store).runtime().metrics().GetValue(name);
   }
@@ -50,10 +52,11 @@ class StoreCluster : public testing::TestWithParam<uint64_t> {
     return simulator_.Run(admin_client_.Call(topology_.nodes.at(NodeId(store)).address, request, 60s));
   }
 
+  const uint64_t store_count_;
   Simulator simulator_{GetParam()};
   std::mt19937_64 random_{GetParam()};
   StoreOptions store_options_{.log = {.min_segment_bytes = 256 * kKiB, .zero_fill_bytes = 0}};
-  PayloadOptions payload_options_{.cache_bytes = 0};
+  PayloadOptions payload_options_{.cache_bytes = 0, .min_coded_object_bytes = 1};
 
   Topology topology_;
   std::map<NodeId, NodeReport> reports_;
@@ -68,6 +71,8 @@ class StoreCluster : public testing::TestWithParam<uint64_t> {
   uint64_t last_sequence_ = 0;
 
  private:
+  Task<> PutForever(size_t max_size);
+  void InjectRandomFault(uint64_t store);
   Task<> RunCatalog(Runtime& runtime);
   HeartbeatResponse HandleHeartbeat(const HeartbeatRequest& request);
   // A store, or the client if `self` is a gateway.

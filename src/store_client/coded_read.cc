@@ -1,0 +1,173 @@
+#include "store_client/coded_read.h"
+
+#include <array>
+
+namespace rowan {
+
+CodedRead::CodedRead(NodeContext context, const PayloadOptions& options, StoreHealth& health, HedgePolicy& hedges,
+                     PlacementGroup group, const ReadBlocksRequest& request, TimePoint start_time)
+    : context_(context),
+      options_(options),
+      health_(health),
+      hedges_(hedges),
+      group_(std::move(group)),
+      request_(request),
+      start_time_(start_time) {}
+
+Task<Result<Buffer>> CodedRead::Run(std::optional<StartedCall> started_call) {
+  ROWAN_CO_RETURN_IF_ERROR(SplitIntoPieces());
+  if (started_call) {
+    tasks_.Spawn(
+        FinishCall(calls_.emplace_back(Call{started_call->store, pieces_.front()}), std::move(started_call->response)));
+  }
+  if (co_await ReadDataFragments()) co_return AssembleBlocks();
+  co_return co_await ReadByDecoding();
+}
+
+Status CodedRead::SplitIntoPieces() {
+  const Placement placement = request_.object.placement;
+  const uint32_t block_count = placement.data_fragment_count() * placement.fragment_block_count();
+  if (placement.data_fragment_count() != group_.data_fragment_count) {
+    return MakeError(ErrorCode::kInvalidArgument, "object {} has {} data fragments, but its group has {}",
+                     request_.object, placement.data_fragment_count(), group_.data_fragment_count);
+  }
+  if (request_.first_block >= block_count || request_.block_count == 0) {
+    return MakeError(ErrorCode::kOutOfRange, "object {} of {} blocks has no {} blocks from block {} on",
+                     request_.object, block_count, request_.block_count, request_.first_block);
+  }
+  IndexRange rest{request_.first_block, std::min(request_.block_count, block_count - request_.first_block)};
+  while (rest.count > 0) {
+    const uint32_t count = pieces_.emplace_back(LocateBlocks(placement, rest)).rows.count;
+    rest = {rest.first + count, rest.count - count};
+  }
+  return {};
+}
+
+Task<bool> CodedRead::ReadDataFragments() {
+  for (const FragmentRange& piece : std::span(pieces_).subspan(calls_.size())) {
+    const NodeId store = health_.FindUsableHolder(group_, piece.fragment_index);
+    if (store) StartCall(store, piece);
+  }
+  if (calls_.size() < pieces_.size()) co_return false;
+  Runtime& runtime = context_.runtime;
+  for (TimePoint wait_time = start_time_; last_error_.ok() && !HasAllPieces();) {
+    if (co_await WaitUntil(runtime, call_completed_, wait_time + options_.min_hedge_delay)) continue;
+    co_await runtime.Yield();  // After a stall of this process, the answer may be waiting in the socket.
+    for (const Call& call : calls_) {
+      if (call.is_pending && hedges_.TryHedge(call.store, start_time_, wait_time)) co_return false;
+    }
+    wait_time = runtime.Now();
+  }
+  co_return last_error_.ok();
+}
+
+Task<Result<Buffer>> CodedRead::ReadByDecoding() {
+  uint32_t first_row = kMaxObjectBlocks;
+  uint32_t end_row = 0;
+  for (const FragmentRange& piece : pieces_) {
+    if (FindRows(piece)) continue;
+    first_row = std::min(first_row, piece.rows.first);
+    end_row = std::max(end_row, piece.rows.GetEnd());
+  }
+  const IndexRange rows{first_row, end_row - first_row};
+  const TimePoint suspects_time = context_.runtime.Now() + options_.max_hedge_delay;
+  for (const bool includes_suspects : {false, true}) {
+    AskAllHolders(rows, includes_suspects);
+    do {
+      if (HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count) co_return AssembleBlocks();
+      if (IsObjectMissing())
+        co_return MakeError(ErrorCode::kNotFound, "too few stores have object {}", request_.object);
+    } while (std::ranges::any_of(calls_, &Call::is_pending) &&
+             co_await WaitUntil(context_.runtime, call_completed_,
+                                includes_suspects ? start_time_ + options_.timeout : suspects_time));
+  }
+  if (HasFailure(ErrorCode::kStaleEpoch)) co_return MakeError(ErrorCode::kStaleEpoch);
+  co_return MakeError(ErrorCode::kUnavailable, "cannot reach {} good fragments of object {}: {}",
+                      group_.data_fragment_count, request_.object,
+                      last_error_.ok() ? "timeout" : last_error_.ToString());
+}
+
+void CodedRead::AskAllHolders(IndexRange rows, bool includes_suspects) {
+  for (const NodeId store : ListHolders(group_)) {
+    const bool is_asked = std::ranges::any_of(calls_, [&](const Call& call) {
+      return call.store == store && (call.range.rows.Contains(rows) || (!call.is_pending && !call.rows.ok()));
+    });
+    if (is_asked || FindStore(context_.cluster.topology(), store) == nullptr) continue;
+    if (includes_suspects || health_.IsUsable(store)) StartCall(store, {GetMemberIndex(group_, store), rows});
+  }
+}
+
+void CodedRead::StartCall(NodeId store, FragmentRange range) {
+  const ObjectId fragment = GetStoredId(request_.object, range.fragment_index);
+  const IndexRange blocks = GetStoredBlocks(fragment, range.rows);
+  tasks_.Spawn(FinishCall(
+      calls_.emplace_back(Call{store, range}),
+      context_.rpc_client.Call(FindStore(context_.cluster.topology(), store)->address,
+                               ReadBlocksRequest{fragment, group_.epoch, blocks.first, blocks.count},
+                               start_time_ + options_.timeout - context_.runtime.Now(), options_.silence_timeout)));
+}
+
+Task<> CodedRead::FinishCall(Call& call, Task<Result<Buffer>> response) {
+  const Result<Buffer> blocks = co_await response;
+  const ObjectId fragment = GetStoredId(request_.object, call.range.fragment_index);
+  call.rows = blocks.ok() ? ExtractRows(fragment, call.range.rows, *blocks) : blocks;
+  call.is_pending = false;
+  if (!call.rows.ok()) {
+    health_.RecordFailure(call.store, call.rows.code());
+    last_error_ = call.rows.status();
+  }
+  call_completed_.NotifyAll();
+}
+
+std::optional<Buffer> CodedRead::FindRows(FragmentRange range) const {
+  for (const Call& call : calls_) {
+    if (call.rows.ok() && call.range.fragment_index == range.fragment_index && call.range.rows.Contains(range.rows)) {
+      return call.rows->Slice((range.rows.first - call.range.rows.first) * kEncodedBlockBytes,
+                              range.rows.count * kEncodedBlockBytes);
+    }
+  }
+  return std::nullopt;
+}
+
+bool CodedRead::HasAllPieces() const {
+  return std::ranges::all_of(pieces_, [this](const FragmentRange& piece) { return FindRows(piece).has_value(); });
+}
+
+std::vector<FragmentRows> CodedRead::ListSources(IndexRange rows) const {
+  std::vector<FragmentRows> sources;
+  for (uint32_t index = 0; index < group_.stores.size() && sources.size() < group_.data_fragment_count; ++index) {
+    if (std::optional<Buffer> bytes = FindRows({index, rows})) sources.push_back({index, *std::move(bytes)});
+  }
+  return sources;
+}
+
+Result<Buffer> CodedRead::AssembleBlocks() const {
+  BufferList blocks;
+  for (const FragmentRange& piece : pieces_) {
+    if (std::optional<Buffer> bytes = FindRows(piece)) {
+      blocks.Append(*std::move(bytes));
+      continue;
+    }
+    ++context_.runtime.metrics().GetValue("payload_decoded_reads_total");
+    ROWAN_ASSIGN_OR_RETURN(Buffer decoded, DecodeRows(request_.object, piece, ListSources(piece.rows)));
+    blocks.Append(std::move(decoded));
+  }
+  return blocks.Flatten();
+}
+
+bool CodedRead::HasFailure(ErrorCode code) const {
+  return std::ranges::any_of(calls_, [&](const Call& call) { return !call.is_pending && call.rows.code() == code; });
+}
+
+bool CodedRead::IsObjectMissing() const {
+  std::array<bool, kMaxMemberCount> may_exist{};
+  for (const NodeId store : ListHolders(group_)) {
+    may_exist[GetMemberIndex(group_, store)] |=
+        FindStore(context_.cluster.topology(), store) != nullptr && std::ranges::none_of(calls_, [&](const Call& call) {
+          return call.store == store && call.rows.code() == ErrorCode::kNotFound;
+        });
+  }
+  return std::ranges::count(may_exist, true) < group_.data_fragment_count && !HasFailure(ErrorCode::kStaleEpoch);
+}
+
+}  // namespace rowan

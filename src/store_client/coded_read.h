@@ -1,0 +1,72 @@
+// One read of a coded object in one epoch of its group. It asks only the stores of the data fragments that have the
+// range. If one fails or is slow, it asks the other members for the same rows, and decodes them from the first k.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "payload/erasure_code.h"
+#include "rpc/schema/store.h"
+#include "store_client/hedge_policy.h"
+
+namespace rowan {
+
+class CodedRead {
+ public:
+  // A call for the whole range that is in flight already.
+  struct StartedCall {
+    NodeId store;
+    Task<Result<Buffer>> response;
+  };
+
+  // `request` names the whole object. The read ends within the timeout after `start_time`.
+  CodedRead(NodeContext context, const PayloadOptions& options, StoreHealth& health, HedgePolicy& hedges,
+            PlacementGroup group, const ReadBlocksRequest& request, TimePoint start_time);
+
+  // As ReplicaReader::ReadBlocks, but it may also return kStaleEpoch. Call it once.
+  Task<Result<Buffer>> Run(std::optional<StartedCall> started_call);
+
+ private:
+  struct Call {
+    NodeId store;
+    FragmentRange range;
+    bool is_pending = true;
+    Result<Buffer> rows;
+  };
+
+  Status SplitIntoPieces();
+  // Returns false if the pieces have not all arrived, and the other members should be asked.
+  Task<bool> ReadDataFragments();
+  Task<Result<Buffer>> ReadByDecoding();
+  // Asks each holder for `rows`, unless an earlier call to it has failed or covers them.
+  void AskAllHolders(IndexRange rows, bool includes_suspects);
+  void StartCall(NodeId store, FragmentRange range);
+  Task<> FinishCall(Call& call, Task<Result<Buffer>> response);
+
+  std::optional<Buffer> FindRows(FragmentRange range) const;
+  bool HasAllPieces() const;
+  // Up to k fragments for which `rows` have arrived.
+  std::vector<FragmentRows> ListSources(IndexRange rows) const;
+  Result<Buffer> AssembleBlocks() const;
+  bool HasFailure(ErrorCode code) const;
+  // True if the holders of so many fragments lack them that fewer than k can exist.
+  bool IsObjectMissing() const;
+
+  NodeContext context_;
+  const PayloadOptions& options_;
+  StoreHealth& health_;
+  HedgePolicy& hedges_;
+  const PlacementGroup group_;
+  const ReadBlocksRequest request_;
+  const TimePoint start_time_;
+
+  // The requested blocks, by data fragment.
+  absl::InlinedVector<FragmentRange, kMaxDataFragmentCount> pieces_;
+  std::deque<Call> calls_;
+  Status last_error_;
+  WaitQueue call_completed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,112 @@
+#include "store_client/group_chooser.h"
+
+#include "payload/erasure_code.h"
+#include "store_client/home_store.h"
+
+namespace rowan {
+namespace {
+
+// How many groups are rated before a degraded one is good enough.
+constexpr size_t kMaxCandidateGroups = 64;
+constexpr uint64_t kFractionResolution = 1 << 20;
+// Between two searches while no group can take an object.
+constexpr Duration kSearchRetryDelay = 20ms;
+
+}  // namespace
+
+Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Coding coding) {
+  if (coding != Coding::kNever && object_bytes >= options_.min_coded_object_bytes) {
+    UpdateCursor(coded_cursor_, /*is_coded=*/true);
+    if (coded_cursor_.rating >=
+        (coding == Coding::kWithAllFragments ? GroupRating::kHealthy : GroupRating::kDegraded)) {
+      coded_cursor_.assigned_bytes += object_bytes;
+      const PlacementGroup& group = *FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
+      return PlacementChoice{MakeCodedPlacement(coded_cursor_.group, group.data_fragment_count, object_bytes)};
+    }
+  }
+  if (object_bytes <= options_.max_home_object_bytes) {
+    if (const std::optional<PlacementChoice> choice = ChooseHomePlacement()) return *choice;
+  }
+  UpdateCursor(copied_cursor_, /*is_coded=*/false);
+  if (copied_cursor_.rating == GroupRating::kAbsent) {
+    return MakeError(ErrorCode::kUnavailable, "the topology has no placement groups yet");
+  }
+  if (copied_cursor_.rating == GroupRating::kFull)
+    return MakeError(ErrorCode::kNoSpace, "every placement group is full");
+  copied_cursor_.assigned_bytes += object_bytes;
+  return PlacementChoice{copied_cursor_.group};
+}
+
+GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
+  size_t full_count = 0;
+  size_t ready_count = 0;
+  for (const NodeId store : group.stores) {
+    if (health_.IsFull(store)) {
+      ++full_count;
+    } else if (health_.IsUsable(store) && !health_.IsFarBehind(store)) {
+      ++ready_count;
+    }
+  }
+  if (ready_count >= group.GetWriteQuorum()) {
+    return ready_count == group.stores.size() ? GroupRating::kHealthy : GroupRating::kDegraded;
+  }
+  return full_count + group.GetWriteQuorum() > group.stores.size() ? GroupRating::kFull : GroupRating::kNoQuorum;
+}
+
+void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
+  const Topology& topology = context_.cluster.topology();
+  const TimePoint now = context_.runtime.Now();
+  const PlacementGroup* current = FindPlacementGroup(topology, cursor.group);
+  if (topology.placement_groups.empty() ||
+      (now < cursor.rotation_time && cursor.assigned_bytes < options_.group_rotation_bytes &&
+       (current == nullptr || RateGroup(*current) >= cursor.rating))) {
+    return;
+  }
+  const uint32_t data_fragment_count = is_coded ? GetCurrentDataFragmentCount(topology) : 1;
+  std::vector<PlacementGroupId> candidates;
+  for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology, id); ++id) {
+    if (group->is_coded() == is_coded && group->data_fragment_count == data_fragment_count) candidates.push_back(id);
+  }
+  cursor = {};
+  for (size_t count = 0; count < candidates.size(); ++count) {
+    std::swap(candidates[count], candidates[count + context_.runtime.GetRandomBelow(candidates.size() - count)]);
+    const GroupRating rating = RateGroup(*FindPlacementGroup(topology, candidates[count]));
+    if (rating > cursor.rating) cursor = {candidates[count], rating};
+    if (cursor.rating >= (count < kMaxCandidateGroups ? GroupRating::kHealthy : GroupRating::kDegraded)) break;
+  }
+  const bool should_retry = cursor.group && cursor.rating < GroupRating::kDegraded;
+  cursor.rotation_time = now + (should_retry ? kSearchRetryDelay : options_.group_rotation_interval);
+}
+
+std::optional<PlacementChoice> GroupChooser::ChooseHomePlacement() {
+  const TimePoint now = context_.runtime.Now();
+  const PlacementGroup* current =
+      home_placement_ ? FindPlacementGroup(context_.cluster.topology(), home_placement_->placement.group()) : nullptr;
+  if (now >= home_rotation_time_ || (current != nullptr && RateGroup(*current) != GroupRating::kHealthy)) {
+    home_placement_ = FindHomePlacement();
+    home_rotation_time_ = now + options_.group_rotation_interval;
+  }
+  return home_placement_;
+}
+
+std::optional<PlacementChoice> GroupChooser::FindHomePlacement() {
+  Runtime& runtime = context_.runtime;
+  const Topology& topology = context_.cluster.topology();
+  const double fraction = static_cast<double>(runtime.GetRandomBelow(kFractionResolution)) / kFractionResolution;
+  const std::optional<NodeId> home_store =
+      ChooseHomeStore(topology, context_.cluster.self().id, fraction, runtime.GetWallTime());
+  if (!home_store) return std::nullopt;
+  std::vector<PlacementChoice> candidates;
+  for (size_t index = 0; index < topology.placement_groups.size(); ++index) {
+    const PlacementGroup& group = topology.placement_groups[index];
+    const size_t member_index = std::ranges::find(group.stores, *home_store) - group.stores.begin();
+    if (!group.is_coded() && member_index < group.stores.size() && group.previous_stores.empty() &&
+        RateGroup(group) == GroupRating::kHealthy) {
+      candidates.push_back({PlacementGroupId(index + 1), member_index});
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  return candidates[runtime.GetRandomBelow(candidates.size())];
+}
+
+}  // namespace rowan
