@@ -25,6 +25,10 @@ std::string DescribeRequest(const DeleteVolumeRequest& request) {
   return fmt::format("{} volume {:?}", request.is_permanent ? "purge" : "delete", request.name);
 }
 
+std::string DescribeRequest(const SetRedundancyRequest& request) {
+  return fmt::format("set the redundancy of volume {:?} to {}", request.name, GetRedundancyName(request.redundancy));
+}
+
 std::string DescribeRequest(const MoveVolumeRequest& request) {
   return fmt::format("move volume {:?} to shard-{}", request.name, request.target);
 }

@@ -13,6 +13,7 @@ std::string DescribeRequest(const DrainNodeRequest& request);
 std::string DescribeRequest(const RemoveNodeRequest& request);
 std::string DescribeRequest(const CreateVolumeRequest& request);
 std::string DescribeRequest(const DeleteVolumeRequest& request);
+std::string DescribeRequest(const SetRedundancyRequest& request);
 std::string DescribeRequest(const MoveVolumeRequest& request);
 std::string DescribeRequest(const RestoreVolumeRequest& request);
 std::string DescribeRequest(const SetGrantRequest& request);

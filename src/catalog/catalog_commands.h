@@ -71,7 +71,7 @@ using CatalogCommand =
                  PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest, SetRetentionRequest,
                  DeleteChannelRequest, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishRequest, MoveVolumeRequest,
-                 FinishVolumeMoveCommand>;
+                 FinishVolumeMoveCommand, SetRedundancyRequest>;
 
 struct CatalogEntry {
   CatalogCommand command;
@@ -108,6 +108,7 @@ Status ApplyCommand(ApplyContext& context, const RevokeCertificateRequest& reque
 
 // volume_commands.cc
 Status ApplyCommand(ApplyContext& context, const CreateVolumeRequest& request);
+Status ApplyCommand(ApplyContext& context, const SetRedundancyRequest& request);
 Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request);
 Status ApplyCommand(ApplyContext& context, const RestoreVolumeRequest& request);
 Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& command);

@@ -55,9 +55,26 @@ class OutageTracker {
   std::optional<TimePoint> last_outage_time_;
 };
 
-StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, Duration time_since_outage) {
+// Stores that are added together start one by one, and planning for each count would add needless layouts and moves.
+class JoinTracker {
+ public:
+  Duration UpdateTimeSinceJoin(const Topology& topology, TimePoint now) {
+    const size_t count = std::ranges::count_if(topology.nodes, [](const auto& entry) {
+      return entry.second.kind == NodeKind::kStore && entry.second.is_live;
+    });
+    if (std::exchange(live_store_count_, count) < count) last_join_time_ = now;
+    return now - last_join_time_;
+  }
+
+ private:
+  size_t live_store_count_ = 0;
+  TimePoint last_join_time_;
+};
+
+StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor& monitor, Duration time_since_outage,
+                                Duration time_since_join) {
   const Topology& topology = replica.state().topology;
-  StoreObservations observations;
+  StoreObservations observations{.are_stores_stable = time_since_join >= replica.options().liveness_timeout};
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind != NodeKind::kStore) continue;
     if (std::min(monitor.GetSilence(id), time_since_outage) >= replica.options().store_replacement_timeout) {
@@ -66,6 +83,9 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id);
     if (heartbeat == nullptr) continue;
     const NodeReport& report = heartbeat->report;
+    if (report.nominal_capacity_bytes != 0) observations.capacities[id] = report.nominal_capacity_bytes;
+    const bool is_opening_log = report.nominal_capacity_bytes == 0 && report.capacity_bytes == 0;
+    observations.are_stores_stable &= !is_opening_log;
     if (report.used_bytes > report.capacity_bytes / 100 * kFullStorePercent) observations.full_stores.insert(id);
     for (const FilledEpoch& filled : report.filled_epochs) {
       const uint64_t index = filled.placement_group.value() - 1;
@@ -82,7 +102,7 @@ void LogChange(const TopologyChange& change) {
   if (change.placement_groups.empty()) return;
   const size_t finished_count = std::ranges::count_if(
       change.placement_groups, [](const auto& entry) { return entry.second.previous_stores.empty(); });
-  LogInfo("placement group changes: {} started, {} finished", change.placement_groups.size() - finished_count,
+  LogInfo("placement group changes: {} started, {} finished or new", change.placement_groups.size() - finished_count,
           finished_count);
 }
 
@@ -102,6 +122,7 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
   // The last input for which planning found nothing to do; an idle cluster does not plan again.
   std::pair<LogIndex, StoreObservations> settled_input;
   OutageTracker outages;
+  JoinTracker joins;
   while (true) {
     monitor.UpdateAvailableBytes();
     // No other command changes a group that has not started, so these stay current during the suspension.
@@ -110,10 +131,12 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
     const Topology& topology = replica.state().topology;
     TopologyChange change{.nodes = FindLivenessChanges(replica, monitor), .groups = std::move(started_groups)};
     const Duration time_since_outage = outages.UpdateTimeSinceOutage(topology, runtime.Now());
-    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage));
+    const Duration time_since_join = joins.UpdateTimeSinceJoin(topology, runtime.Now());
+    if (auto input = std::pair(topology.version, ObserveStores(replica, monitor, time_since_outage, time_since_join));
         input != settled_input) {
       change.placement_groups = PlanPlacementChanges(
-          topology, input.second, {options.max_repairs_per_store, options.max_balancing_moves_per_store});
+          topology, input.second,
+          {options.max_repairs_per_store, options.max_balancing_moves_per_store, options.placement_group_count});
       if (change.placement_groups.empty()) settled_input = std::move(input);
     }
 

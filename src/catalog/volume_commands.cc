@@ -87,7 +87,8 @@ Status ApplyCommand(ApplyContext& context, const CreateVolumeRequest& request) {
   }
   VolumeId id(context.entry.random_value);
   while (!id || state.volumes.contains(id)) ++id;
-  const VolumeInfo info{id, request.name, SelectShard(state), request.block_size_bytes != 0};
+  VolumeInfo info{id, request.name, SelectShard(state), request.block_size_bytes != 0};
+  info.redundancy = request.redundancy.value_or(Redundancy::kCopies);
   state.volumes[id] = {.info = info, .creation = request, .creation_time = context.entry.time};
   state.volume_names[request.name] = id;
   context.outcome.volume = id;
@@ -102,6 +103,15 @@ Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& co
     context.state.volume_names.erase(record->info.name);
     context.RecordOutcome(record->creation.request_id, {command.status});
   }
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetRedundancyRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(context.state, request.name));
+  context.state.volumes.at(volume.id).info.redundancy = request.redundancy;
+  context.outcome.volume = volume.id;
+  // As after a move, every node must look the volume up again.
+  context.topology_change = {.moved_volumes = {volume.id}};
   return {};
 }
 

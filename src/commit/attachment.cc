@@ -58,6 +58,11 @@ void Attachment::HandleFence(Generation generation) {
   generation_ = Generation();
 }
 
+Redundancy Attachment::GetRedundancy(VolumeId volume) const {
+  const VolumeInfo* info = context_.cluster.FindCachedVolume(volume);
+  return info != nullptr ? info->redundancy : Redundancy::kCopies;
+}
+
 Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const PlacementChoice& choice) {
   if (!generation_) return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
   struct Holder {

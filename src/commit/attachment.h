@@ -33,6 +33,8 @@ class Attachment {
   // Generation() while detached.
   Generation generation() const { return generation_; }
 
+  // As of the last lookup of `volume`. Without one it is kCopies, which is always safe.
+  Redundancy GetRedundancy(VolumeId volume) const;
   // kUnavailable while detached.
   Result<ObjectReservation> ReserveObject(VolumeId volume, const PlacementChoice& choice);
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);

@@ -31,11 +31,10 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
   // A retry can choose another placement group. None starts late, so that the caller is answered in time (I8).
   const TimePoint last_start_time = runtime_.Now() + timeout / 4;
   const bool should_cache = pieces.front().size() <= max_cached_write_bytes_;
-  const Coding coding = redundancy_ == Redundancy::kAuto ? Coding::kWithQuorum : Coding::kNever;
-  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data, should_cache, coding);
+  Result<Attachment::ObjectReservation> reservation = co_await PutUnderFreshId(data, should_cache);
   for (size_t attempt = 1; !reservation.ok() && attempt < kMaxPutAttempts && runtime_.Now() < last_start_time;
        ++attempt) {
-    reservation = co_await PutUnderFreshId(data, should_cache, coding);
+    reservation = co_await PutUnderFreshId(data, should_cache);
   }
   ROWAN_CO_RETURN_IF_ERROR(reservation);
 
@@ -51,8 +50,8 @@ Task<Result<std::vector<Result<PackedData>>>> ObjectPacker::StoreObject(std::vec
   co_return results;
 }
 
-Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data, bool should_cache,
-                                                                          Coding coding) {
+Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(BufferList data, bool should_cache) {
+  const Coding coding = attachment_.GetRedundancy(volume_) == Redundancy::kAuto ? Coding::kWithQuorum : Coding::kNever;
   ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, payload_client_.ChoosePlacement(data.size(), coding));
   ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, choice));
   TaskGroup caching;

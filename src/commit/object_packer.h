@@ -31,12 +31,10 @@ class ObjectPacker {
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);
-  // Applies to the objects that are put from now on.
-  void set_redundancy(Redundancy redundancy) { redundancy_ = redundancy; }
 
  private:
   Task<Result<std::vector<Result<PackedData>>>> StoreObject(std::vector<BufferList> pieces, Duration timeout);
-  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache, Coding coding);
+  Task<Result<Attachment::ObjectReservation>> PutUnderFreshId(BufferList data, bool should_cache);
   Task<> CacheWhileStoresWrite(ObjectId object, BufferList data);
 
   Runtime& runtime_;
@@ -45,7 +43,6 @@ class ObjectPacker {
   VolumeId volume_;
   size_t max_cached_write_bytes_;
   PutOptions put_options_;
-  Redundancy redundancy_ = Redundancy::kCopies;
   Batcher<BufferList, Result<PackedData>> small_writes_;
   Batcher<BufferList, Result<PackedData>> large_writes_;
 };

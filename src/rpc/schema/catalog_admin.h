@@ -100,6 +100,24 @@ struct CreateVolumeRequest {
   uint64_t quota_bytes = 0;
   uint32_t root_user_id = 0;
   uint32_t root_group_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // If a request has none, the leader logs kAuto from feature version 2 on. A log entry without one means kCopies.
+  std::optional<Redundancy> redundancy;
+};
+
+constexpr std::string_view GetRedundancyName(Redundancy redundancy) {
+  return redundancy == Redundancy::kAuto ? "auto" : "copies";
+}
+
+// New data gets the redundancy at once, and the shard converts the existing data in the background.
+struct SetRedundancyRequest {
+  static constexpr Method kMethod{227, "SetRedundancy", Role::kAdmin};
+  using Response = VolumeInfo;
+
+  RequestId request_id;
+  std::string name;
+  Redundancy redundancy = Redundancy::kCopies;
 };
 
 // Size, quota and usage are the shard's to answer.
