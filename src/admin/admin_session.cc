@@ -1,5 +1,6 @@
 #include "admin/admin_session.h"
 
+#include "cluster/topology_change.h"
 #include "rpc/schema/catalog.h"
 
 namespace rowan {
@@ -42,6 +43,7 @@ Status AdminSession::RefreshTopology() {
   Result<Topology> topology = runtime().Run(GetGroupClient(kCatalogGroup).Call(GetTopologyRequest{}, kOpenTimeout));
   if (!topology.ok()) return DescribeCatalogOutage(topology.status());
   topology_ = *std::move(topology);
+  connection_->rpc_client->SetPeerDirectory(CreatePeerDirectory(topology_));
   for (const auto& [id, group] : topology_.groups) {
     std::vector<Address> addresses;
     for (const GroupMember& member : group.members) addresses.push_back(member.address);

@@ -25,6 +25,7 @@ void Encoder::WriteBuffer(const Buffer& buffer) {
 }
 
 void Encoder::WriteNested(Encoder& nested) {
+  has_added_fields_ = true;
   WriteVarint(nested.size());
   if (nested.finished_.empty()) return WriteBytes({nested.begin_, std::exchange(nested.cursor_, nested.begin_)});
   const BufferList content = nested.TakeBuffers();

@@ -73,6 +73,8 @@ class Encoder {
   void WriteNested(Encoder& nested);
 
   Dialect dialect() const { return dialect_; }
+  // True if WriteNested has been called: the output then differs between dialects.
+  bool has_added_fields() const { return has_added_fields_; }
   size_t size() const { return finished_.size() + (cursor_ - begin_); }
   // Both leave the encoder empty, and without memory of its own.
   BufferList TakeBuffers();
@@ -91,6 +93,7 @@ class Encoder {
   void FinishPending();
 
   Dialect dialect_ = Dialect::kLatest;
+  bool has_added_fields_ = false;
   BufferList finished_;
   // Short output never leaves `inline_bytes_`. Longer output goes to chunks, which are shared with the result.
   Buffer chunk_;

@@ -49,6 +49,19 @@ Task<Status> ServeNode(PosixRuntime& runtime, const ServerConfig& config) {
   co_return {};
 }
 
+// Every peer would refuse the node otherwise (I16).
+Status CheckOwnCertificate(const ServerConfig& config) {
+  ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(config.tls.certificate));
+  const PeerIdentity& identity = certificate.identity;
+  const std::string& name = config.node.self.name;
+  if (identity.name == name && identity.role == Role::kServer) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "cannot start {0}: the certificate {1} is that of the {2} {3:?}; get its own with `rowan access issue "
+      "{0} DIRECTORY --role server`",
+      name, config.tls.certificate, GetRoleName(identity.role), identity.name);
+}
+
 Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const ServerConfig config, LoadServerConfig(arguments.config_path));
   SetLogLevel(config.log_level);
@@ -57,6 +70,7 @@ Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& argument
   ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
   const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
+  ROWAN_RETURN_IF_ERROR(CheckOwnCertificate(config));
   if (config.is_polling_enabled) runtime->EnablePolling();
   return runtime->Run(ServeNode(*runtime, config));
 }

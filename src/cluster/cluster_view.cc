@@ -1,7 +1,5 @@
 #include "cluster/cluster_view.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "base/log.h"
@@ -55,7 +53,7 @@ struct ClusterView::ReplicaSeed {
 struct ClusterView::State : ReplicatedState {
   Task<Status> LoadDiskId();
   void RegisterHandlers();
-  ServerList ListServers() const;
+  ServerList ListServers(const ListServersRequest& request) const;
   GroupClient& GetGroupClient(GroupId group);
   std::vector<Address> GetGroupAddresses(GroupId group) const;
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);
@@ -80,7 +78,8 @@ struct ClusterView::State : ReplicatedState {
 
   WaitQueue topology_changed;
   GrantTable grants;
-  size_t enforced_revocation_count = 0;
+  // Increases with every change of the topology that affects the PeerDirectory.
+  size_t peer_directory_version = 0;
   std::map<GroupId, GroupClient> group_clients;
   WitnessRecord witness_record;
 
@@ -132,22 +131,26 @@ void ClusterView::State::RegisterHandlers() {
         const auto found = witness_record.find(request.group);
         co_return found == witness_record.end() ? CommitPoint() : found->second;
       });
-  rpc_server.Register<ListServersRequest>([this](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
-    if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
-    co_return ListServers();
-  });
+  rpc_server.Register<ListServersRequest>(
+      [this](const PeerIdentity&, ListServersRequest request) -> Task<Result<ServerList>> {
+        if (!topology.version) co_return MakeError(ErrorCode::kUnavailable, "{} has no topology yet", self.name);
+        co_return ListServers(request);
+      });
   rpc_server.Register<GetLoadRequest>(
       [this](const PeerIdentity&, GetLoadRequest) -> Task<Result<LoadReport>> { co_return co_await CollectLoad(); });
 }
 
 // Includes nodes that are not live: a client keeps the list, and finds out for itself.
-ServerList ClusterView::State::ListServers() const {
+ServerList ClusterView::State::ListServers(const ListServersRequest& request) const {
   ServerList servers{.feature_version = topology.feature_version};
   for (const auto& [id, node] : topology.nodes) {
     if (node.state != NodeState::kActive) continue;
     if (node.kind == NodeKind::kGateway) servers.gateways.push_back({node.name, node.address});
     if (node.kind == NodeKind::kSite) servers.sites.push_back({node.name, node.address});
   }
+  const std::vector<std::string>& serials = topology.revoked_certificate_serials;
+  const size_t known_count = std::min(request.known_revocation_count.value_or(serials.size()), serials.size());
+  servers.new_revoked_serials.assign(serials.begin() + static_cast<ptrdiff_t>(known_count), serials.end());
   return servers;
 }
 
@@ -198,6 +201,11 @@ NodeReport ClusterView::State::CreateReport() const {
   if (fill_report) fill_report(report);
   report.node = self.id;
   report.disk = disk_id;
+  report.software_version = ROWAN_VERSION;
+  report.max_feature_version = kLatestFeatureVersion;
+  for (const std::string& error : rpc_client.ListIdentityErrors()) {
+    report.AddProblem(Severity::kDegraded, error + "; correct the DNS record, the port forward or the certificate");
+  }
   if (const std::optional<Problem> problem = checker ? checker->FindDiskProblem() : std::nullopt) {
     report.AddProblem(problem->severity, problem->description);
     report.is_disk_unwritable = true;
@@ -294,10 +302,13 @@ Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response
 void ClusterView::State::IndexTopology() {
   for (auto& [group, client] : group_clients) client.SetMembers(GetGroupAddresses(group));
   grants = GrantTable(topology.grants);
-  const std::vector<std::string>& serials = topology.revoked_certificate_serials;
-  if (std::exchange(enforced_revocation_count, serials.size()) == serials.size()) return;
-  rpc_server.SetRejectionPredicate([revoked = absl::flat_hash_set<std::string>(serials.begin(), serials.end())](
-                                       const PeerIdentity& peer) { return revoked.contains(peer.certificate_serial); });
+  const auto is_removed = [](const auto& entry) { return entry.second.state == NodeState::kRemoved; };
+  const size_t version = topology.nodes.size() + std::ranges::count_if(topology.nodes, is_removed) +
+                         topology.revoked_certificate_serials.size() + (topology.feature_version - kFeatureVersion1);
+  if (std::exchange(peer_directory_version, version) == version) return;
+  const auto peers = CreatePeerDirectory(topology);
+  rpc_client.SetPeerDirectory(peers);
+  rpc_server.SetPeerDirectory(peers);
 }
 
 bool ClusterView::State::IsClusterStarting() const {

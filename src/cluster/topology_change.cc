@@ -32,6 +32,17 @@ Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, st
                    required, topology.feature_version);
 }
 
+std::shared_ptr<const PeerDirectory> CreatePeerDirectory(const Topology& topology) {
+  auto peers = std::make_shared<PeerDirectory>();
+  for (const auto& [id, node] : topology.nodes) {
+    peers->names_by_node.emplace_hint(peers->names_by_node.end(), id, node.name);
+    if (node.state != NodeState::kRemoved) peers->names_by_address.emplace(node.address, node.name);
+  }
+  peers->revoked_serials = {topology.revoked_certificate_serials.begin(), topology.revoked_certificate_serials.end()};
+  peers->feature_version = topology.feature_version;
+  return peers;
+}
+
 std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group) {
   std::vector<Address> addresses;
   if (const auto found = topology.groups.find(group); found != topology.groups.end()) {

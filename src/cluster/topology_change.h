@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "rpc/peer_directory.h"
 #include "rpc/schema/catalog.h"
 
 namespace rowan {
@@ -12,6 +13,8 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology);
 
 // kNotSupported, with a message that names `feature`, unless topology.HasFeatureVersion(required).
 Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, std::string_view feature);
+
+std::shared_ptr<const PeerDirectory> CreatePeerDirectory(const Topology& topology);
 
 // Empty if `group` does not exist.
 std::vector<Address> GetMemberAddresses(const Topology& topology, GroupId group);

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/topology_change.h"
 #include "node/directory_identity.h"
 #include "runtime/record_file.h"
 #include "runtime/synchronization.h"
@@ -53,6 +54,13 @@ Node::Node(Runtime& runtime, NodeConfig config)
 Node::~Node() { rpc_server_.Stop(); }
 
 Task<Status> Node::Start() {
+  // A meta server without a topology counts the answers of these nodes as witnesses.
+  Topology initial_topology;
+  for (const NodeInfo& node : config_.meta.catalog.initial_nodes) initial_topology.nodes[node.id] = node;
+  const auto peers = CreatePeerDirectory(initial_topology);
+  rpc_client_.SetPeerDirectory(peers);
+  rpc_server_.SetPeerDirectory(peers);
+
   ROWAN_CO_RETURN_IF_ERROR(co_await ClaimDataDirectory(runtime_.disk(), config_.cluster_id, config_.self.id));
   ROWAN_CO_RETURN_IF_ERROR(
       rpc_server_.Listen(config_.listen_address.empty() ? config_.self.address : config_.listen_address));

@@ -16,6 +16,10 @@ constexpr size_t kCallsPerScanDelay = 256;
 constexpr Duration kScanDelay = 1ms;
 constexpr Duration kSilenceCheckInterval = 20ms;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
+// A link to an unexpected server is replaced this often, in case that the address has been corrected.
+constexpr Duration kMisroutedLinkDuration = 1s;
+constexpr Duration kIdentityErrorDuration = 10s;
+constexpr Duration kDrainCheckInterval = 100ms;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -29,36 +33,42 @@ PendingCall::~PendingCall() {
   if (channel_ != nullptr) channel_->RemoveCall(*this);
 }
 
-ClientChannel::ClientChannel(Runtime& runtime, const RpcClientOptions& options, Address address)
-    : runtime_(runtime), options_(options), address_(std::move(address)) {
-  tasks_.Spawn(MaintainConnection());
+ClientChannel::ClientChannel(ClientContext& context, Address address, uint32_t route_key)
+    : context_(context),
+      runtime_(context.runtime),
+      options_(context.options),
+      address_(std::move(address)),
+      route_key_(route_key) {
+  tasks_.Spawn(MaintainLink());
 }
 
 ClientChannel::~ClientChannel() {
+  tasks_.Cancel();
   const Status error = MakeError(ErrorCode::kUnavailable, "RPC client is stopping");
   FailQueuedCalls(error);
-  FailSentCalls(error);
+  while (!links_.empty()) CloseLink(links_.begin(), error);
 }
 
-Status ClientChannel::StartCall(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout,
-                                PendingCall& call) {
+Status ClientChannel::StartCall(EncodedRequest request, Duration timeout, Duration silence_timeout, PendingCall& call) {
   const TimePoint now = runtime_.Now();
-  ROWAN_RETURN_IF_ERROR(CheckAdmission(request.size(), now));
+  ROWAN_RETURN_IF_ERROR(CheckAdmission(request.body.size(), now));
   call.channel_ = this;
   call.id_ = ++last_call_id_;
   call.start_time_ = now;
   call.silence_timeout_ = silence_timeout;
   call.deadline_ = now + std::min(timeout, TimePoint::max() - now);
-  call.queue_index_ = queue_.size();
+  call.link_ = nullptr;
+  call.lane_ = SelectLane(request.body.size());
+  call.queue_index_ = GetQueue(call.lane_).size();
   calls_by_id_.emplace(call.id_, &call);
   ArmDeadlineTimer(call.deadline_);
-  Enqueue({{.type = FrameType::kRequest, .method_id = method_id, .call_id = call.id_}, std::move(request), &call});
+  Enqueue(call.lane_, {std::move(request), &call});
   return {};
 }
 
-void ClientChannel::Send(uint16_t method_id, BufferList message) {
-  if (CheckAdmission(message.size(), runtime_.Now()).ok()) {
-    Enqueue({{.type = FrameType::kMessage, .method_id = method_id}, std::move(message)});
+void ClientChannel::Send(EncodedRequest message) {
+  if (CheckAdmission(message.body.size(), runtime_.Now()).ok()) {
+    Enqueue(Lane::kShort, {.request = std::move(message), .is_one_way = true});
   } else {
     ++runtime_.metrics().GetValue("rpc_messages_dropped_total");
   }
@@ -72,20 +82,19 @@ Status ClientChannel::CheckAdmission(size_t size, TimePoint now) const {
   return CheckMessageSize(size);
 }
 
-void ClientChannel::Enqueue(QueuedFrame frame) {
-  queued_bytes_ += kQueueEntryBytes + frame.body.size();
-  queue_.push_back(std::move(frame));
-  frame_queued_.NotifyAll();
+void ClientChannel::Enqueue(Lane lane, QueuedRequest queued) {
+  queued_bytes_ += kQueueEntryBytes + queued.request.body.size();
+  GetQueue(lane).push_back(std::move(queued));
+  active_link_ != nullptr ? active_link_->RequestWrite(lane) : request_queued_.NotifyAll();
 }
 
 void ClientChannel::RemoveCall(PendingCall& call) {
   calls_by_id_.erase(call.id_);
   call.channel_ = nullptr;
-  if (!call.queue_index_) return;
-  QueuedFrame& frame = queue_[*call.queue_index_];
-  queued_bytes_ -= frame.body.size();
-  frame.body = {};
-  frame.call = nullptr;
+  if (call.link_ != nullptr) return;
+  QueuedRequest& queued = GetQueue(call.lane_)[call.queue_index_];
+  queued_bytes_ -= queued.request.body.size();
+  queued = {};
 }
 
 void ClientChannel::CompleteCall(PendingCall& call, Result<Buffer> result) {
@@ -102,18 +111,17 @@ std::vector<PendingCall*> ClientChannel::ListCalls(absl::FunctionRef<bool(const 
   return calls;
 }
 
-void ClientChannel::FailSentCalls(const Status& cause) {
-  const Status error = MakeError(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, cause);
-  for (PendingCall* sent : ListCalls([](const PendingCall& call) { return !call.queue_index_; })) {
-    CompleteCall(*sent, error);
-  }
+std::vector<PendingCall*> ClientChannel::ListSentCalls(const Link& link) const {
+  return ListCalls([&](const PendingCall& call) { return call.link_ == &link; });
 }
 
 void ClientChannel::FailQueuedCalls(const Status& error) {
-  for (const QueuedFrame& frame : queue_) {
-    if (frame.call != nullptr) CompleteCall(*frame.call, error);
+  for (std::vector<QueuedRequest>& queue : queues_) {
+    for (const QueuedRequest& queued : queue) {
+      if (queued.call != nullptr) CompleteCall(*queued.call, error);
+    }
+    queue = std::vector<QueuedRequest>();
   }
-  queue_ = std::vector<QueuedFrame>();
   queued_bytes_ = 0;
 }
 
@@ -134,7 +142,10 @@ void ClientChannel::ExpireCalls() {
     return call.deadline_ <= now;
   };
   for (PendingCall* call : ListCalls(is_expired)) {
-    if (!call->queue_index_ && last_receive_time_ <= call->start_time_) RequestPing();
+    if (call->link_ != nullptr && call->link_ == active_link_) {
+      if (last_receive_time_ <= call->start_time_) SendPing();
+      active_link_->ProbeBulkConnections(options_.ping_timeout);
+    }
     ExpireCall(*call, "response", call->deadline_ - call->start_time_);
   }
   ArmDeadlineTimer(std::max(next_deadline, now + min_delay));
@@ -142,96 +153,170 @@ void ClientChannel::ExpireCalls() {
 
 void ClientChannel::ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout) {
   ++runtime_.metrics().GetValue("rpc_timeouts_total");
-  CompleteCall(call, MakeError(call.queue_index_ ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
+  CompleteCall(call, MakeError(call.link_ == nullptr ? ErrorCode::kUnavailable : ErrorCode::kOutcomeUnknown,
                                "no {} from {} within {:g} s", awaited, address_, ConvertToSeconds(timeout)));
 }
 
-Task<> ClientChannel::MaintainConnection() {
+Task<> ClientChannel::MaintainLink() {
   Duration connect_timeout = options_.connect_timeout;
   Duration reconnect_delay = options_.reconnect_delay;
   while (true) {
-    while (queue_.empty()) co_await frame_queued_.Wait();
-    auto connection = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
-    if (connection.ok()) {
+    while (queued_bytes_ == 0) co_await request_queued_.Wait();
+    Result<NegotiatedConnection> primary = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
+    const Status status =
+        primary.ok() ? CheckServer(primary->connection->peer(), primary->wire_version) : primary.status();
+    if (status.ok()) {
       connect_timeout = options_.connect_timeout;
       reconnect_delay = options_.reconnect_delay;
       ++runtime_.metrics().GetValue("rpc_connections_opened_total");
-      const Status failure = co_await UseConnection(*std::move(connection));
-      LogDebug("lost the connection to {}: {}", address_, failure);
-      FailSentCalls(failure);
+      co_await UseLink(*std::move(primary));
       continue;
     }
     ++runtime_.metrics().GetValue("rpc_connect_failures_total");
-    const std::string reason = connection.status().ToString();
+    const std::string reason = status.ToString();
     const bool names_address = reason.find(address_) != std::string::npos;
     connect_error_ = {ErrorCode::kUnavailable,
                       names_address ? reason : fmt::format("cannot connect to {}: {}", address_, reason)};
     FailQueuedCalls(connect_error_);
     reconnect_time_ = runtime_.Now() + reconnect_delay / 2 + runtime_.GetRandomDuration(reconnect_delay / 2);
     reconnect_delay = std::min(2 * reconnect_delay, options_.max_reconnect_delay);
-    if (connection.code() == ErrorCode::kOutcomeUnknown) {
+    if (status.code == ErrorCode::kOutcomeUnknown) {
       connect_timeout = std::min(2 * connect_timeout, options_.max_connect_timeout);
     }
   }
 }
 
-Task<Result<std::unique_ptr<Connection>>> ClientChannel::Connect() {
+Task<Result<NegotiatedConnection>> ClientChannel::Connect() {
   std::optional<bool> has_received;
   TaskGroup silence_monitor;
   silence_monitor.Spawn(internal::StoreResult(WaitForReceive(0s, Duration::max()), has_received));
-  ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<Connection> connection, co_await runtime_.network().Connect(address_));
-  ROWAN_CO_RETURN_IF_ERROR(co_await WritePreamble(*connection, {}));
-  ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadPreamble(*connection));
-  ROWAN_CO_RETURN_IF_ERROR(ValidatePreamble(preamble));
-  co_return std::move(connection);
+  const Hello hello{
+      .link_id = runtime_.GetRandom() | 1, .previous_link_id = previous_link_id_, .route_key = route_key_};
+  co_return co_await OpenConnection(runtime_.network(), address_, hello, options_.max_wire_version);
 }
 
-Task<Status> ClientChannel::UseConnection(std::unique_ptr<Connection> connection) {
+Status ClientChannel::CheckServer(const PeerIdentity& server, uint16_t wire_version) {
+  const PeerDirectory& peers = *context_.peers;
+  if (wire_version == kWireVersion1 && !context_.MayUseWireVersion1()) {
+    return MakeError(ErrorCode::kNotSupported, "{} is too old for feature version {}", server.name,
+                     peers.feature_version);
+  }
+  identity_error_ = peers.CheckServer(address_, server);
+  identity_check_time_ = runtime_.Now();
+  if (identity_error_.ok()) return {};
+  ++runtime_.metrics().GetValue("rpc_identity_failures_total");
+  return peers.MayBeNewServer(server) ? Status() : identity_error_;
+}
+
+void ClientChannel::RecheckIdentity() {
+  const bool was_trusted = identity_error_.ok();
+  for (Link& link : links_) {
+    const Status status = CheckServer(link.primary_connection().peer(), link.wire_version());
+    if (!status.ok()) link.Fail(status);
+    // Responses to the calls in progress must not count either.
+    if (was_trusted && !identity_error_.ok()) link.Fail(identity_error_);
+  }
+}
+
+Status ClientChannel::GetRecentIdentityError() const {
+  return runtime_.Now() < identity_check_time_ + kIdentityErrorDuration ? identity_error_ : Status();
+}
+
+Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
+  const auto link = links_.emplace(links_.end(), runtime_, std::move(primary), static_cast<Owner&>(*this));
+  active_link_ = &*link;
+  reconnect_request_ = {};
+  server_clock_ = {};
+  unsampled_server_time_.reset();
+  server_queueing_delay_ = {};
   last_receive_time_ = runtime_.Now();
-  has_unanswered_frames_ = has_unanswered_ping_ = should_send_ping_ = false;
-  FrameStream stream(runtime_, std::move(connection));
-  co_return co_await RunUntilFirstCompletes(WriteFrames(stream), ReadFrames(stream), MonitorLiveness());
+  has_unanswered_frames_ = has_unanswered_ping_ = false;
+  link->RequestWrite(Lane::kShort);
+
+  std::optional<Timer> expiry;
+  if (!identity_error_.ok()) {
+    expiry.emplace(runtime_, runtime_.Now() + kMisroutedLinkDuration, [this, link] {
+      if (!identity_error_.ok()) link->Fail(identity_error_);
+    });
+  }
+  TaskGroup tasks;
+  tasks.Spawn(MonitorLiveness(*link));
+  const Status failure = co_await RunUntilFirstCompletes(link->WaitForFailure(), reconnect_request_.Get());
+  active_link_ = nullptr;
+  previous_link_id_ = failure.ok() ? link->id() : 0;
+  failure.ok() ? tasks_.Spawn(DrainLink(link)) : CloseLink(link, failure);
 }
 
-Task<Status> ClientChannel::WriteFrames(FrameStream& stream) {
-  while (true) {
-    while (queue_.empty() && !should_send_ping_) co_await frame_queued_.Wait();
-    co_await runtime_.WaitForEndOfTurn();
-    if (std::exchange(should_send_ping_, false)) stream.QueueFrame({.type = FrameType::kPing});
-    for (const QueuedFrame& frame : queue_) {
-      if (frame.call != nullptr) frame.call->queue_index_.reset();
-      if (frame.call != nullptr || frame.header.type == FrameType::kMessage) {
-        stream.QueueFrame(frame.header, frame.body);
-      }
+Task<> ClientChannel::DrainLink(LinkIterator link) {
+  while (!link->has_failed() && (link->GetUnsentBytes() > 0 || !ListSentCalls(*link).empty())) {
+    std::ignore = co_await RunWithTimeout(runtime_, kDrainCheckInterval, link->WaitForFailure());
+  }
+  link->Fail(MakeError(ErrorCode::kUnavailable, "replaced at the server's request"));
+  CloseLink(link, co_await link->WaitForFailure());
+}
+
+void ClientChannel::CloseLink(LinkIterator link, const Status& cause) {
+  const Status error = MakeError(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, cause);
+  LogDebug("{}", error);
+  for (PendingCall* call : ListSentCalls(*link)) CompleteCall(*call, error);
+  links_.erase(link);
+}
+
+void ClientChannel::PrepareWrite(Link& link, Lane lane) {
+  if (&link != active_link_) return;
+  std::vector<QueuedRequest>& queue = GetQueue(lane);
+  for (const auto& [request, call, is_one_way] : queue) {
+    const bool is_permitted = identity_error_.ok() || request.method.kind == MethodKind::kDiscovery;
+    if (call != nullptr && !is_permitted) CompleteCall(*call, identity_error_);
+    queued_bytes_ -= kQueueEntryBytes + request.body.size();
+    if (!is_permitted || (call == nullptr && !is_one_way)) continue;
+
+    FrameHeader header{.type = is_one_way ? FrameType::kMessage : FrameType::kRequest, .method_id = request.method.id};
+    if (call != nullptr) {
+      call->link_ = &link;
+      header.call_id = call->id_;
+      header.time = server_clock_.ConvertDeadline(call->deadline_, call->start_time_);
     }
-    queue_.clear();
-    if (queue_.capacity() > kMaxRetainedQueueCapacity) queue_.shrink_to_fit();
-    queued_bytes_ = 0;
-    if (stream.GetQueuedBytes() == 0) continue;
+    const bool uses_old_body = request.wire_version_1_body && link.wire_version() == kWireVersion1;
+    link.Send(header, uses_old_body ? *request.wire_version_1_body : request.body);
     has_unanswered_frames_ = true;
     frames_sent_.NotifyAll();
-    ROWAN_CO_RETURN_IF_ERROR(co_await stream.Flush());
   }
+  queue.clear();
+  if (queue.capacity() > kMaxRetainedQueueCapacity) queue.shrink_to_fit();
 }
 
-Task<Status> ClientChannel::ReadFrames(FrameStream& stream) {
-  while (true) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await stream.Receive());
-    last_receive_time_ = runtime_.Now();
-    has_unanswered_frames_ = has_unanswered_ping_ = false;
-    while (std::optional<Frame> frame = stream.ParseFrame()) {
-      if (frame->header.type == FrameType::kPong) continue;
-      if (frame->header.type != FrameType::kResponse) {
-        co_return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(frame->header.type));
-      }
+Status ClientChannel::HandleFrame(Link& link, size_t /*stream_index*/, Frame frame) {
+  const FrameHeader header = frame.header;
+  if (&link == active_link_ && link.wire_version() > kWireVersion1) {
+    unsampled_server_time_ = header.time;
+    server_queueing_delay_ = header.queueing_delay_ms * 1ms;
+  }
+  switch (header.type) {
+    case FrameType::kResponse:
       // The call is absent if it has timed out or been cancelled.
-      const auto call = calls_by_id_.find(frame->header.call_id);
-      if (call != calls_by_id_.end()) CompleteCall(*call->second, ConvertToResult(*std::move(frame)));
-    }
+      if (const auto call = calls_by_id_.find(header.call_id); call != calls_by_id_.end()) {
+        if (call->second->link_ == &link) CompleteCall(*call->second, ConvertToResult(std::move(frame)));
+      }
+      return {};
+    case FrameType::kReconnect:
+      if (&link == active_link_) reconnect_request_.Set({});
+      return {};
+    case FrameType::kPong:
+      return {};
+    default:
+      return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(header.type));
   }
 }
 
-Task<Status> ClientChannel::MonitorLiveness() {
+void ClientChannel::HandleInput(size_t /*stream_index*/, bool /*is_inside_frame*/) {
+  last_receive_time_ = runtime_.Now();
+  has_unanswered_frames_ = has_unanswered_ping_ = false;
+  if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);
+  unsampled_server_time_.reset();
+}
+
+Task<> ClientChannel::MonitorLiveness(Link& link) {
   TimePoint quiet_since = runtime_.Now();
   while (true) {
     co_await runtime_.Sleep(quiet_since + options_.ping_interval - runtime_.Now());
@@ -247,10 +332,10 @@ Task<Status> ClientChannel::MonitorLiveness() {
       quiet_since = runtime_.Now();
       continue;
     }
-    RequestPing();
+    SendPing();
     if (!co_await WaitForReceive(options_.ping_interval, options_.ping_interval + options_.ping_timeout)) {
-      co_return MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
-                          ConvertToSeconds(options_.ping_timeout));
+      co_return link.Fail(MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
+                                    ConvertToSeconds(options_.ping_timeout)));
     }
     quiet_since = last_receive_time_;
   }
@@ -280,10 +365,11 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
   co_return false;
 }
 
-void ClientChannel::RequestPing() {
+void ClientChannel::SendPing() {
   if (std::exchange(has_unanswered_ping_, true)) return;
-  should_send_ping_ = true;
-  frame_queued_.NotifyAll();
+  active_link_->Send({.type = FrameType::kPing});
+  has_unanswered_frames_ = true;
+  frames_sent_.NotifyAll();
 }
 
 }  // namespace rowan

@@ -1,85 +1,133 @@
-// An RpcClient's state for one address: the calls in progress, the queue of unsent requests, and the connection.
+// An RpcClient's state for one address: the calls in progress, the queues of unsent requests, and the link.
 //
-// A request stays in the queue until the connection is ready to write it, so a call that ends earlier is known not to
+// A request stays in its queue until a connection is ready to write it, so a call that ends earlier is known not to
 // have been sent. One timer serves the deadlines of all calls.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
+#include <list>
 #include <optional>
 #include <vector>
 
-#include "rpc/frame_stream.h"
-#include "rpc/pending_call.h"
-#include "rpc/rpc_options.h"
+#include "rpc/link.h"
+#include "rpc/peer_directory.h"
+#include "rpc/rpc_client.h"
+#include "rpc/server_clock.h"
 
 namespace rowan {
 
-class ClientChannel {
+// What the channels of one client share.
+struct ClientContext {
+  bool MayUseWireVersion1() const {
+    return peers->feature_version == kFeatureVersion1 || options.max_wire_version == kWireVersion1;
+  }
+
+  Runtime& runtime;
+  RpcClientOptions options;
+  std::shared_ptr<const PeerDirectory> peers = std::make_shared<PeerDirectory>();
+};
+
+class ClientChannel final : private Link::Owner {
  public:
-  ClientChannel(Runtime& runtime, const RpcClientOptions& options, Address address);
+  ClientChannel(ClientContext& context, Address address, uint32_t route_key);
   ~ClientChannel();
 
   // After an error, the call has not started.
-  Status StartCall(uint16_t method_id, BufferList request, Duration timeout, Duration silence_timeout,
-                   PendingCall& call);
+  Status StartCall(EncodedRequest request, Duration timeout, Duration silence_timeout, PendingCall& call);
   void RemoveCall(PendingCall& call);
-  void Send(uint16_t method_id, BufferList message);
-  TimePoint last_receive_time() const { return last_receive_time_; }
+  void Send(EncodedRequest message);
+  // Input from the wrong server does not count.
+  TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
+
+  // Closes the links whose server the context's PeerDirectory no longer accepts.
+  void RecheckIdentity();
+  // Why the server at this address was refused, if that happened in the last seconds.
+  Status GetRecentIdentityError() const;
 
  private:
-  struct QueuedFrame {
-    FrameHeader header;
-    BufferList body;
+  using LinkIterator = std::list<Link>::iterator;
+
+  struct QueuedRequest {
+    EncodedRequest request;
     // Null for a one-way message, and for a request whose call has ended.
     PendingCall* call = nullptr;
+    bool is_one_way = false;
   };
 
   Status CheckAdmission(size_t size, TimePoint now) const;
-  void Enqueue(QueuedFrame frame);
+  void Enqueue(Lane lane, QueuedRequest queued);
+  std::vector<QueuedRequest>& GetQueue(Lane lane) { return queues_[static_cast<size_t>(lane)]; }
   // In the order of their starts, which does not depend on the hash table.
   std::vector<PendingCall*> ListCalls(absl::FunctionRef<bool(const PendingCall&)> predicate) const;
+  std::vector<PendingCall*> ListSentCalls(const Link& link) const;
   void CompleteCall(PendingCall& call, Result<Buffer> result);
-  void FailSentCalls(const Status& cause);
   void FailQueuedCalls(const Status& error);
   void ArmDeadlineTimer(TimePoint deadline);
   void ExpireCalls();
   void ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout);
 
-  Task<> MaintainConnection();
-  Task<Result<std::unique_ptr<Connection>>> Connect();
-  Task<Status> UseConnection(std::unique_ptr<Connection> connection);
-  Task<Status> WriteFrames(FrameStream& stream);
-  Task<Status> ReadFrames(FrameStream& stream);
-  Task<Status> MonitorLiveness();
+  Task<> MaintainLink();
+  Task<Result<NegotiatedConnection>> Connect();
+  // Sets `identity_error_`. Fails if `server` may not even receive discovery requests.
+  Status CheckServer(const PeerIdentity& server, uint16_t wire_version);
+  // Completes when new requests need another link.
+  Task<> UseLink(NegotiatedConnection primary);
+  // Closes `link` once it has failed or has no call left.
+  Task<> DrainLink(LinkIterator link);
+  void CloseLink(LinkIterator link, const Status& cause);
+
+  void PrepareWrite(Link& link, Lane lane) override;
+  void HandleInput(size_t stream_index, bool is_inside_frame) override;
+  Status HandleFrame(Link& link, size_t stream_index, Frame frame) override;
+
+  Task<> MonitorLiveness(Link& link);
   // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
   Task<bool> WaitForReceive(Duration initial_silence, Duration max_silence);
   bool IsPingUrgent() const;
-  void RequestPing();
+  void SendPing();
 
+  ClientContext& context_;
   Runtime& runtime_;
   const RpcClientOptions& options_;
-  Address address_;
+  const Address address_;
+  const uint32_t route_key_;
 
   uint64_t last_call_id_ = 0;
   absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;
   std::optional<Timer> deadline_timer_;
   TimePoint deadline_timer_expiry_ = TimePoint::max();
 
-  std::vector<QueuedFrame> queue_;
+  // By Lane.
+  std::array<std::vector<QueuedRequest>, 2> queues_;
+  // Zero only if both queues are empty.
   size_t queued_bytes_ = 0;
-  WaitQueue frame_queued_;
+  WaitQueue request_queued_;
 
   // Calls fail with `connect_error_` until `reconnect_time_`.
   Status connect_error_;
   TimePoint reconnect_time_;
+  // Of the last server that was reached.
+  Status identity_error_;
+  TimePoint identity_check_time_;
+
+  // The active link takes new requests. The others are being drained.
+  std::list<Link> links_;
+  Link* active_link_ = nullptr;
+  Future<Status> reconnect_request_;
+  uint64_t previous_link_id_ = 0;
+
+  ServerClock server_clock_;
+  // From the latest frame; see FrameHeader.
+  std::optional<uint32_t> unsampled_server_time_;
+  Duration server_queueing_delay_{};
 
   TimePoint last_receive_time_;
   // Both describe what was sent since bytes last arrived.
   bool has_unanswered_frames_ = false;
   bool has_unanswered_ping_ = false;
-  bool should_send_ping_ = false;
   WaitQueue frames_sent_;
 
   TaskGroup tasks_;

@@ -1,43 +1,43 @@
-// The wire format, without I/O. Each side sends a Preamble, the client first, and then any number of frames: a
-// FrameHeader followed by its body. Integers are little-endian.
+// The wire format after the handshake, without I/O. Each side sends any number of frames: a FrameHeader followed by its
+// body. Integers are little-endian.
 #pragma once
 
-#include <array>
-#include <bit>
 #include <optional>
 #include <span>
 
+#include "rpc/handshake.h"
 #include "rpc/method.h"
 
 namespace rowan {
 
-static_assert(std::endian::native == std::endian::little);
-
-inline constexpr uint16_t kWireVersion = 1;
-
-// Its layout is the same in every wire version.
-struct Preamble {
-  std::array<char, 5> magic = {'R', 'O', 'W', 'A', 'N'};
-  // Nonzero if the server refuses the client's certificate.
-  uint8_t is_rejected = 0;
-  uint16_t wire_version = kWireVersion;
+enum class FrameType : uint8_t {
+  kRequest = 1,
+  kMessage,  // A request that gets no response.
+  kResponse,
+  kPing,       // From the client.
+  kPong,       // It may also be unsolicited.
+  kReconnect,  // Asks the client to send further requests over a new link. Since wire version 2.
 };
-static_assert(sizeof(Preamble) == 8);
-
-Status ValidatePreamble(const Preamble& preamble);
-
-// A server sends kResponse and kPong, and a client the others. kPong may also be unsolicited.
-enum class FrameType : uint8_t { kRequest = 1, kMessage, kResponse, kPing, kPong };
 
 struct FrameHeader {
   uint32_t body_size = 0;
   FrameType type = FrameType::kRequest;
-  // Unless it is kOk, the body of a response is the error message.
+  // Unless it is kOk, the body of a response is the error message, or with kNotLeader the leader's address.
   ErrorCode error = ErrorCode::kOk;
   uint16_t method_id = 0;
   uint64_t call_id = 0;
+
+  // A header of wire version 1 ends here.
+
+  // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.
+  uint32_t time = 0;
+  // From the server: how long requests currently wait before it starts them.
+  uint16_t queueing_delay_ms = 0;
+  // If the count is above 1, the body is one piece of the frame with this call id (rpc/link.h).
+  uint8_t piece_index = 0;
+  uint8_t piece_count = 0;
 };
-static_assert(sizeof(FrameHeader) == 16);
+static_assert(sizeof(FrameHeader) == 24);
 
 struct Frame {
   FrameHeader header;
@@ -47,12 +47,14 @@ struct Frame {
 // Returns kTooLarge above kMaxMessageBytes.
 Status CheckMessageSize(size_t size);
 // Sets header.body_size.
-void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body);
+void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body, uint16_t wire_version = kWireVersion);
 
 // Splits a byte stream into frames whose bodies are slices of its receive chunks. Its memory follows the bytes that
 // have arrived, not the sizes that headers announce.
 class FrameParser {
  public:
+  explicit FrameParser(uint16_t wire_version = kWireVersion);
+
   // Where the next bytes go; never empty. Requires that ParseFrame has returned all complete frames.
   std::span<char> PrepareRead();
   void CommitRead(size_t size);
@@ -63,6 +65,7 @@ class FrameParser {
   bool has_unparsed_bytes() const { return begin_ < end_; }
 
  private:
+  const size_t header_size_;
   Buffer chunk_;
   // The unparsed bytes of `chunk_`.
   size_t begin_ = 0;

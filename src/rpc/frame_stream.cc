@@ -8,38 +8,28 @@ constexpr size_t kMaxBytesBetweenYields = 512 * kKiB;
 
 }  // namespace
 
-Task<Status> WritePreamble(Connection& connection, Preamble preamble) {
-  return connection.Write(Buffer::Copy({reinterpret_cast<const char*>(&preamble), sizeof(preamble)}));
-}
-
-Task<Result<Preamble>> ReadPreamble(Connection& connection) {
-  std::array<char, sizeof(Preamble)> bytes;
-  for (size_t offset = 0; offset < bytes.size();) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const size_t size, co_await connection.Read(std::span(bytes).subspan(offset)));
-    offset += size;
-  }
-  co_return std::bit_cast<Preamble>(bytes);
-}
-
-Task<> internal::ReportStatus(Task<Status> task, Future<Status> result) { result.Set(co_await task); }
-
-FrameStream::FrameStream(Runtime& runtime, std::unique_ptr<Connection> connection)
+FrameStream::FrameStream(Runtime& runtime, NegotiatedConnection negotiated)
     : runtime_(runtime),
-      connection_(std::move(connection)),
+      connection_(std::move(negotiated.connection)),
+      wire_version_(negotiated.wire_version),
+      parser_(wire_version_),
       frames_sent_(runtime.metrics().GetValue("rpc_frames_sent_total")),
       writes_(runtime.metrics().GetValue("rpc_writes_total")),
       bytes_sent_(runtime.metrics().GetValue("rpc_bytes_sent_total")),
       bytes_received_(runtime.metrics().GetValue("rpc_bytes_received_total")) {}
 
 void FrameStream::QueueFrame(const FrameHeader& header, const BufferList& body) {
-  EncodeFrame(queued_frames_, header, body);
+  EncodeFrame(queued_frames_, header, body, wire_version_);
   ++frames_sent_;
 }
 
 Task<Status> FrameStream::Flush() {
   ++writes_;
-  bytes_sent_ += queued_frames_.size();
-  return connection_->Write(queued_frames_.TakeBuffers());
+  flushing_bytes_ = queued_frames_.size();
+  bytes_sent_ += flushing_bytes_;
+  ROWAN_CO_RETURN_IF_ERROR(co_await connection_->Write(queued_frames_.TakeBuffers()));
+  flushing_bytes_ = 0;
+  co_return {};
 }
 
 Task<Status> FrameStream::Receive() {

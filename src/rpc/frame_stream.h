@@ -1,4 +1,4 @@
-// The I/O that both ends of an RPC connection share: the preamble, batched writes, and reads into a FrameParser.
+// The frames of one connection: batched writes, and reads into a FrameParser.
 #pragma once
 
 #include <memory>
@@ -8,30 +8,17 @@
 
 namespace rowan {
 
-Task<Status> WritePreamble(Connection& connection, Preamble preamble);
-// Does not validate it.
-Task<Result<Preamble>> ReadPreamble(Connection& connection);
-
-namespace internal {
-Task<> ReportStatus(Task<Status> task, Future<Status> result);
-}  // namespace internal
-
-// Runs `tasks`, each a Task<Status>, concurrently. Returns the first result and cancels the other tasks.
-template <typename... Tasks>
-Task<Status> RunUntilFirstCompletes(Tasks... tasks) {
-  const Future<Status> result;
-  TaskGroup group;
-  (group.Spawn(internal::ReportStatus(std::move(tasks), result)), ...);
-  co_return co_await result.Take();
-}
-
 class FrameStream {
  public:
-  FrameStream(Runtime& runtime, std::unique_ptr<Connection> connection);
+  FrameStream(Runtime& runtime, NegotiatedConnection negotiated);
+
+  Connection& connection() const { return *connection_; }
 
   void QueueFrame(const FrameHeader& header, const BufferList& body = {});
   size_t GetQueuedBytes() const { return queued_frames_.size(); }
-  // Writes all queued frames at once. Frames may be queued meanwhile, for the next call.
+  // Also counts the bytes of a Flush in progress.
+  size_t GetUnsentBytes() const { return queued_frames_.size() + flushing_bytes_; }
+  // Writes all queued frames. Frames may be queued meanwhile, for the next call.
   Task<Status> Flush();
 
   // Waits for more bytes. Requires that ParseFrame has returned all complete frames; fails if one was malformed.
@@ -41,8 +28,10 @@ class FrameStream {
 
  private:
   Runtime& runtime_;
-  std::unique_ptr<Connection> connection_;
+  const std::unique_ptr<Connection> connection_;
+  const uint16_t wire_version_;
   Encoder queued_frames_;
+  size_t flushing_bytes_ = 0;
   FrameParser parser_;
   size_t bytes_since_yield_ = 0;
   uint64_t& frames_sent_;

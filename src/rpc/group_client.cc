@@ -12,7 +12,8 @@ constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 1s;
 
 bool IsRoutingError(ErrorCode code) {
-  return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown;
+  return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown ||
+         code == ErrorCode::kOverloaded;
 }
 
 }  // namespace
@@ -27,8 +28,7 @@ void GroupClient::SetMembers(std::vector<Address> members) {
   if (std::ranges::count(members_, route_.leader) == 0) route_ = {members_.empty() ? Address() : members_.front()};
 }
 
-Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, Duration timeout,
-                                             bool* has_lost_attempt) {
+Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration timeout, bool* has_lost_attempt) {
   Runtime& runtime = rpc_client_.runtime();
   const TimePoint deadline = runtime.Now() + timeout;
   Backoff backoff(runtime, 4ms, 50ms);
@@ -39,8 +39,9 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
       const Duration remaining = deadline - runtime.Now();
       Task<Result<Buffer>> call =
           route.relay.empty()
-              ? rpc_client_.CallEncoded(route.leader, method, request, remaining, kSilenceTimeout)
-              : rpc_client_.Call(route.relay, RelayRequest{group_, route.leader, method.id, request, remaining},
+              ? rpc_client_.CallEncoded(route.leader, request, remaining, kSilenceTimeout)
+              : rpc_client_.Call(route.relay,
+                                 RelayRequest{group_, route.leader, request.method.id, request.body, remaining},
                                  remaining, kSilenceTimeout);
       Result<Buffer> response = co_await call;
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
@@ -48,14 +49,14 @@ Task<Result<Buffer>> GroupClient::CallLeader(Method method, BufferList request, 
       if (attempt == 0 || runtime.Now() < deadline) error = response.status();
       is_outcome_unknown |= response.code() == ErrorCode::kOutcomeUnknown;
       if (has_lost_attempt != nullptr) *has_lost_attempt = is_outcome_unknown;
-      HandleFailure(route, response.status());
+      if (response.code() != ErrorCode::kOverloaded) HandleFailure(route, response.status());
     }
     // The first retry usually follows a redirect, and needs no delay.
     if (attempt > 0) co_await backoff.Wait();
   }
   co_return MakeError(is_outcome_unknown ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
-                      "no leader answered {} within {:.3g} s (last error: {})", method.name, ConvertToSeconds(timeout),
-                      error);
+                      "no leader answered {} within {:.3g} s (last error: {})", request.method.name,
+                      ConvertToSeconds(timeout), error);
 }
 
 void GroupClient::HandleFailure(const Route& failed_route, const Status& error) {

@@ -28,7 +28,7 @@ class GroupClient {
   Task<Result<typename Request::Response>> Call(const Request& request, Duration timeout,
                                                 bool* has_lost_attempt = nullptr) {
     return RpcClient::DecodeResponse<typename Request::Response>(
-        CallLeader(Request::kMethod, EncodeToBuffers(request), timeout, has_lost_attempt));
+        CallLeader(rpc_client_.EncodeRequest(request), timeout, has_lost_attempt));
   }
 
  private:
@@ -40,7 +40,7 @@ class GroupClient {
     bool operator==(const Route&) const = default;
   };
 
-  Task<Result<Buffer>> CallLeader(Method method, BufferList request, Duration timeout, bool* has_lost_attempt);
+  Task<Result<Buffer>> CallLeader(EncodedRequest request, Duration timeout, bool* has_lost_attempt);
   // Chooses the next route after an attempt on `failed_route` ended with `error`.
   void HandleFailure(const Route& failed_route, const Status& error);
   // Round robin. It returns `failed_member` or an unreachable member only if there is no other.

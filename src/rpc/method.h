@@ -1,4 +1,8 @@
 // What makes a struct an RPC request: `static constexpr Method kMethod` and `using Response = ...`.
+//
+// A request that names its sender also has `NodeId GetSender() const`, and is refused unless the caller's certificate
+// is that node's (I16). A request that asks for payload also has `size_t GetMaxReplySize() const`, which the server
+// reserves before it starts the request.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +16,16 @@ namespace rowan {
 
 inline constexpr size_t kMaxMessageBytes = 40 * kMiB;
 
+enum class MethodKind : uint8_t {
+  // Starts as soon as the server has the memory for it.
+  kInternal,
+  // A host's file operation. Under overload it waits for the host's fair share of the server.
+  kHostIo,
+  // Needed to learn a newer topology, and harmless at the wrong server. So it is also sent if the address leads to a
+  // server that the caller does not know yet.
+  kDiscovery,
+};
+
 struct Method {
   // Unique. Each schema file owns a range of 100: raft 100, catalog 200, shard 300, store 400, gateway 500,
   // release 600, node 700.
@@ -19,6 +33,11 @@ struct Method {
   std::string_view name;
   // The least privileged role that may call it, in the order client, server, admin.
   Role required_role;
+  MethodKind kind = MethodKind::kInternal;
 };
+
+inline Dialect GetDialect(const PeerIdentity& peer) {
+  return peer.uses_wire_version_1 ? Dialect::kWireVersion1 : Dialect::kLatest;
+}
 
 }  // namespace rowan

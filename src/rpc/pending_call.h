@@ -1,8 +1,6 @@
 // The state of one call of an RpcClient, in memory that the caller provides. Destroying it cancels the call.
 #pragma once
 
-#include <optional>
-
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/units.h"
@@ -10,6 +8,8 @@
 namespace rowan {
 
 class ClientChannel;
+class Link;
+enum class Lane : uint8_t;
 
 class PendingCall {
  public:
@@ -27,8 +27,10 @@ class PendingCall {
   // Null unless the call is in progress.
   ClientChannel* channel_ = nullptr;
   uint64_t id_ = 0;
-  // Absent once the request has been sent.
-  std::optional<uint32_t> queue_index_;
+  // The link that has sent the request. While it is null, the request is at `queue_index_` in the queue of `lane_`.
+  const Link* link_ = nullptr;
+  Lane lane_{};
+  uint32_t queue_index_ = 0;
   TimePoint start_time_;
   TimePoint deadline_;
   Duration silence_timeout_{};

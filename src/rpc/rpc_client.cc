@@ -1,6 +1,7 @@
 #include "rpc/rpc_client.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
 
 #include <list>
 
@@ -9,59 +10,99 @@
 namespace rowan {
 namespace {
 
+constexpr char kRouteKeySeparator = '#';
+
 Result<Buffer> KeepEncoded(const Buffer& response) { return response; }
 
 }  // namespace
+
+Address AddRouteKey(const Address& address, uint32_t route_key) {
+  return fmt::format("{}{}{}", address, kRouteKeySeparator, route_key);
+}
 
 struct RpcClient::State {
   // Counts one call of `method`, and returns the channel for it.
   ClientChannel& GetChannel(const Address& address, const Method& method) {
     uint64_t*& call_count = call_counts[method.id];
     if (call_count == nullptr) {
-      call_count = &runtime.metrics().GetValue(fmt::format("rpc_calls_total{{method=\"{}\"}}", method.name));
+      call_count = &context.runtime.metrics().GetValue(fmt::format("rpc_calls_total{{method=\"{}\"}}", method.name));
     }
     ++*call_count;
     ClientChannel*& channel = channels_by_address[address];
-    if (channel == nullptr) channel = &channels.emplace_back(runtime, options, address);
+    if (channel != nullptr) return *channel;
+    const size_t separator = address.rfind(kRouteKeySeparator);
+    uint32_t route_key = 0;
+    const bool has_route_key =
+        separator != Address::npos && absl::SimpleAtoi(address.substr(separator + 1), &route_key);
+    channel = &channels.emplace_back(context, has_route_key ? address.substr(0, separator) : address, route_key);
     return *channel;
   }
 
-  Runtime& runtime;
-  RpcClientOptions options;
+  ClientContext context;
   absl::flat_hash_map<uint16_t, uint64_t*> call_counts;
   // A list, so that connections close in a deterministic order.
   std::list<ClientChannel> channels;
   absl::flat_hash_map<Address, ClientChannel*> channels_by_address;
 };
 
-RpcClient::RpcClient(Runtime& runtime, const RpcClientOptions& options) : state_(new State{runtime, options}) {}
+RpcClient::RpcClient(Runtime& runtime, const RpcClientOptions& options) : state_(new State{{runtime, options}}) {}
 
 RpcClient::~RpcClient() = default;
 
-Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, Method method, BufferList request, Duration timeout,
-                                            Duration silence_timeout) {
-  return AwaitResponse<Buffer, KeepEncoded>(PrepareCall(address, method, std::move(request), timeout, silence_timeout));
+EncodedRequest RpcClient::EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const {
+  Encoder encoder;
+  encode(encoder);
+  EncodedRequest request{method, encoder.TakeBuffers()};
+  // The server's version is known only once the link is open.
+  if (encoder.has_added_fields() && state_->context.MayUseWireVersion1()) {
+    Encoder old_encoder(Dialect::kWireVersion1);
+    encode(old_encoder);
+    request.wire_version_1_body = std::make_shared<BufferList>(old_encoder.TakeBuffers());
+  }
+  return request;
 }
 
-RpcClient::PreparedCall RpcClient::PrepareCall(const Address& address, Method method, BufferList request,
-                                               Duration timeout, Duration silence_timeout) {
-  return {state_->GetChannel(address, method), method.id, std::move(request), timeout, silence_timeout};
+Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
+                                            Duration silence_timeout) {
+  return AwaitResponse<Buffer, KeepEncoded>(PrepareCall(address, std::move(request), timeout, silence_timeout));
+}
+
+RpcClient::PreparedCall RpcClient::PrepareCall(const Address& address, EncodedRequest request, Duration timeout,
+                                               Duration silence_timeout) {
+  ClientChannel& channel = state_->GetChannel(address, request.method);
+  return {channel, std::move(request), timeout, silence_timeout};
 }
 
 Status RpcClient::PreparedCall::Start(PendingCall& call) {
-  return channel.StartCall(method_id, std::move(request), timeout, silence_timeout, call);
+  return channel.StartCall(std::move(request), timeout, silence_timeout, call);
 }
 
-void RpcClient::SendEncoded(const Address& address, Method method, BufferList message) {
-  state_->GetChannel(address, method).Send(method.id, std::move(message));
+void RpcClient::SendEncoded(const Address& address, EncodedRequest message) {
+  ClientChannel& channel = state_->GetChannel(address, message.method);
+  channel.Send(std::move(message));
+}
+
+void RpcClient::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
+  state_->context.peers = std::move(peers);
+  for (ClientChannel& channel : state_->channels) channel.RecheckIdentity();
+}
+
+const PeerDirectory& RpcClient::peer_directory() const { return *state_->context.peers; }
+
+std::vector<std::string> RpcClient::ListIdentityErrors() const {
+  std::set<std::string> errors;
+  for (const ClientChannel& channel : state_->channels) {
+    if (Status error = channel.GetRecentIdentityError(); !error.ok()) errors.insert(std::move(error.message));
+  }
+  return {errors.begin(), errors.end()};
 }
 
 TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
   const auto channel = state_->channels_by_address.find(address);
-  return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->last_receive_time();
+  return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->GetLastReceiveTime();
 }
 
-Runtime& RpcClient::runtime() const { return state_->runtime; }
-const RpcClientOptions& RpcClient::options() const { return state_->options; }
+Runtime& RpcClient::runtime() const { return state_->context.runtime; }
+const RpcClientOptions& RpcClient::options() const { return state_->context.options; }
 
 }  // namespace rowan

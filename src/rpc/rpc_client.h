@@ -1,12 +1,17 @@
-// Calls to any number of servers, over one connection per address, which is opened on demand.
+// Calls to any number of servers, over one link (rpc/link.h) per address, which is opened on demand.
 //
-// Requests to one address are sent in call order, and those made in one event loop iteration share one write. A call
-// is never resent. Besides the handler's own errors it fails with kUnavailable if the request was certainly not sent
-// (at once while the address is known to refuse connections), or with kOutcomeUnknown after a timeout or a lost
-// connection. A connection that stays silent while calls time out is replaced.
+// Short requests to one address are sent in call order, and those made in one event loop iteration share one write. A
+// call is never resent. Besides the handler's own errors it fails with kUnavailable if the request was certainly not
+// sent (at once while the address is known to refuse connections or to lead to the wrong server), with kOverloaded if
+// the server did not start it, or with kOutcomeUnknown after a timeout or a lost connection. A link that stays silent
+// while calls time out is replaced.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "rpc/method.h"
 #include "rpc/pending_call.h"
@@ -14,6 +19,18 @@
 #include "runtime/runtime.h"
 
 namespace rowan {
+
+struct PeerDirectory;
+
+// Calls to the result use a link of their own, which the server can give to the event loop that serves `route_key`.
+Address AddRouteKey(const Address& address, uint32_t route_key);
+
+struct EncodedRequest {
+  Method method{};
+  BufferList body;
+  // Set if the request has added fields and may go to a server of wire version 1.
+  std::shared_ptr<const BufferList> wire_version_1_body;
+};
 
 class RpcClient {
  public:
@@ -26,27 +43,40 @@ class RpcClient {
   template <typename Request>
   Task<Result<typename Request::Response>> Call(const Address& address, const Request& request, Duration timeout,
                                                 Duration silence_timeout = Duration::max()) {
-    return AwaitResponse<typename Request::Response, Decode<typename Request::Response>>(
-        PrepareCall(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout));
+    return AwaitResponse<typename Request::Response, DecodeMessage<typename Request::Response>>(
+        PrepareCall(address, EncodeRequest(request), timeout, silence_timeout));
   }
 
   // As Call, without a coroutine: `call` receives the encoded response. After an error it has not started.
   template <typename Request>
   Status StartCall(const Address& address, const Request& request, Duration timeout, Duration silence_timeout,
                    PendingCall& call) {
-    return PrepareCall(address, Request::kMethod, EncodeToBuffers(request), timeout, silence_timeout).Start(call);
+    return PrepareCall(address, EncodeRequest(request), timeout, silence_timeout).Start(call);
   }
 
   // One-way and best effort: the message is dropped if the connection fails or its queue is full.
   template <typename Message>
   void Send(const Address& address, const Message& message) {
-    SendEncoded(address, Message::kMethod, EncodeToBuffers(message));
+    SendEncoded(address, EncodeRequest(message));
   }
 
+  template <typename Request>
+  EncodedRequest EncodeRequest(const Request& request) const {
+    return EncodeWith(Request::kMethod, [&](Encoder& encoder) { EncodeValue(encoder, request); });
+  }
   // Does not refer to `address` after it returns.
-  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList request, Duration timeout,
+  Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                    Duration silence_timeout = Duration::max());
-  void SendEncoded(const Address& address, Method method, BufferList message);
+  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList body, Duration timeout) {
+    return CallEncoded(address, EncodedRequest{method, std::move(body)}, timeout);
+  }
+  void SendEncoded(const Address& address, EncodedRequest message);
+
+  // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
+  void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
+  const PeerDirectory& peer_directory() const;
+  // One line for each address that has lately led to a wrong or revoked server.
+  std::vector<std::string> ListIdentityErrors() const;
 
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
@@ -57,7 +87,7 @@ class RpcClient {
   template <typename Response>
   static Task<Result<Response>> DecodeResponse(Task<Result<Buffer>> call) {
     ROWAN_CO_ASSIGN_OR_RETURN(const Buffer response, co_await call);
-    co_return Decode<Response>(response);
+    co_return DecodeMessage<Response>(response);
   }
 
  private:
@@ -67,8 +97,7 @@ class RpcClient {
     Status Start(PendingCall& call);
 
     ClientChannel& channel;
-    uint16_t method_id;
-    BufferList request;
+    EncodedRequest request;
     Duration timeout;
     Duration silence_timeout;
   };
@@ -88,8 +117,8 @@ class RpcClient {
     Waiter waiter_;
   };
 
-  PreparedCall PrepareCall(const Address& address, Method method, BufferList request, Duration timeout,
-                           Duration silence_timeout);
+  EncodedRequest EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const;
+  PreparedCall PrepareCall(const Address& address, EncodedRequest request, Duration timeout, Duration silence_timeout);
 
   template <typename Response, Result<Response> (*kDecode)(const Buffer&)>
   Task<Result<Response>> AwaitResponse(PreparedCall prepared) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "rpc/handshake.h"
 
 namespace rowan {
 
@@ -22,9 +23,13 @@ struct RpcClientOptions {
   Duration ping_timeout = 3s;
   // Per address: requests that wait for the connection.
   size_t max_queued_bytes = 128 * kMiB;
+  // The simulation lowers it to run a node or host as the previous release would.
+  uint16_t max_wire_version = kWireVersion;
 };
 
 struct RpcServerOptions {
+  // As in RpcClientOptions.
+  uint16_t max_wire_version = kWireVersion;
   Duration handshake_timeout = 5s;
   // At this bound, the oldest handshake is aborted once it is `handshake_eviction_age` old.
   size_t max_handshakes = 1024;
@@ -33,24 +38,23 @@ struct RpcServerOptions {
   Duration partial_frame_timeout = 30s;
   Duration idle_timeout = 120s;
 
-  // A request in progress costs its size plus `request_overhead_bytes`. Clients share one budget, and servers and
-  // administrators another. A connection may use as much as remains free in its budget, so N busy ones get 1/(N+1)
-  // each, and it may always use `reserved_bytes_per_connection`.
+  // The memory budget. A request in progress costs its size, the expected size of its reply and
+  // `request_overhead_bytes`; a reply costs its size until it is sent. Clients share one budget, and servers and
+  // administrators another. A session may use as much as remains free in its budget, so N busy ones get 1/(N+1) each,
+  // and it may always use `reserved_bytes_per_connection`.
   size_t request_budget_bytes = 1 * kGiB;
   size_t request_overhead_bytes = 32 * kKiB;
   size_t reserved_bytes_per_connection = 1 * kMiB;
   // Per connection. It keeps the turns of a saturated loop short, and every request needs several
   // (journal/overload.md).
   size_t max_requests_per_turn = SIZE_MAX;
-  // A request that has waited this long for the budget gets kUnavailable.
+  // A request that has waited this long for the budget gets kOverloaded.
   Duration admission_timeout = 1s;
   // How often a client that cannot get a ping through is told that the server is alive.
   Duration heartbeat_interval = 100ms;
 
-  // Unsent responses per connection: above the first bound the server stops reading, and above the second it replaces
-  // responses with kOutcomeUnknown.
+  // Above this many unsent bytes on its primary connection, a session's requests are not read.
   size_t response_backlog_bytes = 16 * kMiB;
-  size_t max_response_backlog_bytes = 1 * kGiB;
 };
 
 }  // namespace rowan

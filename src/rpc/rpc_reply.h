@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "rpc/frame.h"
+#include "rpc/method.h"
 
 namespace rowan {
 
@@ -17,8 +17,8 @@ class RpcReply {
     ServerSession* session = nullptr;
   };
 
-  RpcReply(std::shared_ptr<Target> target, const FrameHeader& request, uint64_t& error_count)
-      : target_(std::move(target)), request_(request), error_count_(&error_count) {}
+  RpcReply(std::shared_ptr<Target> target, uint64_t request_number)
+      : target_(std::move(target)), request_number_(request_number) {}
   RpcReply(RpcReply&&) = default;
   // Answers kOutcomeUnknown if Send has not been called.
   ~RpcReply();
@@ -27,14 +27,13 @@ class RpcReply {
   const PeerIdentity& peer() const { return target_->peer; }
   template <typename Response>
   void Send(const Result<Response>& response) {
-    SendEncoded(response.ok() ? Result<BufferList>(EncodeToBuffers(*response)) : response.status());
+    SendEncoded(response.ok() ? Result<BufferList>(EncodeToBuffers(*response, GetDialect(peer()))) : response.status());
   }
   void SendEncoded(const Result<BufferList>& response);
 
  private:
   std::shared_ptr<Target> target_;
-  FrameHeader request_;
-  uint64_t* error_count_;
+  uint64_t request_number_;
 };
 
 }  // namespace rowan

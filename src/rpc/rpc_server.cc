@@ -19,24 +19,29 @@ struct PendingHandshake : internal::ListHook {
   Future<Status> eviction;
 };
 
+// The server of another event loop that has a link. The link's session owns it.
+using LinkRoute = std::shared_ptr<const Remote<RpcServer>>;
+
 }  // namespace
 
 struct RpcServer::State {
   Task<> AcceptConnections(std::unique_ptr<Listener> listener);
   Task<Semaphore::Permit> AcquireHandshakePermit();
   Task<> ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit);
-  Task<> RunSession(std::unique_ptr<Connection> connection);
-  // Both set `preamble` to the client's.
-  Task<Status> RunEvictableHandshake(Connection& connection, Semaphore::Permit permit, Preamble& preamble);
-  Task<Status> RunHandshake(Connection& connection, Preamble& preamble);
-  ServerContext::RegisteredMethod& AddMethod(Method method);
-  bool IsRejected(const PeerIdentity& peer) const { return rejection_predicate && rejection_predicate(peer); }
+  Task<Status> RunEvictableHandshake(NegotiatedConnection& accepted, Semaphore::Permit permit);
+  Task<Status> RunHandshake(NegotiatedConnection& accepted);
+  // Null if this loop serves the connection's link.
+  LinkRoute FindRoute(const NegotiatedConnection& accepted);
+  Task<> AdoptConnection(NegotiatedConnection accepted, LinkRoute route);
+  ServerSession* FindSession(uint64_t link_id);
+  ServerContext::RegisteredMethod& AddMethod(Method method, ReplySizeFunction get_reply_size);
 
   ServerContext context;
   CallReceiver<RpcServer> receiver;
   ConnectionRouter router;
-  std::function<bool(const PeerIdentity&)> rejection_predicate;
-  uint64_t version_mismatch_count = 0;
+  // By link id. Expired entries are removed whenever the size has doubled.
+  std::map<uint64_t, LinkRoute::weak_type> routes;
+  size_t route_count_after_cleanup = 0;
   Semaphore handshake_permits{context.options.max_handshakes};
   // Oldest first.
   internal::IntrusiveList<PendingHandshake> handshakes;
@@ -71,60 +76,86 @@ Task<Semaphore::Permit> RpcServer::State::AcquireHandshakePermit() {
 }
 
 Task<> RpcServer::State::ServeConnection(std::unique_ptr<Connection> connection, Semaphore::Permit permit) {
-  Preamble preamble;
-  const Status status = co_await RunEvictableHandshake(*connection, std::move(permit), preamble);
-  if (!status.ok()) {
+  NegotiatedConnection accepted{std::move(connection)};
+  if (const Status status = co_await RunEvictableHandshake(accepted, std::move(permit)); !status.ok()) {
     ++context.runtime.metrics().GetValue("rpc_handshake_failures_total");
-    // Clients retry several times per second, so only refusals number 1, 2, 4, 8, ... are warnings.
-    if (status.code == ErrorCode::kNotSupported && std::has_single_bit(++version_mismatch_count)) {
-      LogWarning("refused a connection from {:?}: {}", connection->peer().name, status);
-    } else {
-      LogDebug("refused a connection: {}", status);
-    }
+    LogDebug("refused a connection: {}", status);
     co_return;
   }
-  const std::optional<Remote<RpcServer>> target = router ? router(connection->peer(), preamble) : std::nullopt;
-  if (!target) co_return co_await RunSession(std::move(connection));
-  connection->Detach();
-  target->Post([connection = std::move(connection)](RpcServer& server) mutable {
-    connection->Attach(server.state_->context.runtime.network());
-    server.state_->tasks.Spawn(server.state_->RunSession(std::move(connection)));
+  const LinkRoute route = FindRoute(accepted);
+  if (!route) co_return co_await AdoptConnection(std::move(accepted), nullptr);
+  accepted.connection->Detach();
+  route->Post([accepted = std::move(accepted), route](RpcServer& server) mutable {
+    State& state = *server.state_;
+    accepted.connection->Attach(state.context.runtime.network());
+    state.tasks.Spawn(state.AdoptConnection(std::move(accepted), route));
   });
 }
 
-Task<> RpcServer::State::RunSession(std::unique_ptr<Connection> connection) {
-  if (IsRejected(connection->peer())) co_return;  // The predicate may have changed since the handshake.
-  ServerSession session(context, std::move(connection));
+Task<Status> RpcServer::State::RunEvictableHandshake(NegotiatedConnection& accepted, Semaphore::Permit permit) {
+  PendingHandshake handshake{{}, std::move(permit), context.runtime.Now()};
+  handshakes.push_back(handshake);
+  co_return co_await RunUntilFirstCompletes(
+      RunWithTimeout(context.runtime, context.options.handshake_timeout, RunHandshake(accepted)),
+      handshake.eviction.Get());
+}
+
+Task<Status> RpcServer::State::RunHandshake(NegotiatedConnection& accepted) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await ReceiveHello(accepted, context.options.max_wire_version));
+  const PeerIdentity& peer = accepted.connection->peer();
+  // A refused client gets an answer too, and so can report the reason.
+  const bool is_revoked = context.peers->IsRevoked(peer);
+  ROWAN_CO_RETURN_IF_ERROR(co_await AnswerHello(accepted, is_revoked));
+  co_return is_revoked ? MakeError(ErrorCode::kPermissionDenied, "{:?} is revoked", peer.name) : Status();
+}
+
+LinkRoute RpcServer::State::FindRoute(const NegotiatedConnection& accepted) {
+  const Hello& hello = accepted.hello;
+  if (hello.is_bulk != 0) {
+    const auto found = routes.find(hello.link_id);
+    return found == routes.end() ? nullptr : found->second.lock();
+  }
+  const std::optional<Remote<RpcServer>> target = router ? router(accepted.connection->peer(), hello) : std::nullopt;
+  if (!target) return nullptr;
+  if (routes.size() > 2 * route_count_after_cleanup) {
+    std::erase_if(routes, [](const auto& entry) { return entry.second.expired(); });
+    route_count_after_cleanup = routes.size();
+  }
+  LinkRoute route = std::make_shared<Remote<RpcServer>>(*target);
+  routes[hello.link_id] = route;
+  return route;
+}
+
+Task<> RpcServer::State::AdoptConnection(NegotiatedConnection accepted, [[maybe_unused]] LinkRoute route) {
+  if (context.peers->IsRevoked(accepted.connection->peer())) co_return;  // Since the handshake.
+  if (accepted.hello.is_bulk != 0) {
+    if (ServerSession* session = FindSession(accepted.hello.link_id)) {
+      session->link()->AddBulkConnection(std::move(accepted));
+    }
+    co_return;
+  }
+  ServerSession session(context, std::move(accepted));
   sessions.push_back(session);
   co_await session.Run();
 }
 
-Task<Status> RpcServer::State::RunEvictableHandshake(Connection& connection, Semaphore::Permit permit,
-                                                     Preamble& preamble) {
-  PendingHandshake handshake{{}, std::move(permit), context.runtime.Now()};
-  handshakes.push_back(handshake);
-  co_return co_await RunUntilFirstCompletes(
-      RunWithTimeout(context.runtime, context.options.handshake_timeout, RunHandshake(connection, preamble)),
-      handshake.eviction.Get());
+ServerSession* RpcServer::State::FindSession(uint64_t link_id) {
+  for (ServerSession& session : sessions) {
+    if (session.link() != nullptr && session.link()->id() == link_id) return &session;
+  }
+  return nullptr;
 }
 
-Task<Status> RpcServer::State::RunHandshake(Connection& connection, Preamble& preamble) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await connection.CompleteHandshake());
-  ROWAN_CO_ASSIGN_OR_RETURN(preamble, co_await ReadPreamble(connection));
-  // A refused client gets the preamble too, and so can report the reason.
-  const bool is_rejected = IsRejected(connection.peer());
-  ROWAN_CO_RETURN_IF_ERROR(co_await WritePreamble(connection, {.is_rejected = is_rejected}));
-  if (is_rejected) co_return MakeError(ErrorCode::kPermissionDenied, "{:?} is rejected", connection.peer().name);
-  co_return ValidatePreamble(preamble);
-}
-
-ServerContext::RegisteredMethod& RpcServer::State::AddMethod(Method method) {
+ServerContext::RegisteredMethod& RpcServer::State::AddMethod(Method method, ReplySizeFunction get_reply_size) {
   const auto get_counter = [&](std::string_view name) {
     return &context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
   };
   ServerContext::RegisteredMethod& registered = context.methods[method.id];
   ROWAN_CHECK(registered.request_count == nullptr || registered.method.name == method.name);
-  return registered = {method, nullptr, nullptr, get_counter("rpc_requests_total"), get_counter("rpc_errors_total")};
+  return registered = {.method = method,
+                       .get_reply_size = get_reply_size,
+                       .request_count = get_counter("rpc_requests_total"),
+                       .error_count = get_counter("rpc_errors_total")};
 }
 
 RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options)
@@ -153,11 +184,29 @@ Task<> RpcServer::WaitUntilIdle() {
   }
 }
 
-void RpcServer::SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate) {
-  state_->rejection_predicate = std::move(predicate);
-  for (ServerSession& session : state_->sessions) {
-    if (state_->IsRejected(session.peer())) session.Close(MakeError(ErrorCode::kPermissionDenied));
+void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
+  for (const ServerSession& session : state_->sessions) {
+    if (session.link() == nullptr || !peers->IsRevoked(session.peer())) continue;
+    session.link()->Fail(MakeError(ErrorCode::kPermissionDenied));
   }
+  state_->context.peers = std::move(peers);
+}
+
+Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
+  return state_->context.peers->CheckSender(node, peer);
+}
+
+std::vector<RpcServer::SessionInfo> RpcServer::ListSessions() const {
+  std::vector<SessionInfo> sessions;
+  for (const ServerSession& session : state_->sessions) {
+    if (const Link* link = session.link())
+      sessions.push_back({link->id(), session.peer(), session.total_request_count(), session.total_byte_count()});
+  }
+  return sessions;
+}
+
+void RpcServer::RequestReconnect(uint64_t link_id) {
+  if (ServerSession* session = state_->FindSession(link_id)) session->RequestReconnect();
 }
 
 Remote<RpcServer> RpcServer::remote() const { return state_->receiver.remote(); }
@@ -182,23 +231,20 @@ std::vector<Method> RpcServer::ListMethods() const {
 const RpcServerOptions& RpcServer::options() const { return state_->context.options; }
 
 Task<Result<BufferList>> RpcServer::DispatchAs(const PeerIdentity& caller, uint16_t method_id, Buffer request) {
-  const auto found = state_->context.methods.find(method_id);
-  if (found == state_->context.methods.end() || !found->second.handler) {
-    co_return MakeError(ErrorCode::kUnavailable, "method {} is not served here", method_id);
+  if (state_->context.peers->IsRevoked(caller)) {
+    co_return MakeError(ErrorCode::kPermissionDenied, "{:?} is revoked", caller.name);
   }
-  const ServerContext::RegisteredMethod& registered = found->second;
-  if (state_->IsRejected(caller) || caller.role < registered.method.required_role) {
-    co_return MakeError(ErrorCode::kPermissionDenied, "{:?} may not call {}", caller.name, registered.method.name);
-  }
-  co_return co_await registered.handler(caller, std::move(request));
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto* const method, state_->context.FindPermittedMethod(caller, method_id));
+  if (!method->handler) co_return MakeError(ErrorCode::kUnavailable, "method {} cannot be relayed", method_id);
+  co_return co_await method->handler(caller, std::move(request));
 }
 
-void RpcServer::RegisterEncoded(Method method, EncodedHandler handler) {
-  state_->AddMethod(method).handler = std::move(handler);
+void RpcServer::RegisterEncoded(Method method, EncodedHandler handler, ReplySizeFunction get_reply_size) {
+  state_->AddMethod(method, get_reply_size).handler = std::move(handler);
 }
 
-void RpcServer::RegisterInlineEncoded(Method method, InlineHandler handler) {
-  state_->AddMethod(method).inline_handler = std::move(handler);
+void RpcServer::RegisterInlineEncoded(Method method, InlineHandler handler, ReplySizeFunction get_reply_size) {
+  state_->AddMethod(method, get_reply_size).inline_handler = std::move(handler);
 }
 
 }  // namespace rowan

@@ -1,8 +1,9 @@
 // Accepts connections and dispatches their requests.
 //
-// Handlers start in the order in which one connection's requests arrive, run concurrently, and run to completion even
-// if the connection closes. A caller below Method::required_role gets kPermissionDenied. A malformed or oversized frame
-// closes its connection only. When the requests in progress reach their bound, the server stops reading.
+// Handlers run concurrently, and to completion even if the link closes. Those of one link start in the order of
+// arrival, except for MethodKind::kHostIo. A request whose deadline has passed is not started. A caller below
+// Method::required_role gets kPermissionDenied. A malformed or oversized frame closes its link only. When requests and
+// replies reach the memory budget, the server stops reading.
 #pragma once
 
 #include <functional>
@@ -10,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "rpc/frame.h"
+#include "rpc/handshake.h"
 #include "rpc/method.h"
 #include "rpc/rpc_options.h"
 #include "rpc/rpc_reply.h"
@@ -18,13 +19,24 @@
 
 namespace rowan {
 
+struct PeerDirectory;
+
 class RpcServer {
  public:
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
   using InlineHandler = std::function<void(const Buffer& request, RpcReply reply)>;
-  // Returns the server of another event loop that shall serve a new connection, or nullopt to keep it.
-  using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Preamble&)>;
+  // Returns the server of another event loop that shall serve a new link, or nullopt to keep it.
+  using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Hello&)>;
+  using ReplySizeFunction = size_t (*)(const Buffer& request);
+
+  struct SessionInfo {
+    uint64_t link_id = 0;  // Zero for a client of wire version 1.
+    PeerIdentity peer;
+    // Both since the link was opened.
+    uint64_t request_count = 0;
+    uint64_t byte_count = 0;  // Of requests and responses.
+  };
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
   ~RpcServer();
@@ -37,12 +49,15 @@ class RpcServer {
   void RefuseRequests(Method exempt_method);
   // Completes when no request is in progress, and every response has been sent.
   Task<> WaitUntilIdle();
-  // Closes the connections whose peer satisfies `predicate`, and from now on refuses such peers.
-  void SetRejectionPredicate(std::function<bool(const PeerIdentity&)> predicate);
+  // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
+  void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
 
   // For a node with several event loops, each of which has a server.
   Remote<RpcServer> remote() const;
   void SetConnectionRouter(ConnectionRouter router);
+  std::vector<SessionInfo> ListSessions() const;
+  // Asks a client to move to a new link, which passes the router again. Its calls in progress complete on the old one.
+  void RequestReconnect(uint64_t link_id);
   // Lets the handler that `server` has registered answer this server's requests for `method`.
   void ForwardMethod(Method method, Remote<RpcServer> server);
   // Sorted by id.
@@ -52,9 +67,10 @@ class RpcServer {
   // `handler` is callable as Task<Result<Request::Response>>(const PeerIdentity&, Request).
   template <typename Request, typename Handler>
   void Register(Handler handler) {
-    RegisterEncoded(Request::kMethod, [handler = std::move(handler)](const PeerIdentity& peer, Buffer request) {
+    auto dispatch = [this, handler = std::move(handler)](const PeerIdentity& peer, Buffer request) {
       return Dispatch<Request>(handler, peer, std::move(request));
-    });
+    };
+    RegisterEncoded(Request::kMethod, std::move(dispatch), GetReplySizeFunction<Request>());
   }
 
   template <typename Request, typename Service>
@@ -67,26 +83,40 @@ class RpcServer {
   // as void(Request, RpcReply). It runs when the request is parsed, so before the other handlers of earlier requests.
   template <typename Request, typename Handler>
   void RegisterInline(Handler handler) {
-    RegisterInlineEncoded(Request::kMethod, [handler = std::move(handler)](const Buffer& encoded, RpcReply reply) {
-      Result<Request> request = Decode<Request>(encoded);
+    auto dispatch = [handler = std::move(handler)](const Buffer& encoded, RpcReply reply) {
+      Result<Request> request = DecodeMessage<Request>(encoded);
       request.ok() ? handler(*std::move(request), std::move(reply)) : reply.SendEncoded(request.status());
-    });
+    };
+    RegisterInlineEncoded(Request::kMethod, std::move(dispatch), GetReplySizeFunction<Request>());
   }
 
   // A one-way message arrives as a request whose result is discarded.
-  void RegisterEncoded(Method method, EncodedHandler handler);
+  void RegisterEncoded(Method method, EncodedHandler handler, ReplySizeFunction get_reply_size = nullptr);
   // Runs a request that a trusted server has relayed, with the checks that a connection of `caller` would get. `caller`
   // must outlive the task.
   Task<Result<BufferList>> DispatchAs(const PeerIdentity& caller, uint16_t method_id, Buffer request);
 
  private:
-  void RegisterInlineEncoded(Method method, InlineHandler handler);
+  void RegisterInlineEncoded(Method method, InlineHandler handler, ReplySizeFunction get_reply_size);
+  Status CheckSender(NodeId node, const PeerIdentity& peer) const;
+
+  template <typename Request>
+  static ReplySizeFunction GetReplySizeFunction() {
+    if constexpr (requires { &Request::GetMaxReplySize; }) {
+      return [](const Buffer& encoded) -> size_t {
+        const Result<Request> request = DecodeMessage<Request>(encoded);
+        return request.ok() ? request->GetMaxReplySize() : 0;
+      };
+    }
+    return nullptr;
+  }
 
   template <typename Request, typename Handler>
-  static Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) {
-    ROWAN_CO_ASSIGN_OR_RETURN(Request request, Decode<Request>(encoded));
+  Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) const {
+    ROWAN_CO_ASSIGN_OR_RETURN(Request request, DecodeMessage<Request>(encoded));
+    if constexpr (requires { request.GetSender(); }) ROWAN_CO_RETURN_IF_ERROR(CheckSender(request.GetSender(), peer));
     ROWAN_CO_ASSIGN_OR_RETURN(const typename Request::Response response, co_await handler(peer, std::move(request)));
-    co_return EncodeToBuffers(response);
+    co_return EncodeToBuffers(response, GetDialect(peer));
   }
 
   struct State;

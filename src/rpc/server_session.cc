@@ -1,6 +1,7 @@
 #include "rpc/server_session.h"
 
 #include "base/log.h"
+#include "rpc/server_clock.h"
 
 namespace rowan {
 namespace {
@@ -12,7 +13,41 @@ Buffer EncodeErrorBody(const Status& error) {
   return error.leader_address ? Buffer::Copy(*error.leader_address) : Buffer();
 }
 
+PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
+  PeerIdentity identity = negotiated.connection->peer();
+  identity.uses_wire_version_1 = negotiated.wire_version == kWireVersion1;
+  return identity;
+}
+
+void CountSession(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
+  metrics.GetValue("rpc_server_connections") += change;
+  if (peer.uses_wire_version_1) metrics.GetValue("rpc_server_outdated_connections") += change;
+}
+
 }  // namespace
+
+Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(const PeerIdentity& peer,
+                                                                            uint16_t method_id) {
+  if (only_admitted_method_id && method_id != *only_admitted_method_id) {
+    return MakeError(ErrorCode::kUnavailable, "server is stopping");
+  }
+  const auto found = methods.find(method_id);
+  if (found == methods.end()) return MakeError(ErrorCode::kUnavailable, "method {} is not served here", method_id);
+  RegisteredMethod& registered = found->second;
+  const Method& method = registered.method;
+  ++*registered.request_count;
+  if (peer.role < method.required_role) {
+    ++*registered.error_count;
+    return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}", peer.name, method.name);
+  }
+  // Only hosts may lag. A server or a command would act on a topology and on maps without their added fields.
+  if (peer.uses_wire_version_1 && method.required_role > Role::kClient && peers->feature_version > kFeatureVersion1) {
+    ++*registered.error_count;
+    return MakeError(ErrorCode::kNotSupported, "the cluster has feature version {}, so {} needs a newer rowan on {:?}",
+                     peers->feature_version, method.name, peer.name);
+  }
+  return &registered;
+}
 
 RpcReply::~RpcReply() {
   if (target_ != nullptr) SendEncoded(MakeError(ErrorCode::kOutcomeUnknown, "the server has abandoned the request"));
@@ -20,171 +55,195 @@ RpcReply::~RpcReply() {
 
 void RpcReply::SendEncoded(const Result<BufferList>& response) {
   ServerSession* const session = std::exchange(target_, nullptr)->session;
-  if (session == nullptr) return;
-  if (!response.ok()) ++*error_count_;
-  session->FinishRequest(request_, response);
+  if (session != nullptr) session->FinishInlineRequest(request_number_, response);
 }
 
-ServerSession::ServerSession(ServerContext& context, std::unique_ptr<Connection> connection)
+ServerSession::ServerSession(ServerContext& context, NegotiatedConnection primary)
     : context_(context),
-      target_(std::make_shared<RpcReply::Target>(connection->peer(), this)),
-      stream_(std::in_place, context.runtime, std::move(connection)),
-      shared_request_bytes_(peer().role == Role::kClient ? context.client_request_bytes
-                                                         : context.server_request_bytes) {
-  ++context_.runtime.metrics().GetValue("rpc_server_connections");
+      target_(std::make_shared<RpcReply::Target>(GetIdentity(primary), this)),
+      shared_used_bytes_(peer().role == Role::kClient ? context.client_bytes : context.server_bytes),
+      link_(new Link(context.runtime, std::move(primary), *this)) {
+  CountSession(context_.runtime.metrics(), peer(), 1);
 }
 
 ServerSession::~ServerSession() {
   target_->session = nullptr;
-  shared_request_bytes_ -= request_bytes_;
-  --context_.runtime.metrics().GetValue("rpc_server_connections");
+  shared_used_bytes_ -= used_bytes_;
+  CountSession(context_.runtime.metrics(), peer(), -1);
 }
 
 Task<> ServerSession::Run() {
-  const Status failure =
-      co_await RunUntilFirstCompletes(ReadFrames(), WriteFrames(), EnforceTimeouts(), close_reason_.Get());
-  stream_.reset();
+  TaskGroup timeouts;
+  timeouts.Spawn(EnforceTimeouts());
+  const Status failure = co_await link_->WaitForFailure();
+  timeouts.Cancel();
+  link_.reset();
+  UpdateUnsentBytes();
   if (failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kTooLarge) {
     ++context_.runtime.metrics().GetValue("rpc_malformed_frames_total");
     LogWarning("closed the connection from {:?}: {}", peer().name, failure);
   }
-  while (request_count_ > 0) co_await handler_completed_.Wait();
+  while (request_count_ > 0) co_await budget_returned_.Wait();
 }
 
-Task<Status> ServerSession::ReadFrames() {
-  while (true) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Receive());
-    silence_ = {};
-    size_t frame_count = 0;
-    while (std::optional<Frame> frame = stream_->ParseFrame()) {
-      if (frame_count++ == context_.options.max_requests_per_turn) {
-        co_await context_.runtime.Yield();
-        frame_count = 1;
-      }
-      while (HasResponseBacklog()) co_await backlog_taken_.Wait();
-      const FrameType type = frame->header.type;
-      if (type == FrameType::kPing) {
-        QueuePong();
-      } else if (type == FrameType::kRequest || type == FrameType::kMessage) {
-        if (!HasBudget() && !is_shedding_) co_await WaitForBudget();
-        StartRequest(*std::move(frame));
-      } else {
-        co_return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(type));
-      }
-    }
-    // On a slow link, the client's ping waits behind its large frames.
-    if (stream_->has_unparsed_bytes() &&
-        context_.runtime.Now() >= last_pong_time_ + context_.options.heartbeat_interval) {
-      QueuePong();
-    }
-  }
+void ServerSession::RequestReconnect() {
+  if (link_ && !peer().uses_wire_version_1) link_->Send(MakeHeader(FrameType::kReconnect));
 }
 
-Task<Status> ServerSession::WriteFrames() {
-  while (true) {
-    while (stream_->GetQueuedBytes() == 0) co_await frame_queued_.Wait();
-    co_await context_.runtime.WaitForEndOfTurn();
-    backlog_taken_.NotifyAll();
-    is_flushing_ = true;
-    ROWAN_CO_RETURN_IF_ERROR(co_await stream_->Flush());
-    is_flushing_ = false;
-    if (!backlog_taken_.empty()) silence_ = {};
-  }
+void ServerSession::PrepareWrite(Link& /*link*/, Lane lane) {
+  if (lane == Lane::kShort) backlog_taken_.NotifyAll();
 }
 
-// Counts periods instead of reading the clock, so that a pause of this process is not taken for the peer's.
-Task<Status> ServerSession::EnforceTimeouts() {
-  const RpcServerOptions& options = context_.options;
-  const Duration period = std::min(options.partial_frame_timeout, options.idle_timeout) / kChecksPerTimeout;
-  while (silence_ <= (stream_->has_unparsed_bytes() ? options.partial_frame_timeout : options.idle_timeout)) {
-    co_await context_.runtime.Sleep(period);
-    silence_ += period;
-  }
-  ++context_.runtime.metrics().GetValue("rpc_connection_timeouts_total");
-  co_return MakeError(ErrorCode::kUnavailable, "no progress for {:g} s", ConvertToSeconds(silence_));
+void ServerSession::HandleWriteCompletion() {
+  UpdateUnsentBytes();
+  if (!backlog_taken_.empty()) silence_ = {};
 }
 
-bool ServerSession::HasBudget() const {
-  return request_bytes_ < context_.options.reserved_bytes_per_connection ||
-         request_bytes_ + shared_request_bytes_ < context_.options.request_budget_bytes;
+void ServerSession::HandleInput(size_t stream_index, bool is_inside_frame) {
+  silence_ = {};
+  // On a slow network, the client's ping waits behind its large frames.
+  if (is_inside_frame) SendHeartbeat(stream_index);
 }
 
-Task<> ServerSession::WaitForBudget() {
+bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
+  return !HasResponseBacklog() && (header.type == FrameType::kPing || is_shedding_ || HasBudget());
+}
+
+Task<> ServerSession::WaitForCapacity(size_t stream_index) {
+  while (HasResponseBacklog()) co_await backlog_taken_.Wait();
   Runtime& runtime = context_.runtime;
-  const Duration interval = context_.options.heartbeat_interval;
   const TimePoint deadline = runtime.Now() + context_.options.admission_timeout;
-  while (!HasBudget() && runtime.Now() < deadline) {
-    // The client's pings are not read meanwhile.
-    if (runtime.Now() >= last_pong_time_ + interval) QueuePong();
-    co_await WaitUntil(runtime, handler_completed_, std::min(deadline, last_pong_time_ + interval));
+  while (!is_shedding_ && !HasBudget() && runtime.Now() < deadline) {
+    SendHeartbeat(stream_index);  // The client's pings are not read meanwhile.
+    const TimePoint heartbeat_time = last_pong_times_[stream_index] + context_.options.heartbeat_interval;
+    co_await WaitUntil(runtime, budget_returned_, std::min(deadline, heartbeat_time));
   }
   silence_ = {};
 }
 
-void ServerSession::StartRequest(Frame request) {
-  const FrameHeader& header = request.header;
-  if (context_.only_admitted_method_id && header.method_id != *context_.only_admitted_method_id) {
-    return QueueResponse(header, MakeError(ErrorCode::kUnavailable, "server is stopping"));
+Status ServerSession::HandleFrame(Link& /*link*/, size_t stream_index, Frame frame) {
+  const FrameHeader header = frame.header;
+  if (header.type == FrameType::kPing) {
+    SendPong(stream_index);
+  } else if (header.type != FrameType::kRequest && header.type != FrameType::kMessage) {
+    return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(header.type));
+  } else if (Status refusal = AcceptRequest(std::move(frame)); !refusal.ok()) {
+    SendResponse(header, std::move(refusal));
   }
+  return {};
+}
+
+// Counts periods instead of reading the clock, so that a pause of this process is not taken for the peer's.
+Task<> ServerSession::EnforceTimeouts() {
+  const RpcServerOptions& options = context_.options;
+  const Duration period = std::min(options.partial_frame_timeout, options.idle_timeout) / kChecksPerTimeout;
+  while (silence_ <= (link_->HasIncompleteFrame() ? options.partial_frame_timeout : options.idle_timeout)) {
+    co_await context_.runtime.Sleep(period);
+    silence_ += period;
+  }
+  ++context_.runtime.metrics().GetValue("rpc_connection_timeouts_total");
+  link_->Fail(MakeError(ErrorCode::kUnavailable, "no progress for {:g} s", ConvertToSeconds(silence_)));
+}
+
+bool ServerSession::HasBudget() const {
+  return used_bytes_ < context_.options.reserved_bytes_per_connection ||
+         used_bytes_ + shared_used_bytes_ < context_.options.request_budget_bytes;
+}
+
+void ServerSession::UpdateUsedBytes(size_t added_bytes, size_t removed_bytes) {
+  used_bytes_ += added_bytes - removed_bytes;
+  shared_used_bytes_ += added_bytes - removed_bytes;
+  if (removed_bytes > added_bytes) budget_returned_.NotifyAll();
+}
+
+void ServerSession::UpdateUnsentBytes() {
+  const size_t unsent_bytes = link_ ? link_->GetUnsentBytes() : 0;
+  UpdateUsedBytes(unsent_bytes, std::exchange(unsent_bytes_, unsent_bytes));
+}
+
+Status ServerSession::AcceptRequest(Frame frame) {
   is_shedding_ = !HasBudget();
   if (is_shedding_) {
     ++context_.runtime.metrics().GetValue("rpc_requests_shed_total");
-    return QueueResponse(header,
-                         MakeError(ErrorCode::kUnavailable, "server is overloaded: {} requests of {:?} are in progress",
-                                   request_count_, peer().name));
+    return MakeError(ErrorCode::kOverloaded, "server is overloaded: {} requests of {:?} hold {} bytes", request_count_,
+                     peer().name, used_bytes_);
   }
-  const auto found = context_.methods.find(header.method_id);
-  if (found == context_.methods.end()) {
-    return QueueResponse(header, MakeError(ErrorCode::kUnavailable, "method {} is not served here", header.method_id));
+  const TimePoint now = context_.runtime.Now();
+  const TimePoint deadline = DecodeDeadline(frame.header.time, now);
+  if (deadline < now) {
+    ++context_.runtime.metrics().GetValue("rpc_requests_expired_total");
+    return MakeError(ErrorCode::kOverloaded, "the request's deadline passed before the server could start it");
   }
-  const ServerContext::RegisteredMethod& method = found->second;
-  ++*method.request_count;
-  if (peer().role < method.method.required_role) {
-    ++*method.error_count;
-    return QueueResponse(header, MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}",
-                                           peer().name, method.method.name));
-  }
+  ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));
+  const size_t reply_size = method->get_reply_size ? std::min(method->get_reply_size(frame.body), kMaxMessageBytes)
+                                                   : method->recent_reply_size;
+  const Request request{frame.header, method, context_.options.request_overhead_bytes + frame.body.size() + reply_size};
+  ++total_request_count_;
+  total_byte_count_ += frame.body.size();
   ++request_count_;
-  request_bytes_ += GetCost(header);
-  shared_request_bytes_ += GetCost(header);
-  if (method.inline_handler) return method.inline_handler(request.body, RpcReply(target_, header, *method.error_count));
-  handlers_.Spawn(RunHandler(method, std::move(request)));
+  UpdateUsedBytes(request.cost, 0);
+  StartRequest(request, std::move(frame.body));
+  return {};
 }
 
-Task<> ServerSession::RunHandler(const ServerContext::RegisteredMethod& method, Frame request) {
-  const Result<BufferList> result = co_await method.handler(peer(), std::move(request.body));
-  if (!result.ok()) ++*method.error_count;
-  FinishRequest(request.header, result);
+void ServerSession::StartRequest(const Request& request, Buffer body) {
+  if (!request.method->inline_handler) return handlers_.Spawn(RunHandler(request, std::move(body)));
+  inline_requests_.emplace(++last_inline_request_number_, request);
+  request.method->inline_handler(body, RpcReply(target_, last_inline_request_number_));
 }
 
-void ServerSession::FinishRequest(const FrameHeader& request, const Result<BufferList>& result) {
-  QueueResponse(request, result);
-  --request_count_;
-  request_bytes_ -= GetCost(request);
-  shared_request_bytes_ -= GetCost(request);
-  handler_completed_.NotifyAll();
+Task<> ServerSession::RunHandler(Request request, Buffer body) {
+  FinishRequest(request, co_await request.method->handler(peer(), std::move(body)));
 }
 
-void ServerSession::QueueResponse(const FrameHeader& request, const Result<BufferList>& result) {
-  if (!stream_ || request.type == FrameType::kMessage) return;
-  const FrameHeader header{.type = FrameType::kResponse, .error = result.code(), .call_id = request.call_id};
-  if (!result.ok()) {
-    stream_->QueueFrame(header, EncodeErrorBody(result.status()));
-  } else if (result->size() > kMaxMessageBytes) {
-    return QueueResponse(request, CheckMessageSize(result->size()));
-  } else if (stream_->GetQueuedBytes() > context_.options.max_response_backlog_bytes) {
-    return QueueResponse(request, MakeError(ErrorCode::kOutcomeUnknown, "response dropped behind {} unsent bytes",
-                                            stream_->GetQueuedBytes()));
+void ServerSession::FinishInlineRequest(uint64_t request_number, const Result<BufferList>& result) {
+  FinishRequest(inline_requests_.extract(request_number).mapped(), result);
+}
+
+void ServerSession::FinishRequest(const Request& request, const Result<BufferList>& result) {
+  ServerContext::RegisteredMethod& method = *request.method;
+  if (result.ok()) {
+    total_byte_count_ += result->size();
+    method.recent_reply_size = std::max(result->size(), method.recent_reply_size / 8 * 7);
   } else {
-    stream_->QueueFrame(header, *result);
+    ++*method.error_count;
   }
-  frame_queued_.NotifyAll();
+  SendResponse(request.header, result);
+  --request_count_;
+  UpdateUsedBytes(0, request.cost);
 }
 
-void ServerSession::QueuePong() {
-  last_pong_time_ = context_.runtime.Now();
-  stream_->QueueFrame({.type = FrameType::kPong});
-  frame_queued_.NotifyAll();
+FrameHeader ServerSession::MakeHeader(FrameType type) const {
+  return {.type = type, .time = ConvertToFrameTime(context_.runtime.Now())};
+}
+
+void ServerSession::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {
+  if (!link_ || request.type == FrameType::kMessage) return;
+  FrameHeader header = MakeHeader(FrameType::kResponse);
+  header.call_id = request.call_id;
+  if (!result.ok()) {
+    header.error = ConvertErrorCode(result.code(), GetDialect(peer()));
+    link_->Send(header, EncodeErrorBody(result.status()));
+  } else if (result->size() > kMaxMessageBytes) {
+    return SendResponse(request, CheckMessageSize(result->size()));
+  } else if (unsent_bytes_ > context_.options.request_budget_bytes) {
+    // Only replies that are far larger than expected get here.
+    return SendResponse(
+        request, MakeError(ErrorCode::kOutcomeUnknown, "response dropped behind {} unsent bytes", unsent_bytes_));
+  } else {
+    link_->Send(header, *result);
+  }
+  UpdateUnsentBytes();
+}
+
+void ServerSession::SendPong(size_t stream_index) {
+  last_pong_times_[stream_index] = context_.runtime.Now();
+  link_->SendOn(stream_index, MakeHeader(FrameType::kPong));
+}
+
+void ServerSession::SendHeartbeat(size_t stream_index) {
+  const TimePoint due_time = last_pong_times_[stream_index] + context_.options.heartbeat_interval;
+  if (context_.runtime.Now() >= due_time) SendPong(stream_index);
 }
 
 }  // namespace rowan

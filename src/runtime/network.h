@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/status.h"
+#include "base/units.h"
 #include "runtime/task.h"
 
 namespace rowan {
@@ -21,6 +22,8 @@ struct PeerIdentity {
   std::string name;
   Role role = Role::kClient;
   std::string certificate_serial;
+  // Set by the RpcServer for a caller of the previous release, which knows no later alternative or enumerator.
+  bool uses_wire_version_1 = false;
 };
 
 class Network;
@@ -33,6 +36,8 @@ class Connection {
   // Completes the TLS handshake of an accepted connection. Call it once, before anything else.
   virtual Task<Status> CompleteHandshake() = 0;
   virtual const PeerIdentity& peer() const = 0;
+  // The shortest that the transport has measured, so without queueing in either process.
+  virtual Duration GetRoundTripTime() const = 0;
 
   // Optional before Read. It lets the caller choose the destination once there is input, and may complete early.
   virtual Task<> WaitForInput() { co_return; }

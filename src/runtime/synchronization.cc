@@ -44,6 +44,8 @@ Task<bool> WaitUntil(Runtime& runtime, WaitQueue& queue, TimePoint deadline) {
   co_return runtime.Now() < deadline;
 }
 
+Task<> internal::ReportStatus(Task<Status> task, Future<Status> result) { result.Set(co_await task); }
+
 Task<> JoinWithTimeout(Runtime& runtime, TaskGroup& group, Duration timeout) {
   const auto join = [](TaskGroup& joined) -> Task<Status> {
     co_await joined.Join();

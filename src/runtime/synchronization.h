@@ -105,7 +105,18 @@ Task<> StoreResultAndNotify(Task<T> task, std::optional<T>& result, WaitQueue& c
   completed.NotifyAll();
 }
 
+Task<> ReportStatus(Task<Status> task, Future<Status> result);
+
 }  // namespace internal
+
+// Runs `tasks`, each a Task<Status>, concurrently. Returns the first result and cancels the other tasks.
+template <typename... Tasks>
+Task<Status> RunUntilFirstCompletes(Tasks... tasks) {
+  const Future<Status> result;
+  TaskGroup group;
+  (group.Spawn(internal::ReportStatus(std::move(tasks), result)), ...);
+  co_return co_await result.Take();
+}
 
 // Cancels `task` and returns kOutcomeUnknown if it does not complete within `timeout`. T is a Status or a Result.
 template <typename T>

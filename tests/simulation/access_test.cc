@@ -21,7 +21,7 @@ TEST_F(AccessTest, ClientCanCallNothingOnStoresAndMetaServers) {
     for (uint16_t id = 0; id < kMethodIdLimit; ++id) {
       if (id == ListServersRequest::kMethod.id) continue;
       // A handler that ran would report the empty request as corrupt.
-      const ErrorCode code = Run(rpc_client.CallEncoded(cluster_->GetNode(name).address, {id, "any"}, {}, 1s)).code();
+      const ErrorCode code = Run(rpc_client.CallEncoded(cluster_->GetNode(name).address, {{id, "any"}}, 1s)).code();
       EXPECT_THAT(code, testing::AnyOf(ErrorCode::kPermissionDenied, ErrorCode::kUnavailable)) << name << " " << id;
       refusal_count += code == ErrorCode::kPermissionDenied ? 1 : 0;
     }

@@ -32,7 +32,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, Reque
                                                        {&Self::RollBackDisk, 3},   {&Self::CorruptDisk, 3},
                                                        {&Self::FenceGateway, 2},   {&Self::ReplaceNode, 2},
                                                        {&Self::CollectGarbage, 2}, {&Self::DuplicateRequests, 4},
-                                                       {&Self::MoveVolume, 4},     {&Self::RollBackMetaServer, 1}}) {
+                                                       {&Self::MoveVolume, 4},     {&Self::RollBackMetaServer, 1},
+                                                       {&Self::MisrouteAddress, 3}}) {
     if (random_.DrawBoolean(enabled_fraction) || faults_.empty()) faults_.insert(faults_.end(), weight, fault);
   }
   std::map<uint32_t, std::vector<std::string>> cells;
@@ -214,6 +215,21 @@ Task<> FaultInjector::BlockLinks() {
   co_await WaitForFaultDuration();
   LogInfo("fault: unblock the links of {}", name);
   for (const auto& [source, destination] : links) cluster_.simulator().SetLinkBlocked(source, destination, false);
+}
+
+// The restart makes every peer connect again.
+Task<> FaultInjector::MisrouteAddress() {
+  const std::string name = ChooseIdleHost(cluster_.ListNodes());
+  if (name.empty()) co_return;
+  const std::string target =
+      random_.Choose(random_.DrawBoolean(0.8) ? cluster_.ListNodes(cluster_.GetNode(name).kind) : cluster_.ListNodes());
+  LogInfo("fault: the address of {} leads to {}", name, target);
+  cluster_.simulator().SetMisroute(name, target);
+  cluster_.GetHost(name).Kill();
+  cluster_.StartNode(name);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: the address of {} is correct", name);
+  cluster_.simulator().SetMisroute(name, name);
 }
 
 Task<> FaultInjector::DelayNetwork() {

@@ -29,6 +29,7 @@ class FaultInjector {
   Task<> PartitionHosts();
   Task<> IsolateFrozenServers();
   Task<> BlockLinks();
+  Task<> MisrouteAddress();
   Task<> DelayNetwork();
   Task<> DelayDisk();
   Task<> FailDisk();

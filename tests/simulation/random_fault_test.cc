@@ -49,6 +49,8 @@ constexpr std::array kRareMetrics = {
     "raft_storage_errors_total",
     "raft_store_rebuilds_total",
     "raft_witness_recoveries_total",
+    "rpc_identity_failures_total",
+    "rpc_requests_expired_total",
     "shard_deleted_objects_total",
     "shard_expired_attachments_total",
     "shard_expired_holds_total",

@@ -41,13 +41,15 @@ struct HeartbeatResponse {
 };
 
 struct HeartbeatRequest {
-  static constexpr Method kMethod{200, "Heartbeat", Role::kServer};
+  static constexpr Method kMethod{200, "Heartbeat", Role::kServer, MethodKind::kDiscovery};
   using Response = HeartbeatResponse;
 
   NodeReport report;
   LogIndex topology_version;
   // Makes the response a fresh read, at the cost of a quorum round.
   bool needs_confirmation = false;
+
+  NodeId GetSender() const { return report.node; }
 };
 
 // A fresh read: by `volume` if it is set (kStale if it was deleted), and otherwise by `name` (kNotFound).
@@ -70,7 +72,7 @@ struct LocateVolumeRequest {
 
 // A fresh read, for commands that call shards or stores directly.
 struct GetTopologyRequest {
-  static constexpr Method kMethod{202, "GetTopology", Role::kServer};
+  static constexpr Method kMethod{202, "GetTopology", Role::kServer, MethodKind::kDiscovery};
   using Response = Topology;
 };
 

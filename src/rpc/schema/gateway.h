@@ -23,12 +23,17 @@ struct ServerList {
 
   static constexpr size_t kBaseFieldCount = 2;
   FeatureVersion feature_version = kFeatureVersion1;
+  std::vector<std::string> new_revoked_serials;
 };
 
 // Answered by gateways and sites, so that a client needs only one of them in its configuration.
 struct ListServersRequest {
-  static constexpr Method kMethod{500, "ListServers", Role::kClient};
+  static constexpr Method kMethod{500, "ListServers", Role::kClient, MethodKind::kDiscovery};
   using Response = ServerList;
+
+  static constexpr size_t kBaseFieldCount = 0;
+  // How many of Topology::revoked_certificate_serials the caller has. If it is set, the response has the others.
+  std::optional<uint64_t> known_revocation_count;
 };
 
 struct FindVolumeRequest {
@@ -47,7 +52,7 @@ struct GetGenerationRequest {
 };
 
 struct QueryRequest {
-  static constexpr Method kMethod{503, "Query", Role::kClient};
+  static constexpr Method kMethod{503, "Query", Role::kClient, MethodKind::kHostIo};
   using Response = VersionedAnswer;
 
   ViewQuery query;
@@ -61,7 +66,7 @@ struct ReadResponse {
 };
 
 struct ReadRequest {
-  static constexpr Method kMethod{504, "Read", Role::kClient};
+  static constexpr Method kMethod{504, "Read", Role::kClient, MethodKind::kHostIo};
   using Response = ReadResponse;
 
   View view;
@@ -69,10 +74,12 @@ struct ReadRequest {
   InodeId inode;
   ByteRange range;  // At most kMaxIoBytes long.
   LeaseClaim claim;
+
+  size_t GetMaxReplySize() const { return range.length; }
 };
 
 struct MutateRequest {
-  static constexpr Method kMethod{505, "Mutate", Role::kClient};
+  static constexpr Method kMethod{505, "Mutate", Role::kClient, MethodKind::kHostIo};
   using Response = MutationResult;
 
   // The client stamps it, so a request that waited in a socket through a fence cannot be given a newer one (I3).

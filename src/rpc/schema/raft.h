@@ -127,7 +127,7 @@ struct RecoveryResponse {
 
 // One-way. It may be lost, and may be reordered across connections.
 struct RaftMessage {
-  static constexpr Method kMethod{100, "RaftMessage", Role::kServer};
+  static constexpr Method kMethod{100, "RaftMessage", Role::kServer, MethodKind::kDiscovery};
   using Response = Empty;
   using Body = std::variant<VoteRequest, VoteResponse, AppendRequest, AppendResponse, TransferRequest, RecoveryRequest,
                             RecoveryResponse>;
@@ -138,11 +138,13 @@ struct RaftMessage {
   DiskId sender_disk;
   Term term;
   Body body;
+
+  NodeId GetSender() const { return sender.node; }
 };
 
 // A part of the sender's KeyValueStore. A chunk is sent after the response to its predecessor.
 struct SnapshotChunkRequest {
-  static constexpr Method kMethod{101, "SnapshotChunk", Role::kServer};
+  static constexpr Method kMethod{101, "SnapshotChunk", Role::kServer, MethodKind::kDiscovery};
   using Response = Empty;
 
   GroupId group;

@@ -51,6 +51,8 @@ struct SyncSiteRequest {
   Duration max_wait{};
   std::vector<ReleaseKey> staged_releases;  // Complete and flushed.
   std::vector<StagingProgress> progress;
+
+  NodeId GetSender() const { return site; }
 };
 
 // One host session's use of one channel (I14). A host reports every few seconds through any site, and its session

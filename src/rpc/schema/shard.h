@@ -23,6 +23,8 @@ struct AttachRequest {
   GroupId group;
   NodeId node;
   Generation replaced_generation;
+
+  NodeId GetSender() const { return node; }
 };
 
 // Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. It fails with
@@ -56,6 +58,8 @@ struct CommitRequest {
   LeaseReturn lease_return;  // The leader takes it out before it appends the entry.
   // Set by a leader whose disk is nearly full. Mutations that grow the map then fail, so that deletion still works.
   bool is_space_low = false;
+
+  NodeId GetSender() const { return node; }
 };
 
 struct ValidateResponse {
@@ -89,6 +93,8 @@ struct RenewRequest {
   NodeId node;
   Generation generation;
   std::vector<SessionReport> session_reports;
+
+  NodeId GetSender() const { return node; }
 };
 
 }  // namespace rowan

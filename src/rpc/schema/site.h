@@ -2,6 +2,7 @@
 // safe to retry. kUnavailable means that another site may be able to answer.
 #pragma once
 
+#include <bit>
 #include <string>
 
 #include "rpc/schema/release_site.h"
@@ -85,6 +86,12 @@ struct FetchObjectRequest {
   ObjectId object;
   std::string block_bitmap;
   Duration max_wait{};
+
+  size_t GetMaxReplySize() const {
+    size_t block_count = 0;
+    for (const char byte : block_bitmap) block_count += std::popcount(static_cast<uint8_t>(byte));
+    return block_count * kChecksumBlockBytes;
+  }
 };
 
 }  // namespace rowan

@@ -131,6 +131,9 @@ struct NodeReport {
   // Of a store: its configured capacity or the size of its file system. Unlike `capacity_bytes`, it does not vary with
   // what other programs store there, so it can weight the placement.
   uint64_t nominal_capacity_bytes = 0;
+  // Of the running build. The defaults describe the one release that does not report them.
+  std::string software_version = "0.1.0";
+  FeatureVersion max_feature_version = kFeatureVersion1;
 
   void AddProblem(Severity severity, std::string description) {
     problem_severities.resize(problems.size(), Severity::kDegraded);

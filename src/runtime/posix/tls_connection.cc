@@ -1,5 +1,7 @@
 #include "runtime/posix/tls_connection.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
@@ -118,6 +120,13 @@ class TlsConnection final : public Connection {
   }
 
   const PeerIdentity& peer() const override { return peer_; }
+
+  Duration GetRoundTripTime() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_min_rtt * 1us;
+  }
 
   Task<> WaitForInput() override {
     if (!status_.ok() || !ciphertext_.input.empty() || SSL_pending(session_.get()) > 0) co_return;

@@ -9,12 +9,13 @@ using testing::HasSubstr;
 TEST_F(RpcTest, CarriesResponsesAndErrors) {
   StartServer();
   EXPECT_EQ(Call({Buffer::Copy("hello")})->view(), "hello");
-  const Status error = MakeRedirectError("other:1");
+  EXPECT_EQ(Call({.leader_address = "other:1"}).status(), MakeRedirectError("other:1"));
+  const Status error = MakeError(ErrorCode::kNotFound, "no such name");
   EXPECT_EQ(Call({.error = error}).status(), error);
   EXPECT_EQ(Call({Buffer::AllocateZeroed(kMaxMessageBytes - 100)})->size(), kMaxMessageBytes - 100);
   EXPECT_EQ(Call({Buffer::AllocateZeroed(kMaxMessageBytes)}).code(), ErrorCode::kTooLarge);
   EXPECT_EQ(Call({.response_size = kMaxMessageBytes}).code(), ErrorCode::kTooLarge);
-  EXPECT_EQ(GetServerMetric("rpc_requests_total{method=\"Echo\"}"), 4);
+  EXPECT_EQ(GetServerMetric("rpc_requests_total{method=\"Echo\"}"), 5);
   EXPECT_EQ(GetClientMetric("rpc_connections_opened_total"), 1);
 }
 
@@ -145,7 +146,7 @@ TEST_F(RpcTest, ReportsAnUnknownWireVersion) {
   const auto& result = StartCall();
   const auto connection = *simulator_.Run(listener->Accept());
   ASSERT_TRUE(simulator_.Run(connection->CompleteHandshake()).ok());
-  ASSERT_TRUE(simulator_.Run(WritePreamble(*connection, {.wire_version = 9})).ok());
+  ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(Preamble{.wire_version = 9}))).ok());
   simulator_.RunFor(10ms);
   EXPECT_EQ(result.value().code(), ErrorCode::kUnavailable);
   EXPECT_THAT(result->status().message, HasSubstr("wire version 9"));

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "rpc/frame_stream.h"
+#include "rpc/peer_directory.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "simulator/simulator.h"
@@ -20,6 +21,10 @@ struct EchoRequest {
   // If not zero, the response has this size instead.
   size_t response_size = 0;
   Status error;
+  // If not empty, the handler redirects there.
+  Address leader_address;
+
+  size_t GetMaxReplySize() const { return response_size; }
 };
 
 template <Role kRole>
@@ -29,6 +34,11 @@ struct PrivilegedRequest {
 };
 
 inline const Address kServerAddress = "server:1";
+
+template <typename T>
+Buffer CopyStruct(const T& value) {
+  return Buffer::Copy({reinterpret_cast<const char*>(&value), sizeof(value)});
+}
 
 class RpcTest : public testing::Test {
  protected:
@@ -51,12 +61,10 @@ class RpcTest : public testing::Test {
     return std::ranges::count_if(results_, [code](const auto& result) { return result && result->code() == code; });
   }
 
-  // A connection from the controller, after the exchange of preambles.
-  std::unique_ptr<Connection> OpenRawConnection(Preamble preamble = {}) {
-    auto connection = *simulator_.Run(simulator_.runtime().network().Connect(kServerAddress));
-    EXPECT_TRUE(simulator_.Run(WritePreamble(*connection, preamble)).ok());
-    EXPECT_EQ(simulator_.Run(ReadPreamble(*connection))->wire_version, kWireVersion);
-    return connection;
+  // A connection from the controller, after the handshake.
+  std::unique_ptr<Connection> OpenRawConnection(Hello hello = {}) {
+    Network& network = simulator_.runtime().network();
+    return (*simulator_.Run(OpenConnection(network, kServerAddress, hello, kWireVersion))).connection;
   }
 
   bool IsClosedWithin(Connection& connection, Duration timeout) {
@@ -104,6 +112,7 @@ class RpcTest : public testing::Test {
     if (request.delay > 0s) co_await server_host_.runtime().Sleep(request.delay);
     ++completed_handler_count_;
     ROWAN_CO_RETURN_IF_ERROR(request.error);
+    if (!request.leader_address.empty()) co_return MakeRedirectError(request.leader_address);
     co_return request.response_size == 0 ? request.data : Buffer::AllocateZeroed(request.response_size);
   }
 };

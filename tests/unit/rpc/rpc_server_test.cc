@@ -5,10 +5,6 @@ namespace {
 
 using testing::HasSubstr;
 
-Buffer EncodeHeader(const FrameHeader& header) {
-  return Buffer::Copy({reinterpret_cast<const char*>(&header), sizeof(header)});
-}
-
 TEST_F(RpcTest, ChecksRoles) {
   StartServer();
   RpcClient peer(simulator_.AddHost("peer").runtime());
@@ -26,9 +22,10 @@ TEST_F(RpcTest, ChecksRoles) {
 
 TEST_F(RpcTest, AnswersUnknownMethodsAndUndecodableRequests) {
   StartServer();
-  EXPECT_EQ(simulator_.Run(client_.CallEncoded(kServerAddress, {99}, {}, 1s)).code(), ErrorCode::kUnavailable);
-  EXPECT_EQ(simulator_.Run(client_.CallEncoded(kServerAddress, EchoRequest::kMethod, Buffer::Copy("\xff"), 1s)).code(),
-            ErrorCode::kCorrupt);
+  EXPECT_EQ(simulator_.Run(client_.CallEncoded(kServerAddress, {{99}}, 1s)).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(
+      simulator_.Run(client_.CallEncoded(kServerAddress, {EchoRequest::kMethod, Buffer::Copy("\xff")}, 1s)).code(),
+      ErrorCode::kCorrupt);
 }
 
 TEST_F(RpcTest, RefusesNewRequestsAndIsIdleOnlyAfterTheLastResponse) {
@@ -54,11 +51,14 @@ TEST_F(RpcTest, ClosesOnlyTheConnectionWithABadFrame) {
   for (const FrameHeader& header : {FrameHeader{.type = FrameType{77}}, FrameHeader{.type = FrameType::kResponse},
                                     FrameHeader{.body_size = kMaxMessageBytes + 1}}) {
     const auto connection = OpenRawConnection();
-    ASSERT_TRUE(simulator_.Run(connection->Write(EncodeHeader(header))).ok());
+    ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(header))).ok());
     EXPECT_TRUE(IsClosedWithin(*connection, 1s));
   }
-  EXPECT_TRUE(IsClosedWithin(*OpenRawConnection({.wire_version = 9}), 1s));
-  EXPECT_TRUE(IsClosedWithin(*OpenRawConnection({.magic = {'G', 'E', 'T'}}), 1s));
+  for (const Preamble& preamble : {Preamble{.wire_version = 0}, Preamble{.magic = {'G', 'E', 'T'}}}) {
+    const auto connection = *simulator_.Run(simulator_.runtime().network().Connect(kServerAddress));
+    ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(preamble))).ok());
+    EXPECT_TRUE(IsClosedWithin(*connection, 1s));
+  }
   simulator_.RunFor(11s);
   EXPECT_TRUE(result.value().ok());
   EXPECT_EQ(GetServerMetric("rpc_malformed_frames_total"), 3);
@@ -67,7 +67,7 @@ TEST_F(RpcTest, ClosesOnlyTheConnectionWithABadFrame) {
 TEST_F(RpcTest, ClosesAConnectionThatStopsInsideAFrame) {
   StartServer();
   const auto connection = OpenRawConnection();
-  ASSERT_TRUE(simulator_.Run(connection->Write(EncodeHeader({.body_size = 100}))).ok());
+  ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(FrameHeader{.body_size = 100}))).ok());
   EXPECT_FALSE(IsClosedWithin(*connection, server_options_.partial_frame_timeout / 2));
   EXPECT_TRUE(IsClosedWithin(*connection, server_options_.partial_frame_timeout));
 }
@@ -89,7 +89,7 @@ TEST_F(RpcTest, ClosesAndRefusesRejectedPeers) {
   StartServer();
   StartCall({.delay = 1s});
   simulator_.RunFor(100ms);
-  server_->SetRejectionPredicate([](const PeerIdentity& peer) { return peer.name == "client"; });
+  server_->SetPeerDirectory(std::make_shared<PeerDirectory>(PeerDirectory{.revoked_serials = {"client"}}));
   simulator_.RunFor(2s);
   EXPECT_EQ(CountResults(ErrorCode::kOutcomeUnknown), 1);
   EXPECT_THAT(Call().status().message, HasSubstr("rejects this certificate"));
@@ -136,7 +136,7 @@ TEST_F(RpcTest, StopCancelsHandlers) {
 TEST_F(RpcTest, StopsReadingFromAPeerThatDoesNotReadResponses) {
   server_options_.response_backlog_bytes = kMiB;
   StartServer();
-  FrameStream stream(simulator_.runtime(), OpenRawConnection());
+  FrameStream stream(simulator_.runtime(), {OpenRawConnection()});
   for (int index = 0; index < 100; ++index) {
     stream.QueueFrame({.method_id = EchoRequest::kMethod.id}, EncodeToBuffers(EchoRequest{.response_size = kMiB}));
     ASSERT_TRUE(simulator_.Run(stream.Flush()).ok());
@@ -172,10 +172,22 @@ TEST_F(RpcBudgetTest, DelaysRequestsAboveTheBudgetWithoutFallingSilent) {
   EXPECT_EQ(CountResults(ErrorCode::kOk), 100);
 }
 
+TEST_F(RpcBudgetTest, CountsRepliesBeforeTheyExistAndUntilTheyAreSent) {
+  for (int index = 0; index < 20; ++index) StartCall({.delay = 100ms, .response_size = 9 * kMiB});
+  simulator_.RunFor(50ms);
+  EXPECT_EQ(received_.size(), 1);
+  client_host_.Pause(false);
+  simulator_.RunFor(800ms);
+  EXPECT_EQ(received_.size(), 2);
+  client_host_.Resume();
+  simulator_.RunFor(10s);
+  EXPECT_EQ(CountResults(ErrorCode::kOk), 20);
+}
+
 TEST_F(RpcBudgetTest, LongPollsOfOneClientBlockNobody) {
   for (int index = 0; index < 100; ++index) StartCall({.delay = 10min});
   simulator_.RunFor(2s);
-  EXPECT_EQ(CountResults(ErrorCode::kUnavailable), 90);
+  EXPECT_EQ(CountResults(ErrorCode::kOverloaded), 90);
 
   RpcClient other_client(simulator_.AddHost("other", Role::kClient).runtime());
   EXPECT_TRUE(simulator_.Run(other_client.Call(kServerAddress, EchoRequest{}, 1s)).ok());

@@ -1,0 +1,54 @@
+// What the two ends of a connection exchange after the TLS handshake and before any frame. The client sends a Preamble
+// with the highest wire version that it supports, followed from version 2 on by a Hello. The server answers with a
+// Preamble that has the version to use. Both layouts are the same in every version. Integers are little-endian.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <memory>
+
+#include "runtime/network.h"
+
+namespace rowan {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr uint16_t kWireVersion1 = 1;  // Rowan 0.1.
+inline constexpr uint16_t kWireVersion = 2;
+
+struct Preamble {
+  std::array<char, 5> magic = {'R', 'O', 'W', 'A', 'N'};
+  // Nonzero if the server refuses the client's certificate.
+  uint8_t is_rejected = 0;
+  uint16_t wire_version = kWireVersion;
+};
+static_assert(sizeof(Preamble) == 8);
+
+// All zero for a client of wire version 1.
+struct Hello {
+  // Random, and the same on all connections of one Link.
+  uint64_t link_id = 0;
+  // Of the link that this one replaces at the server's request; otherwise zero.
+  uint64_t previous_link_id = 0;
+  // See AddRouteKey.
+  uint32_t route_key = 0;
+  // Nonzero if the connection joins an existing link as a bulk connection.
+  uint32_t is_bulk = 0;
+};
+static_assert(sizeof(Hello) == 24);
+
+struct NegotiatedConnection {
+  std::unique_ptr<Connection> connection;
+  uint16_t wire_version = kWireVersion;
+  Hello hello;
+};
+
+// The client's part. The caller applies a timeout, and checks the server's identity.
+Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address address, Hello hello,
+                                                  uint16_t max_wire_version);
+
+// The server's part, in two steps. The first sets `accepted.wire_version` and `accepted.hello`.
+Task<Status> ReceiveHello(NegotiatedConnection& accepted, uint16_t max_wire_version);
+Task<Status> AnswerHello(NegotiatedConnection& accepted, bool is_rejected);
+
+}  // namespace rowan
