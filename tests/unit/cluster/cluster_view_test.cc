@@ -147,7 +147,7 @@ class ClusterViewReplicaTest : public ClusterViewTest {
                                            });
     simulator_.RunFor(1ms);
     context_->rpc_server.SetConnectionRouter(
-        [this](const PeerIdentity&, const Preamble&) { return replica_->Get().rpc_server.remote(); });
+        [this](const PeerIdentity&, const Hello&) { return replica_->Get().rpc_server.remote(); });
   }
 
   std::unique_ptr<LoopOwner<LoopContext>> loop_;
