@@ -34,6 +34,9 @@ enum class RecordKind : uint32_t {
   kSplitWrite,
   kBufferedFile,
   kLockDelegation,
+  kMountOptions,
+  kReleaseFloor,
+  kPins,
 };
 
 class RetainedRecord;
@@ -101,6 +104,15 @@ class RetainedRecord {
     Result<T> value = Decode<T>(GetBytes());
     ROWAN_CHECK(value.ok());
     return *std::move(value);
+  }
+  // For a kind that has at most one record: takes the predecessor's over, and returns its value.
+  template <typename T>
+  std::optional<T> Inherit() {
+    if (memory_ == nullptr) return std::nullopt;
+    std::vector<RetainedRecord> records = memory_->TakeInheritedRecords(kind_);
+    if (records.empty()) return std::nullopt;
+    *this = std::move(records.front());
+    return Load<T>();
   }
   void Erase() {
     if (block_ != nullptr) memory_->EraseBlock(std::exchange(block_, nullptr));

@@ -12,6 +12,7 @@ constexpr Duration kRetryInterval = 5s;
 }  // namespace
 
 Task<std::optional<std::string>> StateFile::LoadBytes() {
+  if (auto inherited = record_.Inherit<std::string>()) co_return inherited;
   for (const std::string& path : {path_, GetBackupPath()}) {
     Result<std::string> bytes = co_await LoadRecordBytes(runtime_.disk(), path);
     if (bytes.ok()) co_return *std::move(bytes);
@@ -23,6 +24,7 @@ Task<std::optional<std::string>> StateFile::LoadBytes() {
 
 Task<> StateFile::SaveBytes(std::string bytes) {
   newest_bytes_ = std::move(bytes);
+  record_.Store(newest_bytes_);
   const uint64_t sequence = ++newest_sequence_;
   if (writer_.size() == 0) writer_.Spawn(RunWriter());
   const TimePoint deadline = runtime_.Now() + kMaxSaveDelay;

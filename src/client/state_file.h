@@ -7,15 +7,16 @@
 #include <optional>
 #include <string>
 
-#include "base/codec.h"
+#include "client/retained_memory.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 
 class StateFile {
  public:
-  // `path` is on `runtime.disk()`.
-  StateFile(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
+  // `path` is on `runtime.disk()`. `record` has a third copy, with which a successor does not depend on the disk.
+  StateFile(Runtime& runtime, std::string path, RetainedRecord record = {})
+      : runtime_(runtime), path_(std::move(path)), record_(std::move(record)) {}
 
   // The last saved value, or T() if there is none or it is unreadable.
   template <typename T>
@@ -41,6 +42,7 @@ class StateFile {
 
   Runtime& runtime_;
   const std::string path_;
+  RetainedRecord record_;
   std::string newest_bytes_;
   uint64_t newest_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
