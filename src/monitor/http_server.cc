@@ -10,7 +10,7 @@
 #include <boost/beast/http/write.hpp>
 #include <sstream>
 
-#include "base/quantities.h"
+#include "runtime/posix/socket_address.h"
 
 namespace rowan {
 namespace {
@@ -74,31 +74,22 @@ std::string FormatResponse(HttpResponse response, bool includes_body) {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Listen(PosixRuntime& runtime, const Address& address) {
   const std::string context = fmt::format("cannot serve HTTP on {:?}", address);
-  const auto [host, port] = SplitAddress(address);
-  if (host.empty() || !ParseCount(port, std::numeric_limits<uint16_t>::max()).ok()) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}: expected HOST:PORT", context);
-  }
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}: {}", context, gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> endpoint(found, freeaddrinfo);
-  FileDescriptor listener(socket(endpoint->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  if (!listener.is_valid() || setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
-      bind(listener.get(), endpoint->ai_addr, endpoint->ai_addrlen) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
-      getsockname(listener.get(), endpoint->ai_addr, &endpoint->ai_addrlen) != 0) {
+  const Result<Endpoints> endpoints = ResolveAddress(address, 0);
+  if (!endpoints.ok()) return MakeError(endpoints.code(), "{}: {}", context, endpoints.status());
+  const addrinfo& endpoint = **endpoints;
+  FileDescriptor listener(socket(endpoint.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int is_enabled = 1;
+  sockaddr_storage bound{};
+  socklen_t bound_size = sizeof(bound);
+  if (!listener.is_valid() ||
+      setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
+      bind(listener.get(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
+      getsockname(listener.get(), reinterpret_cast<sockaddr*>(&bound), &bound_size) != 0) {
     return MakeSystemError(errno, context);
   }
-  std::array<char, NI_MAXHOST> bound_host{};
-  std::array<char, NI_MAXSERV> bound_port{};
-  getnameinfo(endpoint->ai_addr, endpoint->ai_addrlen, bound_host.data(), bound_host.size(), bound_port.data(),
-              bound_port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
-  const Address bound_address = endpoint->ai_family == AF_INET6
-                                    ? fmt::format("[{}]:{}", bound_host.data(), bound_port.data())
-                                    : fmt::format("{}:{}", bound_host.data(), bound_port.data());
-  return std::make_unique<HttpServer>(runtime, std::move(listener), bound_address, IsLoopbackHost(bound_host.data()));
+  const Address bound_address = FormatAddress(bound, bound_size);
+  return std::make_unique<HttpServer>(runtime, std::move(listener), bound_address,
+                                      IsLoopbackHost(SplitAddress(bound_address).first));
 }
 
 HttpServer::HttpServer(PosixRuntime& runtime, FileDescriptor listener, Address address, bool is_loopback)

@@ -1,6 +1,5 @@
 #include "runtime/posix/posix_network.h"
 
-#include <absl/strings/numbers.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -9,6 +8,7 @@
 #include <array>
 #include <cerrno>
 
+#include "runtime/posix/socket_address.h"
 #include "runtime/posix/tls_connection.h"
 #include "runtime/posix/worker_pool.h"
 
@@ -20,35 +20,6 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 60'000;
 constexpr size_t kResolverThreadCount = 8;
-
-using Endpoints = std::shared_ptr<const addrinfo>;
-
-// Blocks unless `flags` has AI_NUMERICHOST.
-Result<Endpoints> ResolveAddress(const Address& address, int flags) {
-  const size_t colon = address.rfind(':');
-  uint32_t port = 0;
-  if (colon == 0 || colon == Address::npos || !absl::SimpleAtoi(address.substr(colon + 1), &port) ||
-      port > UINT16_MAX) {
-    return MakeError(ErrorCode::kInvalidArgument, "address {:?} is not HOST:PORT with a port up to 65535", address);
-  }
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* endpoints = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &endpoints); error != 0) {
-    return MakeError(ErrorCode::kUnavailable, "cannot resolve host {:?}: {}", host, gai_strerror(error));
-  }
-  return Endpoints(endpoints, freeaddrinfo);
-}
-
-Address FormatAddress(const sockaddr_storage& address, socklen_t size) {
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  getnameinfo(reinterpret_cast<const sockaddr*>(&address), size, host.data(), host.size(), port.data(), port.size(),
-              NI_NUMERICHOST | NI_NUMERICSERV);
-  if (address.ss_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
-  return fmt::format("{}:{}", host.data(), port.data());
-}
 
 // Invalid on failure, with errno set. Accepted sockets inherit these options from their listener.
 FileDescriptor CreateSocket(const addrinfo& endpoint) {
