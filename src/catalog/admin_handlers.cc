@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "catalog/audit_log.h"
 #include "catalog/cluster_status.h"
+#include "catalog/publish_policy.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -49,6 +50,20 @@ Task<Result<VolumeInfo>> AdminHandlers::HandleVolumeMutation(const PeerIdentity&
   } while (co_await WaitUntil(replica_.runtime(), replica_.changed(), deadline) && replica_.CheckLeadership().ok());
   co_return MakeError(ErrorCode::kOutcomeUnknown, "volume {:?} will be created once its shard is available",
                       request.name);
+}
+
+template <typename Request>
+Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Request request) {
+  const Semaphore::Permit permit = co_await publish_mutex_.Acquire();
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  const Status refusal = ResolveRequest(replica_.state(), request);
+  if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
+  // A request without a channel fails when it applies. It records the id, so that no delayed duplicate can succeed
+  // after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
+  const Result<Outcome> outcome = co_await replica_.Propose(Request{request.request_id}, peer.name);
+  if (outcome.ok()) co_return Empty();
+  LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), refusal);
+  co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;
 }
 
 Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
@@ -177,15 +192,16 @@ void AdminHandlers::RegisterHandlers() {
   const auto register_mutations = [&]<typename... Requests>() {
     (server.Register(this, &AdminHandlers::HandleMutation<Requests>), ...);
   };
-  register_mutations
-      .operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, MoveVolumeRequest, SetGrantRequest,
-                  RemoveGrantRequest, PublishReleaseRequest, RollBackReleaseRequest, SetReleaseHoldRequest,
-                  SetRetentionRequest, DeleteChannelRequest, CancelPublishRequest>();
+  register_mutations.operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, MoveVolumeRequest,
+                                SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest, SetRetentionRequest,
+                                DeleteChannelRequest, CancelPublishRequest>();
   server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
     return CollectClusterStatus(replica_, monitor_, request.checks_nodes);
   });
+  server.Register(this, &AdminHandlers::HandlePublish<PublishReleaseRequest>);
+  server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
   server.Register(this, &AdminHandlers::HandlePurgeVolume);

@@ -26,6 +26,9 @@ class AdminHandlers {
   Task<Result<Empty>> HandleMutation(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<VolumeInfo>> HandleVolumeMutation(const PeerIdentity& peer, Request request);
+  // For a publish or a rollback.
+  template <typename Request>
+  Task<Result<Empty>> HandlePublish(const PeerIdentity& peer, Request request);
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
@@ -47,6 +50,8 @@ class AdminHandlers {
   PublishController& publishes_;
   StagingController& staging_;
   RetirementController& retirement_;
+  // Each publish is resolved against a state that includes the previous one.
+  Semaphore publish_mutex_{1};
 };
 
 }  // namespace rowan

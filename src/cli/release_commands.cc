@@ -32,6 +32,27 @@ std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
   return late_sites.empty() ? count : fmt::format("{} ({})", count, fmt::join(late_sites, ", "));
 }
 
+std::vector<std::string> ListVolumeNames(const Release& release) {
+  std::vector<std::string> names;
+  for (const ReleasedVolume& volume : release.volumes) names.push_back(volume.name);
+  return names;
+}
+
+// Adds the volumes of release `number`, and the release that it repeats, to a result. The release is already current,
+// so a failure only leaves them out.
+void AddReleaseContent(AdminSession& session, const std::string& channel, ReleaseNumber number, Json& json,
+                       std::string& text) {
+  const auto channels = session.CallCatalog(ListChannelsRequest{channel});
+  if (!channels.ok() || channels->empty()) return;
+  for (const ReleaseOverview& overview : channels->front().releases) {
+    if (overview.release.number != number) continue;
+    json["volumes"] = ListVolumeNames(overview.release);
+    if (overview.rollback_source) json["rollback_of"] = overview.rollback_source.value();
+    text += fmt::format(" It has {}{}.", fmt::join(ListVolumeNames(overview.release), ", "),
+                        overview.rollback_source ? fmt::format(" as in release {}", overview.rollback_source) : "");
+  }
+}
+
 Status FollowPublish(const GlobalOptions& options, AdminSession& session, RequestId request_id,
                      const std::string& channel) {
   ProgressLine progress;
@@ -44,10 +65,11 @@ Status FollowPublish(const GlobalOptions& options, AdminSession& session, Reques
     if (status->phase == PublishPhase::kFailed) return status->error;
     if (status->phase == PublishPhase::kActivated) {
       progress.Update("");
-      PrintResult(options,
-                  {{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}},
-                  fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
-                              DescribeStaging(status->sites)));
+      Json json{{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}};
+      std::string text = fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
+                                     DescribeStaging(status->sites));
+      AddReleaseContent(session, channel, status->number, json, text);
+      PrintResult(options, json, text);
       return {};
     }
     progress.Update(status->phase == PublishPhase::kStaging
@@ -59,13 +81,16 @@ Status FollowPublish(const GlobalOptions& options, AdminSession& session, Reques
 struct PublishArguments {
   std::string channel;
   std::vector<VolumeReference> volumes;
+  std::vector<std::string> dropped_volumes;
   Duration unfinished_file_timeout = PublishReleaseRequest().unfinished_file_timeout;
   bool allows_unfinished_snapshots = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel; created if necessary");
-    command.AddParameter("[VOLUME]", volumes,
-                         "VOLUME or VOLUME@SNAPSHOT (default: the channel's volumes, or the volume named CHANNEL)");
+    command.AddParameter(
+        "[VOLUME]", volumes,
+        "Every VOLUME or VOLUME@SNAPSHOT (default: the channel's live volumes, or the one named CHANNEL)");
+    command.AddParameter("--drop VOLUME", dropped_volumes, "Remove this volume from the channel; repeatable");
     command.AddParameter("--file-timeout SECONDS", unfinished_file_timeout,
                          "How long to wait for files that are still being written (default 30)");
     command.AddFlag("--allow-unfinished", allows_unfinished_snapshots,
@@ -78,10 +103,12 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
   if (arguments.allows_unfinished_snapshots) {
     ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "--allow-unfinished"));
   }
-  PublishReleaseRequest request{.request_id = session->CreateRequestId(),
-                                .channel = arguments.channel,
-                                .unfinished_file_timeout = arguments.unfinished_file_timeout,
-                                .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots};
+  PublishReleaseRequest request{
+      .request_id = session->CreateRequestId(),
+      .channel = arguments.channel,
+      .unfinished_file_timeout = arguments.unfinished_file_timeout,
+      .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
+      .dropped_volumes = {arguments.dropped_volumes.begin(), arguments.dropped_volumes.end()}};
   for (const VolumeReference& volume : arguments.volumes) {
     request.sources.push_back({volume.volume_name, volume.snapshot_name});
   }
@@ -95,7 +122,7 @@ struct RollbackArguments {
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", channel, "The channel");
-    command.AddParameter("[NUMBER]", number, "The release to repeat (default: the one before the current one)");
+    command.AddParameter("[NUMBER]", number, "The release to repeat (default: one further back at each rollback)");
   }
 };
 
@@ -123,8 +150,7 @@ Status PrintReleases(const GlobalOptions& options, const ListChannelsRequest& re
   for (const ChannelOverview& channel : channels) {
     for (const ReleaseOverview& overview : channel.releases) {
       const Release& release = overview.release;
-      std::vector<std::string> volume_names;
-      for (const ReleasedVolume& volume : release.volumes) volume_names.push_back(volume.name);
+      const std::vector<std::string> volume_names = ListVolumeNames(release);
       json.push_back({{"channel", channel.name},
                       {"release", release.number.value()},
                       {"state", GetStateName(channel, overview)},

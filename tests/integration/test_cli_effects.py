@@ -87,6 +87,46 @@ def test_full_stores_runbook_purges_only_deleted_volumes(create_cluster):
     assert [volume["id"] for volume in cluster.run_json("volume", "list")] == live_ids
 
 
+def test_rollback_never_returns_to_replaced_content(create_cluster):
+    cluster = create_cluster("--sites", 1, "--gateways", 1)
+    cluster.run("volume", "create", "assets")
+
+    def roll_back():
+        cluster.run("release", "rollback", "assets")
+        return cluster.run_json("release", "list", "assets")[-1]["rollback_of"]
+
+    for _ in range(3):
+        cluster.run("release", "publish", "assets")
+    cluster.run("release", "hold", "assets", 3)
+    assert [roll_back(), roll_back()] == [2, 1]
+    with pytest.raises(CommandError, match="content of release 1, and no release before"):
+        roll_back()
+    cluster.run("release", "publish", "assets")
+    assert roll_back() == 5
+
+    # The rollbacks have been retired, and only the hold keeps the release that they replaced.
+    cluster.run("release", "publish", "assets")
+    cluster.run("release", "retain", "assets", 1)
+    wait_until(lambda: [entry["release"] for entry in cluster.run_json("release", "list")] == [3, 8], "they retire")
+    with pytest.raises(CommandError, match="to return to release 3, pass its number"):
+        roll_back()
+
+
+def test_publish_drops_a_volume_only_on_request(create_cluster):
+    cluster = create_cluster("--sites", 1, "--gateways", 1)
+    for name in ("props", "sets", "trees", "rocks"):
+        cluster.run("volume", "create", name)
+    cluster.run("release", "publish", "show", "props", "sets")
+    for arguments, expected_message in [(["trees"], "would lack props, sets"), (["props"], "--drop sets"),
+                                        (["--drop", "trees"], 'no volume "trees"'),
+                                        (["--drop", "props", "--drop", "sets"], "would have no volume")]:
+        with pytest.raises(CommandError, match=expected_message):
+            cluster.run("release", "publish", "show", *arguments)
+    assert cluster.run_json("release", "publish", "show", "--drop", "sets")["volumes"] == ["props"]
+    publishers = [cluster.spawn("release", "publish", "show", "props", name) for name in ("trees", "rocks")]
+    assert sorted(publisher.wait(timeout=120) for publisher in publishers) == [0, 1]
+
+
 def test_mount_helper_mounts_no_volume_but_the_named_one(shots_cluster):
     cluster = shots_cluster
     cluster.run("volume", "create", "assets")

@@ -70,7 +70,7 @@ def test_diff_lists_volumes_that_join_or_leave_a_channel(cluster):
     cluster.run("volume", "create", "props")
     cluster.run("volume", "create", "cache", "--block", "1M")
     cluster.run("release", "publish", "show", "props")
-    cluster.run("release", "publish", "show", "cache")
+    cluster.run("release", "publish", "show", "cache", "--drop", "props")
     assert get_changes(cluster, "release", "diff", "show", 1, 2) == [("added", "cache"), ("removed", "props/")]
 
     for arguments, expected_message in [(("release", "diff", "show", 1, 9), "has no release 9"),

@@ -1,6 +1,7 @@
 // Administration of releases, at the catalog's leader. The conventions are those of catalog_admin.h.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,13 +24,15 @@ struct PublishReleaseRequest {
 
   RequestId request_id;
   std::string channel;
-  // If empty: the live volumes of the channel's newest release, or for a new channel the volume that has its name.
+  // If empty: the live volumes of the channel's latest publish, or for a new channel the volume that has its name.
   std::vector<PublishSource> sources;
   // How long to wait for files that are still being written.
   Duration unfinished_file_timeout = 30s;
 
   static constexpr size_t kBaseFieldCount = 4;
   bool allows_unfinished_snapshots = false;  // Whether a named snapshot may contain unfinished files (I17).
+  // The channel's volumes that the release may lack. Never in the log: see catalog/publish_policy.h.
+  std::set<std::string> dropped_volumes;
 };
 
 // Starts a publish of an earlier release's content, under a new number (I10).
@@ -39,7 +42,7 @@ struct RollBackReleaseRequest {
 
   RequestId request_id;
   std::string channel;
-  ReleaseNumber number;  // ReleaseNumber() is the release before the current one.
+  ReleaseNumber number;  // ReleaseNumber() is the release before the one that introduced the current content.
 };
 
 enum class PublishPhase : uint8_t { kSnapshotting, kStaging, kActivated, kFailed };

@@ -1,0 +1,87 @@
+#include "catalog/publish_policy.h"
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+// The volumes of the channel's latest publish, even if that is unfinished. Empty for a new or a deleted channel.
+std::set<std::string> ListChannelVolumes(const CatalogState& state, const std::string& channel_name) {
+  std::set<std::string> names;
+  for (auto entry = state.pending_publishes.rbegin(); entry != state.pending_publishes.rend(); ++entry) {
+    if (entry->second.channel != channel_name) continue;
+    for (const SnapshotSource& source : entry->second.sources) names.insert(source.volume.name);
+    return names;
+  }
+  const auto channel = state.channels.find(channel_name);
+  if (channel == state.channels.end() || channel->second.releases.empty()) return names;
+  const Release& release = channel->second.releases.rbegin()->second.release;
+  if (release.number <= channel->second.last_deleted_number) return names;
+  for (const ReleasedVolume& volume : release.volumes) names.insert(volume.name);
+  return names;
+}
+
+// Follows rollbacks back from release `number`, as far as their releases still exist.
+ReleaseNumber FindOriginalRelease(const ChannelRecord& channel, ReleaseNumber number) {
+  for (;;) {
+    const auto found = channel.releases.find(number);
+    if (found == channel.releases.end() || !found->second.rollback_source) return number;
+    number = found->second.rollback_source;
+  }
+}
+
+}  // namespace
+
+Status ResolveRequest(const CatalogState& state, PublishReleaseRequest& request) {
+  std::set<std::string> expected_names = ListChannelVolumes(state, request.channel);
+  const std::set<std::string> dropped_names = std::exchange(request.dropped_volumes, {});
+  for (const std::string& name : dropped_names) {
+    if (std::ranges::count(request.sources, name, &PublishSource::volume_name) > 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is both published and dropped", name);
+    }
+    if (expected_names.erase(name) == 0) {
+      return MakeError(ErrorCode::kNotFound, "channel {:?} has no volume {:?} to drop", request.channel, name);
+    }
+  }
+  if (request.sources.empty()) {
+    if (expected_names.empty() && !dropped_names.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "channel {:?} would have no volume; see `rowan release delete`",
+                       request.channel);
+    }
+    for (const std::string& name : expected_names) request.sources.push_back({.volume_name = name});
+    return {};
+  }
+  for (const PublishSource& source : request.sources) expected_names.erase(source.volume_name);
+  if (expected_names.empty()) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "the new release of channel {:?} would lack {}; name every volume of the channel, or pass --drop {}",
+                   request.channel, fmt::join(expected_names, ", "), fmt::join(expected_names, " --drop "));
+}
+
+Status ResolveRequest(const CatalogState& state, RollBackReleaseRequest& request) {
+  if (request.number) return {};
+  const auto found = state.channels.find(request.channel);
+  if (found == state.channels.end() || !found->second.GetCurrentNumber()) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} does not exist or has no current release", request.channel);
+  }
+  const ChannelRecord& channel = found->second;
+  const ReleaseNumber original = FindOriginalRelease(channel, channel.GetCurrentNumber());
+  const auto next = channel.releases.lower_bound(original);
+  if (next == channel.releases.begin() || std::prev(next)->first <= channel.last_deleted_number) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has the content of release {}, and no release before that one",
+                     request.channel, original);
+  }
+  const auto& [number, record] = *std::prev(next);
+  // Within the retention count, a missing number belongs to a cancelled publish, which was never current.
+  const auto newer_count = std::distance(next, channel.releases.upper_bound(channel.GetCurrentNumber()));
+  if (number + 1 != original && newer_count >= channel.retention_count) {
+    return MakeError(ErrorCode::kNotFound,
+                     "the release before release {} of channel {:?} has been retired; to return to release {}, pass "
+                     "its number",
+                     original, request.channel, number);
+  }
+  request.number = number;
+  return {};
+}
+
+}  // namespace rowan
