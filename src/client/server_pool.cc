@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/near_servers.h"
 
 namespace rowan {
 namespace {
@@ -23,6 +24,7 @@ constexpr Duration kAvoidanceDuration = 60s;
 // costs one silence timeout instead of one for each.
 constexpr size_t kMaxProbeCount = 12;
 constexpr Duration kProbeInterval = 50ms;
+constexpr size_t kMaxNearSiteCount = 4;
 constexpr Duration kMinHealthyDuration = 10s;
 
 struct RetainedServers {
@@ -84,6 +86,11 @@ Task<Status> ServerPool::Connect() {
     preferred_address_ = find_preferred()->address;
   } else {
     preferred_address_ = servers_[runtime().GetRandomBelow(servers_.size())].address;
+    if (options_.kind == NodeKind::kSite && servers_.size() > 1) {
+      // A successor serves at once, and moves to the near site later.
+      tasks_.Spawn(ChooseNearSites());
+      if (!knows_servers) co_await tasks_.Join();
+    }
   }
   current_address_ = preferred_address_;
   if (options_.allows_failover) tasks_.Spawn(ReturnToPreferredServer());
@@ -102,6 +109,20 @@ bool ServerPool::InheritServers() {
   return true;
 }
 
+// `servers_` is in random order, so the hosts of one location spread over its sites.
+Task<> ServerPool::ChooseNearSites() {
+  near_addresses_ = co_await FindNearServers(rpc_client_, servers_);
+  if (!near_addresses_.empty()) preferred_address_ = near_addresses_.front();
+  near_addresses_.resize(options_.allows_failover ? std::min(near_addresses_.size(), kMaxNearSiteCount) : 0);
+  MoveNearServersFirst();
+}
+
+// A failover takes the next server of the list.
+void ServerPool::MoveNearServersFirst() {
+  std::ranges::sort(servers_, {},
+                    [&](const Endpoint& server) { return std::ranges::find(near_addresses_, server.address); });
+}
+
 Task<Status> ServerPool::RefreshServers(Address address) {
   ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout));
   std::vector<Endpoint>& servers = options_.kind == NodeKind::kSite ? list.sites : list.gateways;
@@ -115,6 +136,7 @@ Task<Status> ServerPool::RefreshServers(Address address) {
   for (size_t count = servers_.size(); count > 1; --count) {
     std::swap(servers_[count - 1], servers_[runtime().GetRandomBelow(count)]);
   }
+  MoveNearServersFirst();
   co_return {};
 }
 

@@ -17,7 +17,7 @@ struct ServerPoolOptions {
   NodeKind kind = NodeKind::kGateway;
   // From the configuration; the pool learns the others from them.
   std::vector<Endpoint> servers;
-  // The name of the first choice; if empty, a random site, or the gateway that the cluster advises.
+  // The name of the first choice; if empty, one of the nearest sites, or the gateway that the cluster advises.
   std::string preferred_server;
   bool allows_failover = true;
   // How long one operation keeps trying; zero is forever.
@@ -81,6 +81,9 @@ class ServerPool {
   Runtime& runtime() const { return rpc_client_.runtime(); }
   RpcClient& rpc_client() const { return rpc_client_; }
   const Address& current_address() const { return current_address_; }
+  // The nearest sites, among which background reads may be spread. Empty with a `preferred_server`, or without
+  // failover.
+  const std::vector<Address>& near_addresses() const { return near_addresses_; }
   // The cluster's feature version, as last reported by a server.
   FeatureVersion feature_version() const { return feature_version_; }
   const ServerPoolOptions& options() const { return options_; }
@@ -88,6 +91,8 @@ class ServerPool {
  private:
   bool InheritServers();
   Task<Status> RefreshServers(Address address);
+  Task<> ChooseNearSites();
+  void MoveNearServersFirst();
   Task<> ReturnToPreferredServer();
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
@@ -102,6 +107,7 @@ class ServerPool {
   RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};
   Address preferred_address_;
   Address current_address_;
+  std::vector<Address> near_addresses_;
   // Operations since the last request for advice.
   size_t operation_count_ = 0;
   // Servers that this client could not use. Advice to move there is ignored until the given time.

@@ -1,0 +1,49 @@
+#include "client/near_servers.h"
+
+#include <algorithm>
+
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+// The first includes the handshake. The shortest counts, because load adds to a round trip but never subtracts.
+constexpr size_t kProbeCount = 4;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMinGracePeriod = 50ms;
+// Wide enough that all servers of one location count as near, so that its hosts spread over them.
+constexpr Duration kRoundTripTolerance = 3ms;
+
+Task<> MeasureRoundTrip(RpcClient& rpc_client, Address address, Duration& round_trip, WaitQueue& measured) {
+  for (size_t index = 0; index < kProbeCount; ++index) {
+    const TimePoint start_time = rpc_client.runtime().Now();
+    if (!(co_await rpc_client.Call(address, ListServersRequest{}, kProbeTimeout)).ok()) co_return;
+    round_trip = std::min(round_trip, rpc_client.runtime().Now() - start_time);
+  }
+  measured.NotifyAll();
+}
+
+}  // namespace
+
+Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers) {
+  Runtime& runtime = rpc_client.runtime();
+  RpcClient probe_client(runtime, rpc_client.options());
+  std::vector<Duration> round_trips(servers.size(), Duration::max());
+  WaitQueue measured;
+  TaskGroup probes;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    probes.Spawn(MeasureRoundTrip(probe_client, servers[index].address, round_trips[index], measured));
+  }
+  const TimePoint start_time = runtime.Now();
+  co_await WaitUntil(runtime, measured, start_time + kProbeTimeout);
+  co_await JoinWithTimeout(runtime, probes, std::max(runtime.Now() - start_time, kMinGracePeriod));
+
+  const Duration limit = 2 * std::min(std::ranges::min(round_trips), kProbeTimeout) + kRoundTripTolerance;
+  std::vector<Address> addresses;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (round_trips[index] <= limit) addresses.push_back(servers[index].address);
+  }
+  co_return addresses;
+}
+
+}  // namespace rowan

@@ -1,0 +1,15 @@
+// Finds the servers with the shortest round trips from this host.
+#pragma once
+
+#include <vector>
+
+#include "rpc/rpc_client.h"
+#include "rpc/schema/gateway.h"
+
+namespace rowan {
+
+// Returns the addresses of those `servers` whose round trip is close to the shortest, in their given order; none if no
+// server answers within 1 s. It waits little longer than the nearest server takes, and leaves no connection open.
+Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<Endpoint> servers);
+
+}  // namespace rowan
