@@ -29,6 +29,7 @@ constexpr auto kErrors = std::to_array<ErrorDescription>({
     {ErrorCode::kConflict, "conflicting update", EIO},
     {ErrorCode::kVolumeHeld, "volume is held for a snapshot", EIO},
     {ErrorCode::kOverloaded, "server is overloaded", EIO},
+    {ErrorCode::kRecallNeeded, "file is leased to another host", EIO},
     {ErrorCode::kStale, "stale handle", ESTALE},
     {ErrorCode::kInvalidArgument, "invalid argument", EINVAL},
     {ErrorCode::kNotFound, "not found", ENOENT},
@@ -67,7 +68,7 @@ int ConvertToErrno(ErrorCode code) { return DescribeError(code).error_number; }
 bool IsRetryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader ||
          code == ErrorCode::kFenced || code == ErrorCode::kVolumeMoved || code == ErrorCode::kStaleEpoch ||
-         code == ErrorCode::kVolumeHeld || code == ErrorCode::kOverloaded;
+         code == ErrorCode::kVolumeHeld || code == ErrorCode::kOverloaded || code == ErrorCode::kRecallNeeded;
 }
 
 std::string Status::ToString() const { return message.empty() ? std::string(GetErrorName(code)) : message; }

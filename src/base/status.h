@@ -52,6 +52,7 @@ enum class ErrorCode : uint8_t {
   // Since wire version 2; see ConvertErrorCode.
   kVolumeHeld,  // The volume takes no mutations during a snapshot cut. This attempt had no effect; retry on any server.
   kOverloaded,  // The server is healthy, but has refused this attempt, which had no effect. Retry after a backoff.
+  kRecallNeeded,  // Another session has a write lease or lock delegation. This attempt had no effect.
 };
 
 std::string_view GetErrorName(ErrorCode code);

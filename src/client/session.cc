@@ -47,7 +47,7 @@ void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
   record_.Store(state_);
 }
 
-Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, Privilege privilege) {
+Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, MutationOptions options) {
   const auto* creation = std::get_if<CreateInode>(&operation);
   const bool opens_file = creation != nullptr && creation->is_open_for_writing;
   const uint64_t fingerprint = MutationJournal::ComputeFingerprint(operation, data.size());
@@ -73,10 +73,11 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
                                      .session = id(),
                                      .sequence = sequence,
                                      .operation = std::move(operation),
-                                     .privilege = privilege},
+                                     .privilege = options.privilege,
+                                     .requests_write_lease = options.requests_write_lease},
                         .data = std::move(data)};
   reader_.PrepareMutation(request);
-  result = co_await MutateWithRetries(request, /*is_outcome_unknown=*/resumed.has_value());
+  result = co_await MutateWithRetries(request, options.gateway_index, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   co_return std::as_const(result);  // `finish` still reads it.
 }
@@ -107,12 +108,25 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
   co_return result;
 }
 
-Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, bool is_outcome_unknown) {
+// Each of these queries recalls what it finds. Their errors are left for the next attempt of the mutation to report.
+Task<Status> Session::WaitForRecalls(const Operation& operation) {
+  if (const auto* set = std::get_if<SetLock>(&operation)) {
+    const Result<Answer> answer = co_await reader_.AskCommitted(TestLockQuery{set->inode, id(), set->lock});
+    const auto* conflict = answer.ok() ? std::get_if<FileLock>(&*answer) : nullptr;
+    if (conflict != nullptr && conflict->delegation_epoch) co_return MakeError(ErrorCode::kWouldBlock);
+  }
+  const OperationTargets targets = GetProperties(operation).targets;
+  for (const OperationTarget& target : targets) std::ignore = co_await reader_.AskCommitted(MakeTargetQuery(target));
+  co_return Status();
+}
+
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t /*gateway_index*/,
+                                                        bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
-  bool has_retried_stamp = false;
+  bool has_refreshed_generation = false;
 
   for (ServerPool::Attempts attempts(pool_);;) {
-    // Without failover the first stamp stays, so that a write which waited through a fence fails.
+    // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
     Status error = generation.status();
@@ -126,9 +140,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
         generations_.erase(attempts.address());
       }
       if (error.code == ErrorCode::kVolumeMoved) request.generation = Generation();
-      // An immediate refusal means that the stamp was out of date before this mutation began.
+      // An immediate refusal means that the generation was out of date before this mutation began.
       if (error.code == ErrorCode::kFenced && !is_outcome_unknown &&
-          attempts.GetElapsedTime() < pool_.options().silence_timeout && !std::exchange(has_retried_stamp, true)) {
+          attempts.GetElapsedTime() < pool_.options().silence_timeout &&
+          !std::exchange(has_refreshed_generation, true)) {
         request.generation = Generation();
         continue;
       }
@@ -136,6 +151,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     // Every attempt had the fenced generation, and the shard has found none of them applied.
     if (error.code == ErrorCode::kFenced && !allows_failover && (generation.ok() || !is_outcome_unknown)) {
       co_return error;
+    }
+    if (error.code == ErrorCode::kRecallNeeded) {
+      const Status status = co_await WaitForRecalls(request.mutation.operation);
+      if (!status.ok() && !is_outcome_unknown) co_return status;
     }
     if (co_await attempts.PrepareRetry(error)) continue;
 

@@ -1,4 +1,4 @@
-// One session's mutations: sequence numbers, generation stamps, and retries across gateways (I3, I4).
+// One session's mutations: sequence numbers, generations, and retries across gateways (I3, I4).
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -10,6 +10,12 @@
 #include "client/view_reader.h"
 
 namespace rowan {
+
+struct MutationOptions {
+  Privilege privilege = Privilege::kUnrestricted;
+  bool requests_write_lease = false;
+  size_t gateway_index = 0;  // As in ServerPool::Attempts.
+};
 
 class Session {
  public:
@@ -23,8 +29,7 @@ class Session {
 
   // Retries until the outcome is final or io_timeout passes. Any error but kOutcomeUnknown means that the mutation has
   // not applied and never will.
-  Task<Result<MutationResult>> Mutate(Operation operation, BufferList data = {},
-                                      Privilege privilege = Privilege::kUnrestricted);
+  Task<Result<MutationResult>> Mutate(Operation operation, BufferList data = {}, MutationOptions options = {});
   // Whether the shard has yet to learn of one, which it does with the next mutation.
   bool has_abandoned_creations() const { return !state_.abandoned_creations.empty(); }
 
@@ -42,7 +47,9 @@ class Session {
 
   uint64_t AllocateSequence();
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
-  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, bool is_outcome_unknown);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t gateway_index, bool is_outcome_unknown);
+  // Waits for the recalls that `operation` needs. kWouldBlock if it is a lock that cannot be granted.
+  Task<Status> WaitForRecalls(const Operation& operation);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);
 
   ServerPool& pool_;

@@ -177,6 +177,11 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
         listing->after_cookie = page->resume_cookie;
         continue;
       }
+      if (const std::optional<Recall> recall =
+              is_prefetch ? std::nullopt : FindRecall(request.query.query, response->answer)) {
+        ROWAN_CO_ASSIGN_OR_RETURN(const RecallState state, co_await RecallLease(recall->kind, recall->inode));
+        if (state == RecallState::kEnded) continue;
+      }
       if (leased_) leased_->RecordResponse(view_.volume, request.query.query, *response, is_prefetch);
       co_return std::move(response->answer);
     }
@@ -184,7 +189,7 @@ Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
   }
 }
 
-Task<Result<BufferList>> ViewReader::Read(InodeId inode, ByteRange range) {
+Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange range) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
   const auto file = leased_ ? leased_->FindAttributes(claim, view_.volume, {inode}) : std::nullopt;
   if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
@@ -213,8 +218,46 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
     const ReadRequest request{view_, floor_, inode, range, claim};
     Result<ReadResponse> response = co_await attempts.Call(request);
     const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();
+    if (error.ok() && NeedsRecall(response->write_lease_holder)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await RecallLease(LeaseKind::kWriteLease, inode));
+      continue;
+    }
     if (error.ok()) co_return response;
     if (!co_await attempts.PrepareRetry(error)) co_return error;
+  }
+}
+
+bool ViewReader::NeedsRecall(SessionId write_lease_holder) const {
+  return write_lease_holder && !view_.snapshot &&
+         (overlay_ == nullptr || overlay_->GetLeaseHolder() != write_lease_holder);
+}
+
+std::optional<Recall> ViewReader::FindRecall(const Query& query, const Result<Answer>& answer) const {
+  if (!answer.ok()) return std::nullopt;
+  return std::visit(
+      [&]<typename TypedQuery>(const TypedQuery& typed_query) -> std::optional<Recall> {
+        const auto* typed_answer = std::get_if<typename TypedQuery::Answer>(&*answer);
+        if (typed_answer == nullptr) return std::nullopt;
+        if constexpr (std::is_same_v<TypedQuery, TestLockQuery>) {
+          if (typed_answer->delegation_epoch) return Recall{LeaseKind::kLockDelegation, typed_query.inode};
+        } else if constexpr (std::is_same_v<TypedQuery, LookupQuery>) {
+          if (NeedsRecall(typed_answer->write_lease_holder)) return Recall{.inode = typed_answer->inode};
+        } else if constexpr (requires { typed_answer->write_lease_holder; }) {
+          if (NeedsRecall(typed_answer->write_lease_holder)) return Recall{.inode = typed_query.inode};
+        }
+        return std::nullopt;
+      },
+      query);
+}
+
+Task<Result<RecallState>> ViewReader::RecallLease(LeaseKind kind, InodeId inode) {
+  const RecallRequest request{view_.volume, kind, inode, floor_};
+  for (ServerPool::Attempts attempts(pool_);;) {
+    Result<RecallState> state = co_await attempts.Call(request);
+    if (state.ok() && *state != RecallState::kPending) co_return state;
+    if (state.ok())
+      state = MakeError(ErrorCode::kRecallNeeded, "another host is still saving its writes to inode {}", inode);
+    if (!co_await attempts.PrepareRetry(state.status())) co_return state;
   }
 }
 

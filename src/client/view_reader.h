@@ -14,6 +14,16 @@ struct LeasedAttributes {
   TimePoint term_end_time;
 };
 
+// Changes that this host has not committed yet, and that its own reads must include.
+class ReadOverlay {
+ public:
+  virtual ~ReadOverlay() = default;
+  // The session whose write leases need no recall, because the overlay has their changes.
+  virtual SessionId GetLeaseHolder() const = 0;
+  virtual Task<Result<Answer>> AnswerQuery(Query query) = 0;
+  virtual Task<Result<BufferList>> ReadRange(InodeId inode, ByteRange range) = 0;
+};
+
 class ViewReader {
  public:
   ViewReader(ServerPool& pool, View view);
@@ -22,7 +32,8 @@ class ViewReader {
 
   template <typename TypedQuery>
   Task<Result<typename TypedQuery::Answer>> Ask(TypedQuery query) {
-    ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, co_await AskUntyped(std::move(query)));
+    ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, co_await (overlay_ != nullptr ? overlay_->AnswerQuery(std::move(query))
+                                                                           : AskCommitted(std::move(query))));
     auto* typed_answer = std::get_if<typename TypedQuery::Answer>(&answer);
     if (typed_answer == nullptr) co_return MakeError(ErrorCode::kCorrupt, "answer has type index {}", answer.index());
     co_return std::move(*typed_answer);
@@ -39,9 +50,19 @@ class ViewReader {
   Task<> PrefetchFile(InodeId inode);
 
   // One version of at most kMaxIoBytes (I6); short only at the end of the file.
-  Task<Result<BufferList>> Read(InodeId inode, ByteRange range);
+  Task<Result<BufferList>> Read(InodeId inode, ByteRange range) {
+    return overlay_ != nullptr ? overlay_->ReadRange(inode, range) : ReadCommitted(inode, range);
+  }
   // Walks `path` from the root without following symlinks.
   Task<Result<Attributes>> ResolvePath(std::string path);
+
+  // Makes Ask and Read go through `overlay`, which may be null. It uses the next two functions in their place.
+  void SetOverlay(ReadOverlay* overlay) { overlay_ = overlay; }
+  Task<Result<Answer>> AskCommitted(Query query) { return AskUntyped(std::move(query)); }
+  Task<Result<BufferList>> ReadCommitted(InodeId inode, ByteRange range);
+  // Waits until the lease that `inode` has now has ended, or until the holder of a lock delegation is found silent.
+  // `inode` is as in RecallRequest.
+  Task<Result<RecallState>> RecallLease(LeaseKind kind, InodeId inode);
 
   // Makes changes of directory entries and attributes bring new leases on what they change. It pays for a host that
   // reads the attributes before each change, as a mount does.
@@ -68,12 +89,16 @@ class ViewReader {
   Task<Result<Answer>> AskUntyped(Query query, bool is_prefetch = false);
   Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
+  bool NeedsRecall(SessionId write_lease_holder) const;
+  // The lease that keeps `answer` from being fresh, if there is one.
+  std::optional<Recall> FindRecall(const Query& query, const Result<Answer>& answer) const;
   // Checks a reply's version against the floor that its request carried, and raises the floor.
   Status AcceptVersion(Version version, Version request_floor);
 
   ServerPool& pool_;
   View view_;
   Version floor_;
+  ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;
   std::unique_ptr<LeasedState> leased_;  // Null for a snapshot.
 };

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "client/session.h"
 #include "client/state_file.h"
+#include "client/write_back_cache.h"
 
 namespace rowan {
 namespace {
@@ -28,7 +29,7 @@ struct RetainedState {
   std::set<InodeId> inodes_with_lost_locks;
 };
 
-class SessionVolumeClient final : public VolumeClient {
+class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
  public:
   SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
       : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {}
@@ -38,6 +39,7 @@ class SessionVolumeClient final : public VolumeClient {
     if (saved.volume != volume_.id) saved = {};
     reader_.RaiseFloor(saved.floor);
     ROWAN_CO_RETURN_IF_ERROR(co_await OpenNewSession(saved.session));
+    StartWriteBack();
     tasks_.Spawn(RunRenewals(/*is_resumed=*/false));
     co_return {};
   }
@@ -57,6 +59,7 @@ class SessionVolumeClient final : public VolumeClient {
       if (session_->TryResume(session)) break;
     }
     tasks_.Spawn(pool_.StartBalancing(volume_.id));
+    StartWriteBack();
     tasks_.Spawn(RunRenewals(/*is_resumed=*/true));
   }
 
@@ -74,6 +77,13 @@ class SessionVolumeClient final : public VolumeClient {
   Task<Result<MutationResult>> Write(WriteData write, BufferList data) override {
     return Apply(write, std::move(data));
   }
+  Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data) override {
+    return write_back_ ? write_back_->WriteBuffered(write, std::move(data)) : Write(write, std::move(data));
+  }
+  Task<Status> Flush(InodeId inode) override { co_return write_back_ ? co_await write_back_->Flush(inode) : Status(); }
+  Task<> StopBuffering() override {
+    if (write_back_) co_await write_back_->StopBuffering();
+  }
 
   Task<> WaitForNextMutation(Duration timeout) override {
     co_await WaitUntil(pool_.runtime(), mutation_started_, pool_.runtime().Now() + timeout);
@@ -89,6 +99,7 @@ class SessionVolumeClient final : public VolumeClient {
   }
 
   Task<Status> Close() override {
+    co_await StopBuffering();
     tasks_.Cancel();
     co_await reader_.ReturnLeases();
     const std::shared_ptr<Session> session = std::exchange(session_, nullptr);
@@ -100,8 +111,18 @@ class SessionVolumeClient final : public VolumeClient {
   }
 
  private:
+  void StartWriteBack() {
+    if (options_.uses_write_back && options_.is_writer)
+      write_back_.emplace(pool_, reader_, *this, volume_.is_root_squashed);
+  }
+
   Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
                                      Privilege privilege = Privilege::kUnrestricted) {
+    if (write_back_) return write_back_->Mutate(std::move(operation), std::move(data), privilege);
+    return Commit(std::move(operation), std::move(data), {privilege});
+  }
+
+  Task<Result<MutationResult>> Commit(Operation operation, BufferList data, MutationOptions options) override {
     if (session_ == nullptr) co_return MakeError(ErrorCode::kReadOnly);
     while (true) {
       if (!inodes_with_lost_locks_.empty() && GetProperties(operation).effect != FileEffect::kNone) {
@@ -111,7 +132,7 @@ class SessionVolumeClient final : public VolumeClient {
       }
       mutation_started_.NotifyAll();
       const std::shared_ptr<Session> session = session_;
-      Result<MutationResult> result = co_await session->Mutate(operation, data, privilege);
+      Result<MutationResult> result = co_await session->Mutate(operation, data, options);
       if (const auto* set = std::get_if<SetLock>(&operation); set && result.ok()) {
         RecordLocks(set->inode, session->id(), result->held_lock_type != LockType::kUnlocked);
       }
@@ -120,7 +141,7 @@ class SessionVolumeClient final : public VolumeClient {
     }
   }
 
-  void RecordLocks(InodeId inode, SessionId session, bool has_locks) {
+  void RecordLocks(InodeId inode, SessionId session, bool has_locks) override {
     if (session != this->session()) {
       if (has_locks && !locked_inodes_.contains(inode)) inodes_with_lost_locks_.insert(inode);
       RetainState();
@@ -249,6 +270,7 @@ class SessionVolumeClient final : public VolumeClient {
   std::map<InodeId, RetainedRecord> locked_inodes_;
   std::set<InodeId> inodes_with_lost_locks_;
   std::function<std::vector<InodeId>()> list_held_inodes_;
+  std::optional<WriteBackCache> write_back_;
   TaskGroup tasks_;
 };
 

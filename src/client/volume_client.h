@@ -24,6 +24,10 @@ struct VolumeClientOptions {
   std::string host_name;
   bool is_writer = true;
   bool is_exclusive = false;
+  // Buffers changes under write leases, and grants locks locally (write_back_cache.h). It makes streams of small writes
+  // many times faster. It is off by default because a change that has returned is then saved only after Flush. Turn it
+  // on for programs that expect no more of a local disk (journal/write-leases.md).
+  bool uses_write_back = false;
   // A file on Runtime::disk() for the session id and floor, so that a restarted client closes its predecessor. If
   // empty, nothing is saved.
   std::string state_path;
@@ -52,6 +56,14 @@ class VolumeClient {
   virtual Task<Result<MutationResult>> MutateAsNobody(Operation operation) = 0;
   // From 1 to kMaxIoBytes bytes, as one commit. `write.payload` is ignored.
   virtual Task<Result<MutationResult>> Write(WriteData write, BufferList data) = 0;
+  // As Write. But with `uses_write_back` it may return before the commit, and its result then has no version. Every
+  // later read on any host sees the data all the same. After a commit has failed, it returns that error.
+  virtual Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data) = 0;
+  // Waits until the buffered changes of `inode` have committed. Returns the error of any that has failed since the file
+  // was last closed with CloseFile or truncated to zero.
+  virtual Task<Status> Flush(InodeId inode) = 0;
+  // Commits all buffered changes, returns the write leases and acquires no more, as before a handover. Close does too.
+  virtual Task<> StopBuffering() = 0;
 
   // Completes when another mutation starts, so that the caller's can share its commit, or after `timeout`.
   virtual Task<> WaitForNextMutation(Duration timeout) = 0;

@@ -18,8 +18,8 @@ LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
 
 LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is_for_traversal) {
   const Attributes& attributes = std::get<Attributes>(*answer);
-  // An unlinked inode is reclaimed without a mutation.
-  if (attributes.link_count == 0) return {};
+  // An unlinked inode is reclaimed without a mutation, and the holder of a write lease changes the file without one.
+  if (attributes.link_count == 0 || attributes.write_lease_holder) return {};
   return MakeKey(volume, attributes.inode, is_for_traversal && S_ISDIR(attributes.mode) ? kPermissions : kContent);
 }
 
@@ -50,7 +50,9 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
           },
           [&](const ListXattrsQuery& list) { return get_keys_if(answer.ok(), list.inode, kPermissions); },
           [&](const ReadSymlinkQuery& read) { return get_keys_if(answer.ok(), read.inode, kContent); },
-          [&](const GetExtentsQuery& get) { return get_keys_if(answer.ok(), get.inode, kContent); },
+          [&](const GetExtentsQuery& get) {
+            return get_keys_if(answer.ok() && !std::get<ExtentMap>(*answer).write_lease_holder, get.inode, kContent);
+          },
           [](const auto&) { return LeaseKeys{}; },
       },
       query.query);
@@ -64,7 +66,7 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
   for (const auto& [kind, inode, name] : GetProperties(mutation.operation).targets) {
     if (kind == OperationTarget::kSource) continue;
     add_key(inode, kContent);
-    if (kind == OperationTarget::kPermissions) add_key(inode, kPermissions);
+    if (kind == OperationTarget::kPermissions || kind == OperationTarget::kLeased) add_key(inode, kPermissions);
     if (kind != OperationTarget::kEntry) continue;
     add_key(inode, name);
     if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {

@@ -45,6 +45,10 @@ Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
   return response;
 }
 
+void ExpiryMonitor::RecordActivity(VolumeId volume, SessionId session, PrincipalId principal) {
+  if (shard_.state().HasSession(volume, session, principal)) sessions_[volume][session].silence = {};
+}
+
 ReleaseUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version current_version) {
   ReleaseUnlinkedInodes combined{volume, current_version};
   for (const auto& [id, opened_version] : shard_.state().ListSessions(volume)) {

@@ -17,6 +17,8 @@ class ExpiryMonitor {
 
   // kFenced if the request's generation is not current.
   Result<RenewResponse> Renew(RenewRequest request);
+  // Postpones the expiry of `session`, if it is open.
+  void RecordActivity(VolumeId volume, SessionId session, PrincipalId principal);
   // What every open session of `volume` has stopped using.
   ReleaseUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
   Task<Status> PurgeSnapshots(Duration min_age);

@@ -59,6 +59,13 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
   }
 }
 
+// `inode` is as in RecallRequest.
+Task<Status> RecallWriteLeases(std::shared_ptr<RecallManager> recalls, VolumeId volume, InodeId inode) {
+  const RecallState state = co_await recalls->HandleRecall({.volume = volume, .inode = inode}, 2 * kWriteLeaseDuration);
+  if (state == RecallState::kEnded) co_return Status();
+  co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
+}
+
 Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor,
                                               GarbageCollector& collector) {
   ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
@@ -90,6 +97,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       leases(std::make_shared<LeaseAuthority>(
           context.runtime, options.leases,
           term == kFirstLeaderTerm ? kLeaseTerm : shard.group().GetPredecessorSilence())),
+      recalls(std::make_shared<RecallManager>(context.runtime, shard, options)),
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
@@ -97,7 +105,10 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       space_reclaimer(context.runtime, compactor, garbage_collector),
       volume_mover(context, shard, *leases) {}
 
-ShardService::Leadership::~Leadership() { requested_collection.Set(MakeError(ErrorCode::kNotLeader)); }
+ShardService::Leadership::~Leadership() {
+  recalls->Stop();
+  requested_collection.Set(MakeError(ErrorCode::kNotLeader));
+}
 
 ShardService::ShardService(NodeContext context, ShardOptions options)
     : context_(context), options_(options), payload_(context, {.cache_bytes = kCompactionCacheBytes}) {
@@ -106,6 +117,8 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleValidate);
   server.Register(this, &ShardService::HandleSyncLeases);
   server.Register(this, &ShardService::HandleRenew);
+  server.Register(this, &ShardService::HandleWatchRecalls);
+  server.Register(this, &ShardService::HandleRecall);
   server.Register(this, &ShardService::HandleMove);
   server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest>);
   server.Register(this, &ShardService::HandleReadDifference);
@@ -183,6 +196,15 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
                 std::is_same_v<Request, DeleteShardVolumeRequest>) {
     co_return co_await ProposeChange(*hosted, request, [] { return std::vector{kAllLeaseKeys}; });
   }
+  if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
+    // A hold begins only when no file is open for writing.
+    if (request.hold_id == 0 && !request.source_snapshot) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(hosted->leadership->recalls, request.volume, InodeId()));
+    }
+  }
+  if constexpr (std::is_same_v<Request, AcceptUnfinishedRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(hosted->leadership->recalls, request.volume, request.inode));
+  }
   co_return co_await hosted->shard.Propose(std::move(request));
 }
 
@@ -204,6 +226,10 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
   if (FindLedShard(group).ok()) {
     AddLeasedAnswers(shard, *hosted->leadership->leases, lease_return.holder, request, response);
+    for (size_t index = 0; index < request.mutations.size(); ++index) {
+      if (response.mutation_results[index].code() != ErrorCode::kRecallNeeded) continue;
+      hosted->leadership->recalls->StartRecallsFor(request.mutations[index]);
+    }
   }
   response.commit_point = shard.GetCommitPoint();
   response.batch_interval = batch_interval;
@@ -244,6 +270,22 @@ Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*p
   }
   const std::shared_ptr<LeaseAuthority> leases = hosted->leadership->leases;
   co_return co_await leases->HandleSync(request.sync);
+}
+
+Task<Result<std::vector<Result<RecallNotice>>>> ShardService::HandleWatchRecalls(const PeerIdentity& /*peer*/,
+                                                                                 WatchShardRecallsRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  for (const WatchRecallsRequest& watch : request.watches) {
+    hosted->leadership->expiry_monitor.RecordActivity(watch.volume, watch.session, watch.principal);
+  }
+  const std::shared_ptr<RecallManager> recalls = hosted->leadership->recalls;
+  co_return co_await recalls->HandleWatches(std::move(request.watches));
+}
+
+Task<Result<RecallState>> ShardService::HandleRecall(const PeerIdentity& /*peer*/, RecallFromShardRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  const std::shared_ptr<RecallManager> recalls = hosted->leadership->recalls;
+  co_return co_await recalls->HandleRecall(request.recall, kMaxRecallWait);
 }
 
 Task<Result<bool>> ShardService::HandleMove(const PeerIdentity& /*peer*/, MoveShardVolumeRequest request) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "meta/batch_pacer.h"
+#include "meta/recall_manager.h"
 #include "meta/space_reclaimer.h"
 #include "meta/volume_mover.h"
 
@@ -25,8 +26,9 @@ class ShardService {
     ~Leadership();
 
     Term term;
-    // Handlers that are still running keep it alive.
+    // Handlers that are still running keep these two alive.
     std::shared_ptr<LeaseAuthority> leases;
+    std::shared_ptr<RecallManager> recalls;
     BatchPacer pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
@@ -56,6 +58,9 @@ class ShardService {
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);
+  Task<Result<std::vector<Result<RecallNotice>>>> HandleWatchRecalls(const PeerIdentity& peer,
+                                                                     WatchShardRecallsRequest request);
+  Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallFromShardRequest request);
   Task<Result<bool>> HandleMove(const PeerIdentity& peer, MoveShardVolumeRequest request);
   Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);

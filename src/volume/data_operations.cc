@@ -5,6 +5,7 @@
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
 #include "volume/unfinished_files.h"
+#include "volume/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -22,22 +23,6 @@ uint64_t SumLengths(std::span<const Extent> extents) {
   uint64_t length = 0;
   for (const Extent& extent : extents) length += extent.source.length;
   return length;
-}
-
-Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
-  const ObjectRange& range = payload.range;
-  if (range.object.volume != volume.map.volume()) {
-    return MakeError(ErrorCode::kInvalidArgument, "object belongs to volume {}, not {}", range.object.volume,
-                     volume.map.volume());
-  }
-  if (payload.object_size > kMaxObjectBytes || uint64_t{range.offset} + range.length > payload.object_size) {
-    return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are invalid for an object of {} bytes",
-                     range.offset, range.length, payload.object_size);
-  }
-  if (range.object.placement.value() > std::numeric_limits<uint32_t>::max()) {
-    return MakeError(ErrorCode::kInvalidArgument, "placement {:#x} exceeds 32 bits", range.object.placement.value());
-  }
-  return {};
 }
 
 // Checks that the file may grow to include `range`.
@@ -100,7 +85,24 @@ Status ValidateRelocation(const LiveVolume& volume, const Relocation& relocation
 
 }  // namespace
 
+Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
+  const ObjectRange& range = payload.range;
+  if (range.object.volume != volume.map.volume()) {
+    return MakeError(ErrorCode::kInvalidArgument, "object belongs to volume {}, not {}", range.object.volume,
+                     volume.map.volume());
+  }
+  if (payload.object_size > kMaxObjectBytes || uint64_t{range.offset} + range.length > payload.object_size) {
+    return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are invalid for an object of {} bytes",
+                     range.offset, range.length, payload.object_size);
+  }
+  if (range.object.placement.value() > std::numeric_limits<uint32_t>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument, "placement {:#x} exceeds 32 bits", range.object.placement.value());
+  }
+  return {};
+}
+
 OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation) {
+  if (operation.buffered) return ApplyBufferedWrite(context, operation);
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
   const StoredRange& payload = operation.payload;
   ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));

@@ -42,6 +42,7 @@ enum class VolumeTable : char {
   kSessions = 's',          // Session.
   kDeletedSnapshots = 't',  // Name.
   kUnfinishedFiles = 'u',   // Inode, session.
+  kQueuedChanges = 'w',     // Inode, index of a BufferedChange.
   kSnapshotReads = 'y',     // RecordKey, snapshot. Only in RecordCache.
   kUnlinkedInodes = 'z',    // Version of the unlink.
 };

@@ -2,36 +2,18 @@
 //
 // The record of an expired session conflicts with nothing. It stays until the inode is next locked, so that its host
 // can reclaim the locks after an outage in which nobody needed them.
+//
+// A lock delegation is a record with a single FileLock, which has a `delegation_epoch`. No other open session has a
+// record on that inode.
 #include <algorithm>
 
+#include "rpc/schema/lock_list.h"
 #include "volume/sessions.h"
 
 namespace rowan::volume {
 namespace {
 
-constexpr size_t kMaxLocksPerRecord = 4096;
 constexpr uint64_t kMaxLockRecords = 1 << 24;
-
-using LockList = std::vector<FileLock>;
-
-Status ValidateLock(const FileLock& lock) {
-  if (lock.type <= LockType::kMapping && lock.first_offset <= lock.last_offset && lock.first_offset <= kMaxFileBytes) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument, "lock of type {} on offsets {} to {} is invalid",
-                   static_cast<int>(lock.type), lock.first_offset, lock.last_offset);
-}
-
-bool AreOverlapping(const FileLock& left, const FileLock& right) {
-  return left.is_flock == right.is_flock && left.first_offset <= right.last_offset &&
-         right.first_offset <= left.last_offset;
-}
-
-bool AreConflicting(const FileLock& held, const FileLock& lock, bool is_first_lock) {
-  if (held.type == LockType::kMapping) return is_first_lock || lock.type == LockType::kMapping;
-  if (lock.type == LockType::kMapping) return false;
-  return AreOverlapping(held, lock) && (held.type == LockType::kExclusive || lock.type == LockType::kExclusive);
-}
 
 // The second ids of the keys that start with `prefix`.
 std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix) {
@@ -68,39 +50,22 @@ InodeLocks LoadLocks(LiveVolume& volume, InodeId inode) {
   return locks;
 }
 
-// Returns a lock of type kUnlocked if there is no conflict.
-FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock& lock) {
-  if (lock.type == LockType::kUnlocked) return {};
-  const bool is_first_lock = !locks.by_open_session.contains(session);
-  for (const auto& [holder, held_locks] : locks.by_open_session) {
-    for (const FileLock& held : held_locks) {
-      if (holder == session && (held.owner == lock.owner || held.type == LockType::kMapping)) continue;
-      if (AreConflicting(held, lock, is_first_lock)) return held;
-    }
-  }
-  return {};
+std::optional<HeldLease> FindDelegation(const InodeLocks& locks) {
+  if (locks.by_open_session.empty()) return std::nullopt;
+  const auto& [holder, held_locks] = *locks.by_open_session.begin();
+  if (held_locks.empty() || !held_locks.front().delegation_epoch) return std::nullopt;
+  return HeldLease{holder, held_locks.front().delegation_epoch};
 }
 
-// Replaces the owner's locks in the range of `lock`, and merges it with adjacent ones of its type.
-LockList ReplaceLocks(const LockList& held_locks, FileLock lock) {
-  lock.last_offset = std::min(lock.last_offset, kMaxFileBytes);
-  FileLock merged = lock;
-  LockList locks;
-  for (const FileLock& held : held_locks) {
-    const bool is_same_owner = held.owner == lock.owner && held.is_flock == lock.is_flock;
-    if (is_same_owner && held.type == lock.type && held.first_offset <= lock.last_offset + 1 &&
-        lock.first_offset <= held.last_offset + 1) {
-      merged.first_offset = std::min(merged.first_offset, held.first_offset);
-      merged.last_offset = std::max(merged.last_offset, held.last_offset);
-    } else if (is_same_owner && AreOverlapping(held, lock)) {
-      if (held.first_offset < lock.first_offset) locks.emplace_back(held).last_offset = lock.first_offset - 1;
-      if (held.last_offset > lock.last_offset) locks.emplace_back(held).first_offset = lock.last_offset + 1;
-    } else {
-      locks.push_back(held);
-    }
+// Returns a lock of type kUnlocked if there is no conflict. Requires that there is no delegation.
+FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock& lock) {
+  const bool is_first_lock = !locks.by_open_session.contains(session);
+  for (const auto& [holder, held_locks] : locks.by_open_session) {
+    const FileLock conflict = holder == session ? FindConflictInSession(held_locks, lock)
+                                                : FindConflictWithSession(held_locks, lock, is_first_lock);
+    if (conflict.type != LockType::kUnlocked) return conflict;
   }
-  if (lock.type != LockType::kUnlocked) locks.push_back(merged);
-  return locks;
+  return {};
 }
 
 void DeleteLockRecord(LiveVolume& volume, InodeId inode, SessionId session) {
@@ -109,34 +74,22 @@ void DeleteLockRecord(LiveVolume& volume, InodeId inode, SessionId session) {
   --volume.header.lock_record_count;
 }
 
-LockType GetHighestType(const LockList& locks) {
-  return locks.empty() ? LockType::kUnlocked : std::ranges::max(locks, {}, &FileLock::type).type;
-}
-
-LockList ChangeLocks(LockList locks, const FileLock& lock) {
-  const auto is_mapping = [](const FileLock& held) { return held.type == LockType::kMapping; };
-  const bool is_mapped = std::erase_if(locks, is_mapping) > 0 || is_mapping(lock);
-  if (!is_mapping(lock)) locks = ReplaceLocks(locks, lock);
-  if (is_mapped && !locks.empty()) locks.push_back({.type = LockType::kMapping});
-  return locks;
-}
-
 OperationResult SaveLocks(const OperationContext& context, InodeId inode, const LockList& locks, bool has_record) {
   LiveVolume& volume = context.volume;
   if (locks.empty()) {
     if (has_record) DeleteLockRecord(volume, inode, context.session);
     return MutationResult();
   }
-  if (locks.size() > kMaxLocksPerRecord || (!has_record && volume.header.lock_record_count >= kMaxLockRecords)) {
+  if (locks.size() > kMaxLocksPerList || (!has_record && volume.header.lock_record_count >= kMaxLockRecords)) {
     return MakeError(ErrorCode::kNoSpace, "the limits are {} locks per session and file, and {} locked files",
-                     kMaxLocksPerRecord, kMaxLockRecords);
+                     kMaxLocksPerList, kMaxLockRecords);
   }
   volume.store().Put(volume.MakeKey(VolumeTable::kLocks, inode, context.session), EncodeToString(locks));
   if (!has_record) {
     volume.store().Put(volume.MakeKey(VolumeTable::kLocksBySession, context.session, inode), {});
     ++volume.header.lock_record_count;
   }
-  return MutationResult{.held_lock_type = GetHighestType(locks)};
+  return MutationResult{.held_lock_type = GetHighestLockType(locks)};
 }
 
 OperationResult ReclaimLocks(const OperationContext& context, const SetLock& operation, const InodeLocks& locks) {
@@ -159,12 +112,30 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
   ROWAN_RETURN_IF_ERROR(volume.LoadInode(operation.inode));
   InodeLocks locks = LoadLocks(volume, operation.inode);
   if (operation.expired_session) return ReclaimLocks(context, operation, locks);
+  if (const std::optional<HeldLease> delegation = FindDelegation(locks)) {
+    if (delegation->holder != context.session) {
+      if (lock.type == LockType::kUnlocked) return MutationResult();
+      return MakeError(ErrorCode::kRecallNeeded, "session {} grants the locks of inode {}", delegation->holder,
+                       operation.inode);
+    }
+    DeleteLockRecord(volume, operation.inode, context.session);
+    locks.by_open_session.clear();
+  }
   if (const FileLock conflict = FindConflict(locks, context.session, lock); conflict.type != LockType::kUnlocked) {
     return MakeError(ErrorCode::kWouldBlock, "inode {} is locked at offsets {} to {}", operation.inode,
                      conflict.first_offset, conflict.last_offset);
   }
+  const bool is_delegated =
+      operation.requests_delegation && lock.type != LockType::kUnlocked && locks.by_open_session.empty();
+  const FileLock delegation{.type = LockType::kExclusive, .delegation_epoch = volume.header.version};
   const LockList& held_locks = locks.by_open_session[context.session];
-  OperationResult result = SaveLocks(context, operation.inode, ChangeLocks(held_locks, lock), !held_locks.empty());
+  OperationResult result =
+      SaveLocks(context, operation.inode, is_delegated ? LockList{delegation} : ChangeLocks(held_locks, lock),
+                !held_locks.empty());
+  if (result.ok() && is_delegated) {
+    result->session = context.session;
+    result->lease_epoch = delegation.delegation_epoch;
+  }
   if (result.ok() && lock.type != LockType::kUnlocked) {
     for (const auto& [session, expired_locks] : locks.by_expired_session) {
       DeleteLockRecord(volume, operation.inode, session);
@@ -173,10 +144,25 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
   return result;
 }
 
+OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation) {
+  for (const FileLock& lock : operation.locks) ROWAN_RETURN_IF_ERROR(ValidateLock(lock));
+  const std::optional<HeldLease> delegation = FindLockDelegation(context.volume, operation.inode);
+  if (!delegation || delegation->holder != context.session || delegation->epoch != operation.epoch) {
+    return MakeError(ErrorCode::kStale, "lock delegation {} of inode {} has ended", operation.epoch, operation.inode);
+  }
+  return SaveLocks(context, operation.inode, operation.locks, /*has_record=*/true);
+}
+
+std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode) {
+  return FindDelegation(LoadLocks(volume, inode));
+}
+
 Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
   ROWAN_RETURN_IF_ERROR(ValidateLock(query.lock));
   ROWAN_RETURN_IF_ERROR(volume.LoadInode(query.inode));
-  return Answer(FindConflict(LoadLocks(volume, query.inode), query.session, query.lock));
+  const InodeLocks locks = LoadLocks(volume, query.inode);
+  if (FindDelegation(locks)) return Answer(locks.by_open_session.begin()->second.front());
+  return Answer(FindConflict(locks, query.session, query.lock));
 }
 
 void ReleaseSessionLocks(LiveVolume& volume, SessionId session) {

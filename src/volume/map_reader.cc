@@ -215,6 +215,7 @@ Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
   ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
   const ByteRange range{std::min(query.range.offset, kMaxFileBytes), query.range.length};
   ExtentMap answer{file->attributes.size, IsRangeUnchanged(*file, range, query.cached_version)};
+  answer.write_lease_holder = file->attributes.write_lease_holder;
   if (answer.is_unchanged) return Answer(std::move(answer));
   const ByteRange clipped = ClipToFile(range, *file);
   if (clipped.length > kMaxExtentsPerAnswer && CountExtents(*file, clipped) > kMaxExtentsPerAnswer) {
@@ -230,6 +231,7 @@ Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
   ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
   const ByteRange range = ClipToFile(query.range, *file);
   DataRanges answer{.file_size = file->attributes.size, .end_offset = range.offset + range.length};
+  answer.write_lease_holder = file->attributes.write_lease_holder;
   if (range.length == 0) return Answer(std::move(answer));
   const RecordPage page = map_.history().List(
       {RecordKind::kChunk, query.inode, range.offset / kChunkBytes},

@@ -26,6 +26,15 @@ struct ChunkRemoval {
   }
 };
 
+// See write_leases.h.
+struct WriteLease {
+  Version epoch;  // Version() if there is no lease.
+  uint64_t next_index = 0;
+  uint64_t queued_mask = 0;  // Has the bit `index % kBufferedChangeWindow` for each queued change.
+  // Whether the file's attributes were set after the lease was broken. Late changes then bring only their data.
+  bool has_foreign_attributes = false;
+};
+
 struct Inode {
   static constexpr RecordKind kKind = RecordKind::kInode;
 
@@ -54,6 +63,9 @@ struct Inode {
   std::vector<ChunkRemoval> removals;
   std::vector<SessionId> writers;  // Sorted. The sessions for which the file is unfinished.
   bool is_released = false;        // It is being reclaimed, and counts as missing.
+
+  static constexpr size_t kBaseFieldCount = 11;
+  WriteLease write_lease;
 };
 
 // Its key's index is the cookie, so that one record serves both lookups and listings.

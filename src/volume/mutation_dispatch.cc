@@ -3,6 +3,7 @@
 #include "volume/sessions.h"
 #include "volume/squash_policy.h"
 #include "volume/unfinished_files.h"
+#include "volume/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -22,7 +23,7 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   }
   Version& version = context.volume.header.version;
   ++version;
-  OperationResult result = std::visit([&](const auto& typed) { return ApplyOperation(context, typed); }, operation);
+  OperationResult result = ApplyUnlessLeased(context, operation);
   if (result.ok()) {
     result->version = version;
   } else {
@@ -93,6 +94,7 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
   }
   OperationResult result = ExecuteWithPrivilege(context, mutation);
+  if (result.ok() && mutation.requests_write_lease) GrantWriteLease(context, *result);
   RecordResult(volume, session, mutation.sequence, result);
   return result;
 }

@@ -54,10 +54,13 @@ void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, u
 OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation);
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation);
 OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation);
+Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload);
 Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation);
 
 // locks.cc
 OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation);
+std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode);
 Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query);
 void ReleaseSessionLocks(LiveVolume& volume, SessionId session);
 void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
@@ -65,6 +68,10 @@ void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
 // unfinished_files.cc
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
 OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
+
+// write_leases.cc
+OperationResult ApplyOperation(const OperationContext& context, const CommitAttributes& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ReturnWriteLease& operation);
 
 // snapshots.cc
 OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation);

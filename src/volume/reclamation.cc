@@ -1,7 +1,7 @@
 #include "volume/reclamation.h"
 
 #include "volume/extent_editor.h"
-#include "volume/operations.h"
+#include "volume/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -27,6 +27,7 @@ size_t ReleaseInode(LiveVolume& volume, InodeId id) {
   inode->is_released = true;
   --volume.header.usage.inode_count;
   ReleaseInodeLocks(volume, id);
+  EndWriteLease(volume, inode.value);
   if (std::exchange(inode->attributes.has_xattrs, false)) volume.map.Delete(volume.map.Load<Xattrs>(id));
   ExtentEditor editor(volume, inode.value);
   editor.Resize(0);

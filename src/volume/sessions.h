@@ -20,6 +20,7 @@ struct Session {
 
   static constexpr size_t kBaseFieldCount = 6;
   std::vector<SessionId> continued_sessions;  // As in OpenSession.
+  Version last_break_version;                 // As in RecallNotice.
 };
 
 inline Cached<Session>& LoadSession(LiveVolume& volume, SessionId id) {

@@ -24,6 +24,14 @@ struct ExpireSessions {
   std::vector<SessionId> sessions;
 };
 
+// Lets others go on without the buffered changes of a silent holder, if the file's lease still has `epoch` (I18).
+struct BreakWriteLeaseCommand {
+  using Response = Empty;
+  VolumeId volume;
+  InodeId inode;
+  Version epoch;
+};
+
 struct PurgeDeletedSnapshots {
   using Response = Empty;
   VolumeId volume;
@@ -66,7 +74,7 @@ using ShardOperation =
                  ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
                  DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords,
                  ForgetObjects, ChangeDeparture, ReceiveVolumeRequest, SetSnapshotDeletedRequest, PurgeDeletedSnapshots,
-                 AcceptUnfinishedRequest>;
+                 AcceptUnfinishedRequest, BreakWriteLeaseCommand>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.

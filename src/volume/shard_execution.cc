@@ -5,6 +5,7 @@
 #include "volume/snapshots.h"
 #include "volume/stored_shard_state.h"
 #include "volume/unfinished_files.h"
+#include "volume/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -185,6 +186,12 @@ Result<Empty> StoredShardState::Execute(const PurgeDeletedSnapshots& command) {
 Result<Empty> StoredShardState::Execute(const AcceptUnfinishedRequest& request) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(request.volume));
   return ConvertToResult(AcceptUnfinished(*volume, request));
+}
+
+Result<Empty> StoredShardState::Execute(const BreakWriteLeaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolumeForUpdate(command.volume));
+  BreakWriteLease(*volume, command);
+  return Empty();
 }
 
 Result<Empty> StoredShardState::Execute(const ExpireSessions& command) {

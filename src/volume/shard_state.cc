@@ -97,7 +97,7 @@ std::vector<VolumeId> StoredShardState::ListVolumes() {
 Result<VolumeSummary> StoredShardState::GetVolumeSummary(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, FindVolume(id));
   return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0,
-                       volume->header.deleted_snapshot_count > 0};
+                       volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
 }
 
 std::map<SessionId, Version> StoredShardState::ListSessions(VolumeId id) {
@@ -109,6 +109,22 @@ bool StoredShardState::HasSession(VolumeId id, SessionId session, PrincipalId pr
   cache_.Trim();
   const Result<LiveVolume*> found = FindVolume(id);
   return found.ok() && IsOpenFor(LoadSession(**found, session), principal);
+}
+
+Result<Version> StoredShardState::GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, FindVolume(id));
+  if (!HasSession(id, session, principal)) return MakeError(ErrorCode::kSessionExpired);
+  return LoadSession(*volume, session)->last_break_version;
+}
+
+std::optional<HeldLease> StoredShardState::FindLease(VolumeId id, InodeId inode, LeaseKind kind) {
+  cache_.Trim();
+  const Result<LiveVolume*> volume = FindVolume(id);
+  if (!volume.ok()) return std::nullopt;
+  if (kind == LeaseKind::kLockDelegation) return FindLockDelegation(**volume, inode);
+  const Inode& file = (*volume)->map.Load<Inode>(inode).value;
+  if (!file.attributes.write_lease_holder) return std::nullopt;
+  return HeldLease{file.attributes.write_lease_holder, file.write_lease.epoch};
 }
 
 std::vector<InodeId> StoredShardState::ListUnlinkedInodes(VolumeId id, size_t max_count) {

@@ -27,6 +27,13 @@ struct VolumeSummary {
   std::optional<VolumeHold> hold;  // While it lasts, mutations of files fail with kUnavailable.
   bool has_unlinked_inodes = false;
   bool has_deleted_snapshots = false;
+  LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
+};
+
+// A write lease or a lock delegation.
+struct HeldLease {
+  SessionId holder;
+  Version epoch;
 };
 
 struct DeadObject {
@@ -80,6 +87,9 @@ class ShardState {
   // Each open session, with the version at which it was opened.
   virtual std::map<SessionId, Version> ListSessions(VolumeId volume) = 0;
   virtual bool HasSession(VolumeId volume, SessionId session, PrincipalId principal = {}) = 0;
+  // As in RecallNotice. kSessionExpired unless HasSession.
+  virtual Result<Version> GetLastBreakVersion(VolumeId volume, SessionId session, PrincipalId principal) = 0;
+  virtual std::optional<HeldLease> FindLease(VolumeId volume, InodeId inode, LeaseKind kind) = 0;
 
   // False once the move `move_id` has taken the volume away from this shard.
   virtual bool IsMovePending(VolumeId volume, LogIndex move_id) = 0;

@@ -65,9 +65,11 @@ class SquashPolicy {
   }
 
   Status Restrict(WriteData& write) {
+    if (write.buffered) ROWAN_RETURN_IF_ERROR(RestrictBufferedChange(write.inode, *write.buffered));
     if (write.final_times) ROWAN_RETURN_IF_ERROR(CheckOwner(write.inode));
     return RestrictDataChange(write.inode, write.clears_privilege_bits);
   }
+  Status Restrict(CommitAttributes& commit) { return RestrictBufferedChange(commit.inode, commit.change); }
   Status Restrict(AllocateRange& range) { return RestrictDataChange(range.inode, range.clears_privilege_bits); }
   Status Restrict(CopyRange& copy) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(copy.source_inode, S_IROTH));
@@ -78,6 +80,8 @@ class SquashPolicy {
   Status Restrict(OpenSession&) { return {}; }
   Status Restrict(CloseSession&) { return {}; }
   Status Restrict(SetLock&) { return {}; }
+  Status Restrict(ReturnLockDelegation&) { return {}; }
+  Status Restrict(ReturnWriteLease&) { return {}; }
   Status Restrict(CloseFile&) { return {}; }
   Status Restrict(CreatePin&) { return {}; }
   Status Restrict(DeletePin&) { return {}; }
@@ -118,6 +122,15 @@ class SquashPolicy {
   Status CheckNewParent(InodeId directory, const std::string& name) {
     const auto child = AskAttributes(LookupQuery{directory, name});
     return child && S_ISDIR(child->mode) ? CheckAccess(child->inode, S_IWOTH) : Status{};
+  }
+
+  Status RestrictBufferedChange(InodeId inode, BufferedChange& change) {
+    // Only an owner may choose the times, so another user's write gets those of its commit.
+    if (!CheckOwner(inode).ok()) change.access_time = change.modification_time = change.change_time = std::nullopt;
+    SetAttributes set{inode, change.mode, change.user_id, change.group_id};
+    ROWAN_RETURN_IF_ERROR(Restrict(set));
+    change.mode = set.mode;
+    return {};
   }
 
   Status RestrictDataChange(InodeId inode, bool& clears_privilege_bits) {

@@ -37,6 +37,8 @@ class StoredShardState final : public ShardState {
   Result<VolumeSummary> GetVolumeSummary(VolumeId id) override;
   std::map<SessionId, Version> ListSessions(VolumeId id) override;
   bool HasSession(VolumeId id, SessionId session, PrincipalId principal) override;
+  Result<Version> GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal) override;
+  std::optional<HeldLease> FindLease(VolumeId id, InodeId inode, LeaseKind kind) override;
   bool IsMovePending(VolumeId id, LogIndex move_id) override;
   void BeginExport(VolumeId id) override { exporter_.emplace(store_, id); }
   void EndExport() override { exporter_.reset(); }
@@ -77,6 +79,7 @@ class StoredShardState final : public ShardState {
   Result<Empty> Execute(const SetSnapshotDeletedRequest& request);
   Result<Empty> Execute(const PurgeDeletedSnapshots& command);
   Result<Empty> Execute(const AcceptUnfinishedRequest& request);
+  Result<Empty> Execute(const BreakWriteLeaseCommand& command);
   Result<Empty> Execute(const ExpireSessions& command);
   Result<Empty> Execute(const ReleaseUnlinkedInodes& command);
   Empty Execute(const ReclaimRecords&);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "volume/sessions.h"
+#include "volume/write_leases.h"
 
 namespace rowan::volume {
 namespace {
@@ -186,10 +187,10 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   // If the session has no mark, nothing that it wrote has applied, so nothing was cut short.
   const bool had_mark = FinishFile(context, file->value);
   const bool lacks_writes = failure == UnfinishedCause::kWriteBackFailed && file->value.attributes.link_count > 0;
-  if (had_mark || lacks_writes) {
-    if (failure) AddReportedMark(context, file->value, *failure);
-    context.volume.SaveInode(*file);
-  }
+  if (failure && (had_mark || lacks_writes)) AddReportedMark(context, file->value, *failure);
+  const bool has_lease = file->value.attributes.write_lease_holder == context.session;
+  if (has_lease) EndWriteLease(context.volume, file->value);
+  if (had_mark || lacks_writes || has_lease) context.volume.SaveInode(*file);
   return MakeResult(*file);
 }
 

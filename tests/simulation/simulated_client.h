@@ -13,6 +13,7 @@ struct SimulatedClientOptions {
   bool allows_failover = true;
   Duration io_timeout = 60s;
   Duration renewal_interval = 1s;
+  bool uses_write_back = false;
 };
 
 // One client process. Destroying it is a crash; another object on the same host is a restart.

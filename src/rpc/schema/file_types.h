@@ -48,6 +48,11 @@ struct Attributes {
   Version content_version;
   bool has_xattrs = false;
 
+  static constexpr size_t kBaseFieldCount = 13;
+  // If set, that session may have buffered later changes (write_lease.h). ViewReader recalls them before it answers,
+  // except for the entries of a DirectoryPage. It means nothing in a snapshot.
+  SessionId write_lease_holder;
+
   bool operator==(const Attributes&) const = default;
 };
 
@@ -71,6 +76,10 @@ struct FileLock {
   uint64_t first_offset = 0;
   uint64_t last_offset = kMaxFileBytes;  // Inclusive.
   uint32_t process_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // If set, this is no lock, but stands for whatever locks its session has granted locally (write_lease.h).
+  Version delegation_epoch;
 };
 
 }  // namespace rowan

@@ -63,6 +63,9 @@ struct ReadResponse {
   Version version;
   BufferList data;  // Shorter than requested only at the end of the file.
   std::optional<LeaseGrant> lease;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  SessionId write_lease_holder;  // As in Attributes.
 };
 
 struct ReadRequest {

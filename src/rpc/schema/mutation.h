@@ -11,6 +11,7 @@
 #include "rpc/schema/query.h"
 #include "rpc/schema/root_squash.h"
 #include "rpc/schema/unfinished.h"
+#include "rpc/schema/write_lease.h"
 
 namespace rowan {
 
@@ -142,10 +143,33 @@ struct WriteData {
 
   static constexpr size_t kBaseFieldCount = 7;
   bool closes_file = false;  // Includes a CloseFile.
+  std::optional<BufferedChange> buffered;
 
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
-            OperationTargets{{OperationTarget::kContent, inode}}};
+            OperationTargets{{buffered ? OperationTarget::kLeased : OperationTarget::kContent, inode}}};
+  }
+};
+
+// A BufferedChange without data.
+struct CommitAttributes {
+  InodeId inode;
+  BufferedChange change;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets{{OperationTarget::kLeased, inode}}};
+  }
+};
+
+// Ends the sender's write lease on the file, unless that began after `epoch`. CloseFile also ends it.
+struct ReturnWriteLease {
+  InodeId inode;
+  Version epoch;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
   }
 };
 
@@ -202,9 +226,26 @@ struct SetLock {
   // session has locked the inode after their expiry.
   SessionId expired_session;
 
+  static constexpr size_t kBaseFieldCount = 3;
+  // If the file has no locks, the session gets a lock delegation instead of `lock`: see MutationResult::lease_epoch.
+  // Any SetLock ends a delegation that its own session still has.
+  bool requests_delegation = false;
+
   OperationProperties GetProperties() const {
-    return {lock.type >= LockType::kExclusive ? RequiredGrant::kWrite : RequiredGrant::kRead, FileEffect::kNone,
-            Deduplication::kBySequence, FollowUpLeases::kNone, OperationTargets()};
+    return {lock.type >= LockType::kExclusive || requests_delegation ? RequiredGrant::kWrite : RequiredGrant::kRead,
+            FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone, OperationTargets()};
+  }
+};
+
+// Replaces the session's lock delegation `epoch` with the locks that were granted under it. kStale if it has ended.
+struct ReturnLockDelegation {
+  InodeId inode;
+  Version epoch;
+  std::vector<FileLock> locks;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
   }
 };
 
@@ -254,10 +295,17 @@ struct MarkImport {
 
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
-                 AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport>;
+                 AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
+                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);
+}
+
+// Returns the query for the attributes of the inode that `target` names, or of the one behind its entry.
+inline Query MakeTargetQuery(const OperationTarget& target) {
+  if (target.kind == OperationTarget::kEntry) return LookupQuery{target.inode, std::string(target.name)};
+  return GetAttributesQuery{target.inode};
 }
 
 struct Mutation {
@@ -276,6 +324,9 @@ struct Mutation {
   std::vector<uint64_t> abandoned_creations;
   Privilege privilege = Privilege::kUnrestricted;  // The gateway lowers it to what the host's grant allows.
   bool requests_leases = false;                    // See MutationResult::leased_answers.
+
+  static constexpr size_t kBaseFieldCount = 11;
+  bool requests_write_lease = false;  // On the open file that the operation creates or changes.
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;
@@ -291,7 +342,7 @@ struct MutationResult {
   std::optional<Attributes> attributes;
   // The bytes that WriteData or CopyRange wrote.
   ByteRange range;
-  SessionId session;  // Of OpenSession.
+  SessionId session;  // Of OpenSession, and the holder of a lock delegation.
   // Of SetLock: the highest type among the session's locks on the inode.
   LockType held_lock_type = LockType::kUnlocked;
   // The content_version that a directory had before its entries changed: the operation's directory, or the source and
@@ -301,6 +352,11 @@ struct MutationResult {
   // What the host will ask next about the changed directories and the created inode. The leader adds it after the
   // commit, so it is no part of the replicated state.
   std::vector<LeasedAnswer> leased_answers;
+
+  static constexpr size_t kBaseFieldCount = 8;
+  Version lease_epoch;  // Set if the requested write lease or lock delegation was granted.
+  // Of a BufferedChange that has applied: the error of a later one that had arrived first.
+  Status queued_change_error;
 };
 
 // True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other

@@ -79,6 +79,9 @@ struct ExtentMap {
   bool is_unchanged = false;
   // Sorted, disjoint and clipped to the range and the file size. Gaps are holes.
   std::vector<Extent> extents;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  SessionId write_lease_holder;  // As in Attributes.
 };
 
 // It bounds the size of a message and the time that a server spends on it. A range of this many bytes never has more.
@@ -101,6 +104,9 @@ struct DataRanges {
   std::vector<ByteRange> ranges;  // The data blocks: sorted, merged, and clipped to the queried range and the file.
   // The ranges describe the file up to here. It is past the queried offset, unless that is at or past `file_size`.
   uint64_t end_offset = 0;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  SessionId write_lease_holder;  // As in Attributes.
 };
 
 // For SEEK_DATA, SEEK_HOLE and NBD_CMD_BLOCK_STATUS. The server bounds its work by stopping early.

@@ -1,0 +1,340 @@
+#include "client/write_back_cache.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxDirtyBytes = 128 * kMiB;
+constexpr Duration kFlushInterval = 1s;
+constexpr Duration kIdleTimeout = 5s;
+constexpr Duration kRetryInterval = 1s;
+constexpr size_t kHistorySize = 16384;
+// Pieces of at least this size take turns among this many gateways. Smaller ones stay together, to share a commit.
+constexpr size_t kMinSpreadBytes = 512 * kKiB;
+constexpr size_t kFlushGatewayCount = 4;
+
+// Who may keep these bits is the shard's decision, so nothing is buffered where they matter.
+constexpr uint32_t kPrivilegeBits = S_ISUID | S_ISGID;
+
+// Returns the inode that `operation` changes other than through a directory entry, or InodeId().
+InodeId GetChangedInode(const Operation& operation) {
+  for (const OperationTarget& target : GetProperties(operation).targets) {
+    if (target.kind == OperationTarget::kContent || target.kind == OperationTarget::kPermissions) return target.inode;
+  }
+  return {};
+}
+
+bool OpensFileForWriting(const Operation& operation) {
+  const auto* create = std::get_if<CreateInode>(&operation);
+  const auto* set = std::get_if<SetAttributes>(&operation);
+  return (create != nullptr && create->is_open_for_writing) || (set != nullptr && set->is_open_for_writing);
+}
+
+bool MayChangeLinkCount(const Operation& operation) {
+  return !std::holds_alternative<CreateInode>(operation) &&
+         std::ranges::count(GetProperties(operation).targets, OperationTarget::kEntry, &OperationTarget::kind) > 0;
+}
+
+}  // namespace
+
+// Creates the File of an inode if necessary, and keeps it in `files_`.
+class WriteBackCache::FileReference {
+ public:
+  FileReference(WriteBackCache& cache, InodeId inode)
+      : files_(cache.files_), position_(files_.try_emplace(inode).first) {
+    ++position_->second.user_count;
+  }
+  FileReference(const FileReference&) = delete;
+  FileReference& operator=(const FileReference&) = delete;
+  ~FileReference() {
+    File& file = position_->second;
+    if (--file.user_count == 0 && !file.lease && file.error.ok() && !file.was_written) files_.erase(position_);
+  }
+
+  File& operator*() const { return position_->second; }
+  File* operator->() const { return &position_->second; }
+
+ private:
+  std::map<InodeId, File>& files_;
+  std::map<InodeId, File>::iterator position_;
+};
+
+WriteBackCache::Lease::Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch)
+    : buffer(attributes, epoch, cache.memory_, std::bind_front(&WriteBackCache::CommitPiece, &cache)),
+      session(attributes.write_lease_holder),
+      change_time(cache.pool_.runtime().Now()) {}
+
+WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBackend& backend, bool is_root_squashed)
+    : pool_(pool),
+      reader_(reader),
+      backend_(backend),
+      is_root_squashed_(is_root_squashed),
+      buffered_change_count_(pool.runtime().metrics().GetValue("client_buffered_changes_total")),
+      names_(kHistorySize),
+      flushed_versions_(kHistorySize),
+      watcher_(pool, reader.view().volume, std::bind_front(&WriteBackBackend::session, &backend),
+               std::bind_front(&WriteBackCache::HandleNotice, this)),
+      locks_(pool.runtime(), watcher_, backend) {
+  reader_.SetOverlay(this);
+  timer_.Spawn(RunTimer());
+  // The session may have leases that a predecessor of this process has acquired.
+  if (pool.feature_version() >= kFeatureVersion2) watcher_.KeepWatching();
+  for (RetainedRecord& record : TakeInheritedRecords(backend.retained_memory(), RecordKind::kBufferedFile)) {
+    const auto [inode, epoch] = record.Load<RetainedFile>();
+    File& file = files_[inode];
+    file.error = MakeError(ErrorCode::kIoError, "the mount's process ended with unsaved writes to inode {}", inode);
+    file.record = std::move(record);
+    StartReturn(inode, epoch);
+  }
+}
+
+WriteBackCache::~WriteBackCache() { reader_.SetOverlay(nullptr); }
+
+bool WriteBackCache::CanBuffer(const File& file) const {
+  const Lease* lease = file.lease.get();
+  return lease != nullptr && !lease->is_ending && file.error.ok() && lease->buffer.error().ok() &&
+         (lease->buffer.attributes().mode & kPrivilegeBits) == 0 && watcher_.AreLeasesValid(lease->session);
+}
+
+bool WriteBackCache::CanBufferAttributes(const File& file, const SetAttributes& change) const {
+  if (!CanBuffer(file) || change.size || change.closes_file) return false;
+  if (is_root_squashed_ && (change.user_id || change.group_id)) return false;
+  // A change of the mode also changes an ACL.
+  return !change.mode || ((*change.mode & kPrivilegeBits) == 0 && !file.lease->buffer.attributes().has_xattrs);
+}
+
+Task<Result<MutationResult>> WriteBackCache::Mutate(Operation operation, BufferList data, Privilege privilege) {
+  if (const auto* lock = std::get_if<SetLock>(&operation)) co_return co_await locks_.ApplyLock(*lock);
+  if (const auto* close = std::get_if<CloseFile>(&operation)) co_return co_await CommitClose(*close);
+  if (const auto* set = std::get_if<SetAttributes>(&operation); set && privilege == Privilege::kUnrestricted) {
+    const FileReference file(*this, set->inode);
+    if (file->mutex.available() == kExclusive && CanBufferAttributes(*file, *set)) {
+      BeginBufferedChange(*file).buffer.AddAttributes(*set, pool_.runtime().GetWallTime());
+      co_return MutationResult{.attributes = file->lease->buffer.attributes()};
+    }
+  }
+  const bool requests_lease = OpensFileForWriting(operation) &&
+                              co_await watcher_.ShouldRequestLease(LeaseKind::kWriteLease, GetChangedInode(operation));
+  co_return co_await CommitThrough(std::move(operation), std::move(data), {privilege, requests_lease});
+}
+
+Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buffer data) {
+  const FileReference file(*this, write.inode);
+  const bool is_first_write = !std::exchange(file->was_written, true);
+  const bool is_repeated = backend_.mutation_journal().HasInheritedMutation();
+  if (CanBuffer(*file) && !is_repeated && !write.expected_extents_checksum && !data.empty() &&
+      data.size() <= kMaxIoBytes) {
+    co_await WaitForMemory(*file);
+    const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
+    if (CanBuffer(*file) &&
+        (write.is_append ? file->lease->buffer.attributes().size : write.offset) <= kMaxFileBytes - data.size()) {
+      Lease& lease = BeginBufferedChange(*file);
+      const ByteRange range = lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime());
+      co_return MutationResult{.attributes = lease.buffer.attributes(), .range = range};
+    }
+  }
+  // A file that is opened for a single write, as a shared log is, gains nothing from a lease.
+  const bool requests_lease =
+      !is_first_write && co_await watcher_.ShouldRequestLease(LeaseKind::kWriteLease, write.inode);
+  co_return co_await CommitThrough(write, std::move(data), {.requests_write_lease = requests_lease});
+}
+
+WriteBackCache::Lease& WriteBackCache::BeginBufferedChange(File& file) {
+  Lease& lease = *file.lease;
+  if (!file.record) {
+    file.record.emplace(backend_.retained_memory(), RecordKind::kBufferedFile)
+        .Store(RetainedFile{lease.buffer.attributes().inode, lease.buffer.epoch()});
+  }
+  ++buffered_change_count_;
+  lease.change_time = pool_.runtime().Now();
+  lease.remote_read_count = 0;
+  return lease;
+}
+
+Task<> WriteBackCache::WaitForMemory(File& file) {
+  while (CanBuffer(file) && (file.lease->buffer.IsFull() || memory_.dirty_bytes >= kMaxDirtyBytes)) {
+    for (auto& [inode, other] : files_) {
+      if (other.lease && (&other == &file || memory_.dirty_bytes >= kMaxDirtyBytes)) other.lease->buffer.StartFlush();
+    }
+    co_await memory_.freed.Wait();
+  }
+}
+
+Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, BufferList data,
+                                                           MutationOptions options) {
+  const InodeId inode = GetChangedInode(operation);
+  const FileReference file(*this, inode);
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  ROWAN_CO_RETURN_IF_ERROR(co_await FlushTargets(operation));
+
+  const uint64_t link_change_count = GetStableLinkChangeCount();
+  const bool changes_links = MayChangeLinkCount(operation);
+  link_change_count_ += changes_links;
+  link_changes_in_flight_ += changes_links;
+  bool is_outcome_known = false;
+  const absl::Cleanup finish = [&] {
+    link_change_count_ += changes_links;
+    link_changes_in_flight_ -= changes_links;
+    // The buffer may now be wrong about the file.
+    if (!is_outcome_known && file->lease) StartReturn(inode, file->lease->buffer.epoch());
+  };
+  // The predecessor that has sent this mutation may have used or returned the lease that came with it.
+  options.requests_write_lease &= !is_stopped_ && !backend_.mutation_journal().HasInheritedMutation();
+  Result<MutationResult> result = co_await backend_.Commit(operation, std::move(data), options);
+  is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
+  if (!result.ok()) co_return result;
+  if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && set->size == 0) {
+    if (file->lease && !file->lease->buffer.error().ok()) DropLease(*file);
+    file->error = {};
+    file->record.reset();
+  }
+  file->committed_version = std::max(file->committed_version, result->version);
+  if (file->lease && result->attributes) file->lease->buffer.ResetContent(*result->attributes);
+  if (options.requests_write_lease && result->lease_epoch) AdoptLease(operation, *result, link_change_count);
+  co_return result;
+}
+
+Task<Status> WriteBackCache::FlushTargets(const Operation& operation) {
+  const auto* rename = std::get_if<RenameEntry>(&operation);
+  const OperationTargets targets = GetProperties(operation).targets;
+  for (const OperationTarget& target : targets) {
+    if (target.kind != OperationTarget::kEntry) {
+      const Status status = co_await Flush(target.inode);
+      // Setting attributes reports no lost write, and can truncate the file to get rid of it.
+      if (!std::holds_alternative<SetAttributes>(operation)) ROWAN_CO_RETURN_IF_ERROR(status);
+    } else if (rename != nullptr && (&target == &targets.front() || rename->mode == RenameMode::kExchange)) {
+      // A file must not appear under its new name without its data, even if this host dies.
+      const KnownName* name = names_.Find({target.inode, std::string(target.name)});
+      if (name != nullptr) ROWAN_CO_RETURN_IF_ERROR(co_await Flush(name->inode));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> WriteBackCache::Flush(InodeId inode) {
+  if (!files_.contains(inode)) co_return Status();
+  const FileReference file(*this, inode);
+  co_await FlushFile(*file);
+  co_return file->error;
+}
+
+Task<> WriteBackCache::FlushFile(File& file) {
+  const std::shared_ptr<Lease> lease = file.lease;
+  if (!lease) co_return;
+  co_await lease->buffer.Flush();
+  if (file.lease != lease) co_return;
+  if (file.error.ok() && !lease->buffer.HasUncommittedChanges()) file.record.reset();
+  if (lease->buffer.error().ok()) co_return;
+  if (file.error.ok()) file.error = lease->buffer.error();
+  if (!lease->is_ending) StartReturn(lease->buffer.attributes().inode, lease->buffer.epoch());
+}
+
+Task<> WriteBackCache::StopBuffering() {
+  is_stopped_ = true;
+  std::vector<Task<Status>> flushes;
+  for (const auto& [inode, file] : files_) {
+    if (!file.lease) continue;
+    StartReturn(inode, file.lease->buffer.epoch());
+    flushes.push_back(Flush(inode));
+  }
+  co_await RunAll(std::move(flushes));
+  co_await JoinWithTimeout(pool_.runtime(), returns_, kRetryInterval);
+}
+
+// The shard ends whichever lease the session has, so no request for another may be in flight.
+Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
+  const FileReference file(*this, close.inode);
+  const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
+  co_await FlushFile(*file);
+  DropLease(*file);
+  if (!file->error.ok()) close.failure = UnfinishedCause::kWriteBackFailed;
+  Result<MutationResult> result = co_await backend_.Commit(close, {}, {});
+  if (IsRetryable(result.code())) co_return result;
+  file->error = {};
+  file->record.reset();
+  file->was_written = false;
+  co_return result;
+}
+
+Task<Result<MutationResult>> WriteBackCache::CommitPiece(Operation operation, BufferList data) {
+  const size_t gateway_index = data.size() >= kMinSpreadBytes ? ++large_piece_count_ % kFlushGatewayCount : 0;
+  return backend_.Commit(std::move(operation), std::move(data), {.gateway_index = gateway_index});
+}
+
+void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult& result, uint64_t link_change_count) {
+  if (!result.attributes) return;
+  const InodeId inode = result.attributes->inode;
+  const Version epoch = result.lease_epoch;
+  const FileReference file(*this, inode);
+  if (file->lease && file->lease->buffer.epoch() > epoch) return;
+  DropLease(*file);
+  // The reply to a concurrent mutation, which applied later, may have arrived first.
+  if (is_stopped_ || watcher_.MayHaveMissedRecall(epoch) || file->committed_version > epoch)
+    return StartReturn(inode, epoch);
+  file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
+  file->lease->link_change_count = link_change_count;
+  if (const auto* create = std::get_if<CreateInode>(&operation)) {
+    names_.Insert({create->directory, create->name}, {inode, epoch, link_change_count});
+  }
+}
+
+void WriteBackCache::StartReturn(InodeId inode, Version epoch) {
+  std::shared_ptr<Lease> lease = FindLease(inode);
+  if (lease && lease->buffer.epoch() > epoch) return;
+  if (lease) lease->is_ending = true;
+  returns_.Spawn(RunReturn(inode, std::move(lease), epoch));
+}
+
+// It takes no permit of the file, because a mutation that holds one may be waiting for another host's recall.
+Task<> WriteBackCache::RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Version epoch) {
+  if (lease) {
+    const FileReference file(*this, inode);
+    co_await lease->buffer.Flush();
+    if (file->lease == std::exchange(lease, nullptr)) DropLease(*file);
+  }
+  while (IsRetryable((co_await backend_.Commit(ReturnWriteLease{inode, epoch}, {}, {})).code())) {
+    co_await pool_.runtime().Sleep(kRetryInterval);
+  }
+}
+
+void WriteBackCache::DropLease(File& file) {
+  const std::shared_ptr<Lease> lease = std::exchange(file.lease, nullptr);
+  if (!lease) return;
+  const Attributes& attributes = lease->buffer.attributes();
+  flushed_versions_.Insert(attributes.inode, attributes.content_version);
+  if (file.error.ok() && lease->buffer.error().ok()) file.record.reset();
+  if (lease->buffer.error().ok()) return;
+  LogError("lost buffered writes to inode {}: {}", attributes.inode, lease->buffer.error());
+  if (file.error.ok()) file.error = lease->buffer.error();
+}
+
+void WriteBackCache::HandleNotice(const RecallNotice& notice) {
+  for (const Recall& recall : notice.recalls) {
+    recall.kind == LeaseKind::kWriteLease ? StartReturn(recall.inode, recall.epoch) : locks_.HandleRecall(recall);
+  }
+  for (const auto& [inode, file] : files_) {
+    if (file.lease && !file.lease->is_ending && file.lease->buffer.epoch() <= notice.last_break_version) {
+      StartReturn(inode, file.lease->buffer.epoch());
+    }
+  }
+}
+
+Task<> WriteBackCache::RunTimer() {
+  while (true) {
+    co_await pool_.runtime().Sleep(kFlushInterval);
+    locks_.ReturnIdleDelegations();
+    for (const auto& [inode, file] : files_) {
+      if (!file.lease) continue;
+      watcher_.KeepWatching();
+      file.lease->buffer.StartFlush();
+      const bool is_idle = file.lease->change_time < pool_.runtime().Now() - kIdleTimeout;
+      if (!file.lease->is_ending && (is_idle || !CanBuffer(file))) StartReturn(inode, file.lease->buffer.epoch());
+    }
+  }
+}
+
+}  // namespace rowan

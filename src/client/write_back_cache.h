@@ -1,0 +1,125 @@
+// Buffers a client's changes under write leases (rpc/schema/write_lease.h), and merges them into its reads.
+//
+// A lease is requested with the creation or truncation of an open file, or with its second write. It ends when the file
+// is closed, recalled or idle. Without a usable lease every change is committed before it returns, so buffering changes
+// only when data is saved, and never what a reader on any host sees.
+#pragma once
+
+#include <map>
+
+#include "client/lock_delegations.h"
+#include "client/write_buffer.h"
+
+namespace rowan {
+
+class WriteBackCache final : public ReadOverlay {
+ public:
+  // The cache is the overlay of `reader` while it exists.
+  WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBackend& backend, bool is_root_squashed);
+  ~WriteBackCache() override;
+
+  // Commits `operation` after the buffered changes of the files that it uses. Locks, and changes of a leased file's
+  // times, mode and owner, may stay on this host instead.
+  Task<Result<MutationResult>> Mutate(Operation operation, BufferList data, Privilege privilege);
+  // These two are as in VolumeClient.
+  Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data);
+  Task<Status> Flush(InodeId inode);
+  // Stops buffering for good, and completes when all buffered changes have committed or failed.
+  Task<> StopBuffering();
+
+  SessionId GetLeaseHolder() const override { return backend_.session(); }
+  Task<Result<Answer>> AnswerQuery(Query query) override;
+  Task<Result<BufferList>> ReadRange(InodeId inode, ByteRange range) override;
+
+ private:
+  static constexpr size_t kExclusive = size_t{1} << 30;
+  using EntryName = std::pair<InodeId, std::string>;
+
+  struct Lease {
+    Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch);
+
+    WriteBuffer buffer;
+    SessionId session;
+    bool is_ending = false;
+    // The value of `link_change_count_` at which the link count in `buffer` was known to be right.
+    uint64_t link_change_count = 0;
+    TimePoint change_time;
+    size_t remote_read_count = 0;  // Since the last change.
+  };
+
+  // Exists while a file is in use, has a lease, or has been written since it was last closed.
+  struct File {
+    // A mutation that bypasses the buffer holds one permit. A buffered change and a CloseFile hold all.
+    Semaphore mutex{kExclusive};
+    std::shared_ptr<Lease> lease;
+    Status error;  // Of a buffered change. It stays until the file is closed or truncated to zero.
+    // Set while there are unsaved changes or an error, which a successor of this process must report.
+    std::optional<RetainedRecord> record;
+    Version committed_version;  // Of the last mutation that has bypassed the buffer.
+    bool was_written = false;
+    size_t user_count = 0;
+  };
+  class FileReference;
+  struct RetainedFile {
+    InodeId inode;
+    Version epoch;
+  };
+
+  struct KnownName {
+    InodeId inode;
+    Version epoch;  // Of the lease under which it was found, if any. Under it, only this client can remove the name.
+    uint64_t link_change_count = 0;
+  };
+
+  // Mutations: write_back_cache.cc.
+  bool CanBuffer(const File& file) const;
+  bool CanBufferAttributes(const File& file, const SetAttributes& change) const;
+  // Call it before each change of the file's buffer.
+  Lease& BeginBufferedChange(File& file);
+  Task<> WaitForMemory(File& file);
+  Task<Result<MutationResult>> CommitThrough(Operation operation, BufferList data, MutationOptions options);
+  Task<Status> FlushTargets(const Operation& operation);
+  Task<> FlushFile(File& file);
+  Task<Result<MutationResult>> CommitClose(CloseFile close);
+  Task<Result<MutationResult>> CommitPiece(Operation operation, BufferList data);
+  void AdoptLease(const Operation& operation, const MutationResult& result, uint64_t link_change_count);
+  // Ends the file's lease, if its epoch is at most `epoch`, and returns that epoch to the shard.
+  void StartReturn(InodeId inode, Version epoch);
+  Task<> RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Version epoch);
+  // Requires that the lease of `file` has nothing in flight.
+  void DropLease(File& file);
+  void HandleNotice(const RecallNotice& notice);
+  Task<> RunTimer();
+
+  // Reads: write_back_reads.cc.
+  std::shared_ptr<Lease> FindLease(InodeId inode) const;
+  // Returns the lease of `inode` if its buffer certainly has the file's current state.
+  std::shared_ptr<Lease> FindCurrentLease(InodeId inode) const;
+  std::optional<Result<Answer>> AnswerLocally(const Query& query);
+  Task<Result<Answer>> FetchAttributes(Query query);
+  // Differs from every later value of `link_change_count_` if such a mutation is in flight.
+  uint64_t GetStableLinkChangeCount() const { return link_changes_in_flight_ == 0 ? link_change_count_ : 0; }
+
+  ServerPool& pool_;
+  ViewReader& reader_;
+  WriteBackBackend& backend_;
+  const bool is_root_squashed_;
+  uint64_t& buffered_change_count_;
+  bool is_stopped_ = false;
+  WriteMemory memory_;
+  // Increases when a mutation that may change a link count begins or ends. Its result need not name the inode.
+  uint64_t link_change_count_ = 1;
+  size_t link_changes_in_flight_ = 0;
+  // The names of files in `files_`, so that a rename finds what to flush without a lookup.
+  LruCache<EntryName, KnownName> names_;
+  // The content version with which each recent lease ended. An answer below it lacks changes that were buffered.
+  LruCache<InodeId, Version> flushed_versions_;
+  size_t large_piece_count_ = 0;
+  std::map<InodeId, File> files_;
+  RecallWatcher watcher_;
+  LockDelegations locks_;
+  TaskGroup returns_;
+  TaskGroup timer_;
+};
+
+}  // namespace rowan
