@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "client/near_servers.h"
+#include "client/server_list.h"
 
 namespace rowan {
 namespace {
@@ -124,7 +125,7 @@ void ServerPool::MoveNearServersFirst() {
 }
 
 Task<Status> ServerPool::RefreshServers(Address address) {
-  ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await rpc_client_.Call(address, ListServersRequest{}, kListTimeout));
+  ROWAN_CO_ASSIGN_OR_RETURN(ServerList list, co_await FetchServerList(rpc_client_, address, kListTimeout));
   std::vector<Endpoint>& servers = options_.kind == NodeKind::kSite ? list.sites : list.gateways;
   if (servers.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "{} knows no {}", address, GetKindName(options_.kind));
@@ -144,11 +145,11 @@ Task<> ServerPool::ReturnToPreferredServer() {
   for (Duration interval = kMinReturnInterval;;) {
     co_await runtime().Sleep(interval + runtime().GetRandomDuration(interval));
     const bool had_failed_over = current_address_ != preferred_address_;
+    // A revoked server cannot serve, but does not learn of its revocation. Its successor has to tell.
+    if (had_failed_over) std::ignore = co_await RefreshServers(current_address_);
     if ((co_await RefreshServers(preferred_address_)).ok()) {
       current_address_ = preferred_address_;
       interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
-    } else if (had_failed_over) {
-      std::ignore = co_await RefreshServers(current_address_);
     }
   }
 }

@@ -49,6 +49,30 @@ TEST_F(IdentityTest, RevokedStoreGetsNoMoreData) {
   EXPECT_EQ(CountRequests("PutObject", "store-0"), put_count);
 }
 
+TEST_F(IdentityTest, HostDoesNotReturnToARevokedGateway) {
+  StartCluster();
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
+  const InodeId file = CreateWrittenFile(client, "frame");
+  RevokeCertificate("gateway-0");
+  cluster_->RunFor(40s);
+  const uint64_t received_bytes = cluster_->GetMetric("rpc_bytes_received_total", "gateway-0");
+  for (uint64_t write_id = 2; write_id < 100; ++write_id) {
+    ASSERT_THAT(Run(client.WritePattern(file, kRange, write_id)), IsOk());
+    cluster_->RunFor(1s);
+  }
+  EXPECT_EQ(cluster_->GetMetric("rpc_bytes_received_total", "gateway-0"), received_bytes);
+}
+
+TEST_F(IdentityTest, HostWithoutFailoverUsesNoOtherGateway) {
+  StartCluster();
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0", .allows_failover = false, .io_timeout = 3s});
+  const InodeId file = CreateWrittenFile(client, "frame");
+  cluster_->simulator().SetMisroute("gateway-0", "gateway-1");
+  GetHost("gateway-0").Kill();
+  EXPECT_THAT(Run(client.WritePattern(file, kRange, 2)), Not(IsOk()));
+  EXPECT_EQ(CountRequests("Mutate", "gateway-1"), 0);
+}
+
 TEST_F(IdentityTest, RequestInTheNameOfAnotherNodeIsRefused) {
   StartCluster();
   RpcClient store(GetHost("store-0").runtime());
