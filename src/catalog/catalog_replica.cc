@@ -1,6 +1,7 @@
 #include "catalog/catalog_replica.h"
 
 #include "base/checksum.h"
+#include "raft/entry_encoding.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -77,10 +78,15 @@ Task<Result<Outcome>> CatalogReplica::Propose(CatalogCommand command, std::strin
   const LeaseKey key = GetChangedKey(command);
   if (key) ROWAN_CO_RETURN_IF_ERROR(CheckLeadership());
   const std::shared_ptr<LeaseAuthority> leases = leases_;
+  // The entry that raises the feature version is the first of that version.
+  const auto* topology_command = std::get_if<ChangeTopologyCommand>(&command);
+  const FeatureVersion feature_version = std::max(
+      state().topology.feature_version, topology_command ? topology_command->change.feature_version : FeatureVersion());
   const CatalogEntry entry{std::move(command), std::move(caller_name), runtime().GetWallTime(), runtime().GetRandom()};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer encoded, EncodeLogEntry(entry, feature_version));
   Task<Result<std::any>> proposal =
-      key ? leases->RunChange([key] { return std::vector{key}; }, ProposeInTerm(serving_term_, EncodeToBuffer(entry)))
-          : group_->Propose(EncodeToBuffer(entry));
+      key ? leases->RunChange([key] { return std::vector{key}; }, ProposeInTerm(serving_term_, encoded))
+          : group_->Propose(encoded);
   ROWAN_CO_ASSIGN_OR_RETURN(std::any result, co_await proposal);
   if (const Status status = group_->GetStorageStatus(); !status.ok()) {
     co_return MakeError(ErrorCode::kOutcomeUnknown, "the catalog's storage has failed: {}", status);

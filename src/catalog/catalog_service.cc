@@ -4,6 +4,7 @@
 #include "catalog/admin_handlers.h"
 #include "catalog/shard_controller.h"
 #include "catalog/topology_controller.h"
+#include "catalog/upgrade.h"
 
 namespace rowan {
 
@@ -67,6 +68,7 @@ Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig 
   server.Register(&state_->retirement, &RetirementController::HandleReadChannels);
   server.Register(&state_->replica, &CatalogReplica::HandleSyncLeases);
   state_->admin.RegisterHandlers();
+  RegisterUpgradeHandler(state_->replica, state_->monitor);
   state_->tasks.Spawn(state_->FollowLeadership());
   co_return group;
 }

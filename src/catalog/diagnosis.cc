@@ -30,6 +30,7 @@ class Diagnosis {
     for (const GroupOverview& group : status_.groups) CheckGroup(group);
     CheckPlacementGroups();
     CheckLinks();
+    CheckUpgrade();
     std::ranges::copy(observations_.volume_problems, std::back_inserter(problems_));
     std::vector<Problem> sorted_problems;
     for (const Severity severity : {kDataAtRisk, kUnavailable, kDegraded, kNotice}) {
@@ -86,6 +87,15 @@ class Diagnosis {
     if (std::ranges::any_of(state_.channels, has_release) && std::ranges::none_of(status_.nodes, is_serving_site)) {
       AddProblem(kUnavailable, "no site is in service, so no release can be read; start or add a site");
     }
+  }
+
+  void CheckUpgrade() {
+    const auto is_ahead = [&](const NodeStatus& node) {
+      return node.report.max_feature_version > state_.topology.feature_version;
+    };
+    if (!std::ranges::all_of(status_.nodes, is_ahead)) return;
+    AddProblem(kNotice,
+               "every node has been upgraded; to enable the new features for good, run `rowan cluster upgrade`");
   }
 
   void CheckNode(const NodeStatus& node) {

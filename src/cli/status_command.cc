@@ -32,12 +32,14 @@ std::string FormatVerdict(const ClusterStatus& status) {
   return notices + (status.is_healthy ? "The cluster is healthy." : "The cluster needs attention:" + problems);
 }
 
-std::string FormatStatus(const ClusterStatus& status) {
-  Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "USED"}};
+std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version) {
+  const bool has_versions = HasNodeVersions(status);
+  Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
   for (const NodeStatus& node : status.nodes) {
     const NodeReport& report = node.report;
     const std::string usage = fmt::format("{} of {}", FormatSize(report.used_bytes), FormatSize(report.capacity_bytes));
     nodes.push_back({node.info.name, std::string(GetStateName(node)), node.info.address, node.info.failure_domain,
+                     has_versions && node.has_reported ? report.software_version : "unknown",
                      report.capacity_bytes > 0 ? usage : ""});
   }
   Table groups{{"GROUP", "LEADER", "VOTERS", "VOLUMES"}};
@@ -47,9 +49,10 @@ std::string FormatStatus(const ClusterStatus& status) {
                       fmt::to_string(fmt::join(GetNodeNames(status, group.status.voters), " ")),
                       group.info.id == kCatalogGroup ? "" : std::to_string(group.volume_count)});
   }
-  return fmt::format("{}\n\n{}\n\nThe stores use {} of {}, and have room for {} of new data.\n{}", FormatTable(nodes),
-                     FormatTable(groups), FormatSize(status.used_bytes), FormatSize(status.capacity_bytes),
-                     FormatSize(status.available_bytes), FormatVerdict(status));
+  return fmt::format(
+      "{}\n\n{}\n\nThe feature version is {}.\nThe stores use {} of {}, and have room for {} of new data.\n{}",
+      FormatTable(nodes), FormatTable(groups), feature_version, FormatSize(status.used_bytes),
+      FormatSize(status.capacity_bytes), FormatSize(status.available_bytes), FormatVerdict(status));
 }
 
 // The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
@@ -67,7 +70,10 @@ Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
                          session->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
-  PrintResult(options, ConvertToJson(status), FormatStatus(status));
+  const FeatureVersion feature_version = session->topology().feature_version;
+  Json json = ConvertToJson(status);
+  json["feature_version"] = feature_version.value();
+  PrintResult(options, json, FormatStatus(status, feature_version));
   WarnOfCertificateExpiry(*session);
   if (!arguments.requires_health || status.problems.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());

@@ -1,5 +1,7 @@
 #include "meta/shard.h"
 
+#include "raft/entry_encoding.h"
+
 namespace rowan {
 namespace {
 
@@ -42,8 +44,12 @@ Status Shard::CheckStorage() const {
 }
 
 Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
-  Result<std::any> result = co_await group_.Propose(EncodeToBuffer(
-      ShardCommand{context_.runtime.GetWallTime(), std::move(operation), context_.cluster.topology().feature_version}));
+  const FeatureVersion feature_version = context_.cluster.topology().feature_version;
+  Result<Buffer> entry = EncodeLogEntry(
+      ShardCommand{context_.runtime.GetWallTime(), std::move(operation), feature_version}, feature_version);
+  // The caller may have learned of an upgrade before this node has.
+  if (!entry.ok()) co_return Status{ErrorCode::kUnavailable, entry.status().message};
+  Result<std::any> result = co_await group_.Propose(*std::move(entry));
   proposal_completed_.NotifyAll();
   if (result.ok() && !CheckStorage().ok()) co_return Status{ErrorCode::kOutcomeUnknown, CheckStorage().message};
   co_return result;

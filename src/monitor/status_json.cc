@@ -10,7 +10,7 @@ namespace {
 
 constexpr char kOtherName[] = "(other)";
 
-Json ConvertToJson(const NodeStatus& node) {
+Json ConvertToJson(const NodeStatus& node, bool has_version) {
   Json json{{"name", node.info.name},
             {"role", GetNodeKindName(node.info.kind)},
             {"state", GetStateName(node)},
@@ -19,6 +19,10 @@ Json ConvertToJson(const NodeStatus& node) {
             {"capacity_bytes", node.report.capacity_bytes},
             {"used_bytes", node.report.used_bytes},
             {"problems", node.report.problems}};
+  if (has_version && node.has_reported) {
+    json["version"] = node.report.software_version;
+    json["max_feature_version"] = node.report.max_feature_version.value();
+  }
   if (node.info.kind == NodeKind::kMeta) json["cell"] = node.info.cell;
   if (node.info.kind == NodeKind::kStore) json["placement_group_count"] = node.placement_group_count;
   if (!node.report.http_address.empty()) json["http_address"] = node.report.http_address;
@@ -92,6 +96,11 @@ std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::ve
   return names;
 }
 
+bool HasNodeVersions(const ClusterStatus& status) {
+  return std::ranges::any_of(status.nodes,
+                             [](const NodeStatus& node) { return node.report.max_feature_version > kFeatureVersion1; });
+}
+
 std::vector<Problem> ListFindings(const ClusterStatus& status) {
   return status.findings.empty() ? CombineProblems(status.problems, {}) : status.findings;
 }
@@ -111,7 +120,8 @@ Json ConvertToJson(const ClusterStatus& status) {
   for (const Problem& problem : ListFindings(status)) {
     json["findings"].push_back({{"severity", GetSeverityName(problem.severity)}, {"description", problem.description}});
   }
-  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node));
+  const bool has_versions = HasNodeVersions(status);
+  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node, has_versions));
   for (const GroupOverview& group : status.groups) json["groups"].push_back(ConvertToJson(group, status));
   return json;
 }

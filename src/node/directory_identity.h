@@ -3,23 +3,25 @@
 
 #include <array>
 
-#include "base/ids.h"
+#include "base/feature_version.h"
 #include "runtime/disk.h"
 
 namespace rowan {
 
 // Two copies, so that one damaged sector does not cost a whole replica.
 inline constexpr std::array kDirectoryIdentityPaths = {"identity", "identity.copy"};
-inline constexpr uint32_t kDataDirectoryFormatVersion = 1;
 
 struct DirectoryIdentity {
-  uint32_t format_version = kDataDirectoryFormatVersion;
+  // The highest feature version that the node has seen. It keeps an older build from using the directory.
+  uint32_t format_version = 1;
   ClusterId cluster_id;
   NodeId node_id;
 };
 
-// Writes the record to an unused directory, and repairs one copy from the other. Fails if it names another format
-// version, cluster or node, and with kCorrupt if a used directory has no intact copy.
-Task<Status> ClaimDataDirectory(Disk& disk, ClusterId cluster_id, NodeId node_id);
+// Writes the record to an unused directory, repairs one copy from the other, and raises the format version to
+// `feature_version`. Fails if it names an unknown format version or another cluster or node, and with kCorrupt if a
+// used directory has no intact copy.
+Task<Status> ClaimDataDirectory(Disk& disk, ClusterId cluster_id, NodeId node_id,
+                                FeatureVersion feature_version = kFeatureVersion1);
 
 }  // namespace rowan

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kHandOverTimeout = 1s;
 constexpr Duration kDrainTimeout = 2s;
+constexpr Duration kDiskRetryInterval = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
 constexpr size_t kReservedGatewayRequestCount = 16;
 constexpr size_t kMaxGatewayRequestsPerTurn = 32;
@@ -65,6 +66,7 @@ Task<Status> Node::Start() {
   ROWAN_CO_RETURN_IF_ERROR(
       rpc_server_.Listen(config_.listen_address.empty() ? config_.self.address : config_.listen_address));
   ROWAN_CO_RETURN_IF_ERROR(co_await cluster_view_.Start());
+  tasks_.Spawn(FollowFeatureVersion());
   switch (config_.self.kind) {
     case NodeKind::kMeta:
       co_return co_await StartMetaServer();
@@ -76,6 +78,18 @@ Task<Status> Node::Start() {
       co_return co_await server_.emplace<SiteServer>(context(), config_.site).Start();
   }
   co_return MakeError(ErrorCode::kInvalidArgument, "unknown node kind {}", static_cast<int>(config_.self.kind));
+}
+
+Task<> Node::FollowFeatureVersion() {
+  for (FeatureVersion recorded = kFeatureVersion1; recorded < kLatestFeatureVersion;) {
+    while (cluster_view_.topology().feature_version <= recorded) co_await cluster_view_.topology_changed().Wait();
+    const FeatureVersion version = cluster_view_.topology().feature_version;
+    if ((co_await ClaimDataDirectory(runtime_.disk(), config_.cluster_id, config_.self.id, version)).ok()) {
+      recorded = version;
+    } else {
+      co_await runtime_.Sleep(kDiskRetryInterval);
+    }
+  }
 }
 
 Task<Status> Node::HandOver() {

@@ -50,6 +50,8 @@ class Node {
 
  private:
   Task<Status> StartMetaServer();
+  // Completes once the data directory has the latest format version.
+  Task<> FollowFeatureVersion();
 
   Runtime& runtime_;
   const NodeConfig config_;
@@ -57,6 +59,7 @@ class Node {
   RpcServer rpc_server_;
   ClusterView cluster_view_;
   std::variant<std::monostate, MetaServer, StoreServer, GatewayServer, SiteServer> server_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rowan
