@@ -28,7 +28,7 @@ def create_cluster(request):
 
 @pytest.fixture
 def cluster(create_cluster):
-    """A running cluster of 3 meta servers, 4 stores, 3 gateways and 3 sites."""
+    """A running cluster of 3 meta servers, 7 stores, 3 gateways and 3 sites."""
     return create_cluster()
 
 

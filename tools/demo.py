@@ -11,7 +11,7 @@ from types import FrameType
 
 from harness import ROWAN_BINARY, Cluster, CommandError, wait_until
 
-# Sized for 2 cores and 4 GiB of disk: the assets take 45 MiB, and the frames at most 1.5 GiB with three copies.
+# Sized for 2 cores and 4 GiB of disk: the assets take 45 MiB, and the frames at most 1.5 GiB.
 ASSET_OPTIONS = ["--small-files", "500", "--textures", "16", "--geometry-caches", "2"]
 WAVE_SECONDS = 15
 WAVE_OPTIONS = ["--tasks", "8", "--frame-size", "64K", "--duration", str(WAVE_SECONDS), "--max-tasks", "8000"]
@@ -75,7 +75,7 @@ def print_result(wave: subprocess.Popen[str]) -> None:
 
 def run_demo(cluster: Cluster) -> None:
     cluster.start()
-    print_step(f"Started 3 meta servers, 4 stores, 3 gateways and 3 sites in {cluster.directory}.")
+    print_step(f"Started 3 meta servers, 7 stores, 3 gateways and 3 sites in {cluster.directory}.")
     cluster.run("volume", "create", "assets")
     cluster.run("volume", "create", "shots")
     workstation = cluster.mount("assets", "--gateway", "gateway-2").path

@@ -6,6 +6,7 @@
 #include "catalog/audit_log.h"
 #include "catalog/cluster_status.h"
 #include "catalog/publish_policy.h"
+#include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -64,6 +65,29 @@ Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Reque
   if (outcome.ok()) co_return Empty();
   LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), refusal);
   co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
+  if (replica_.state().topology.HasFeatureVersion(kFeatureVersion2)) {
+    request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
+  } else if (request.redundancy == Redundancy::kCopies) {
+    request.redundancy.reset();
+  }
+  if (request.redundancy) ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Task<Result<VolumeInfo>> AdminHandlers::HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(request.redundancy));
+  co_return co_await HandleVolumeMutation(peer, std::move(request));
+}
+
+Status AdminHandlers::CheckRedundancy(Redundancy redundancy) const {
+  ROWAN_RETURN_IF_ERROR(replica_.CheckLeadership());
+  if (redundancy > Redundancy::kAuto) {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown redundancy {}", static_cast<int>(redundancy));
+  }
+  return CheckFeatureVersion(replica_.state().topology, kFeatureVersion2, "--redundancy");
 }
 
 Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
@@ -195,7 +219,8 @@ void AdminHandlers::RegisterHandlers() {
   register_mutations.operator()<DrainNodeRequest, RemoveNodeRequest, DeleteVolumeRequest, MoveVolumeRequest,
                                 SetGrantRequest, RemoveGrantRequest, SetReleaseHoldRequest, SetRetentionRequest,
                                 DeleteChannelRequest, CancelPublishRequest>();
-  server.Register(this, &AdminHandlers::HandleVolumeMutation<CreateVolumeRequest>);
+  server.Register(this, &AdminHandlers::HandleCreateVolume);
+  server.Register(this, &AdminHandlers::HandleSetRedundancy);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
     return CollectClusterStatus(replica_, monitor_, request.checks_nodes);

@@ -29,6 +29,10 @@ class AdminHandlers {
   // For a publish or a rollback.
   template <typename Request>
   Task<Result<Empty>> HandlePublish(const PeerIdentity& peer, Request request);
+  Task<Result<VolumeInfo>> HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request);
+  Task<Result<VolumeInfo>> HandleSetRedundancy(const PeerIdentity& peer, SetRedundancyRequest request);
+  // Whether `redundancy` may be logged.
+  Status CheckRedundancy(Redundancy redundancy) const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);

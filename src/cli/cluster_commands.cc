@@ -18,7 +18,7 @@ struct UpArguments {
   std::string directory;
   uint16_t meta_count = 3;
   uint16_t cell_count = 1;
-  uint16_t store_count = 4;
+  uint16_t store_count = 7;
   uint16_t gateway_count = 3;
   uint16_t site_count = 3;
   std::vector<std::string> settings;
@@ -31,7 +31,7 @@ struct UpArguments {
                          "Holds configuration and data. If it has a cluster, only --timeout applies");
     command.AddParameter("--meta COUNT", meta_count, "Meta servers per cell: 3 (default) or 5");
     command.AddParameter("--cells COUNT", cell_count, "Cells of meta servers (default 1)");
-    command.AddParameter("--stores COUNT", store_count, "Stores (default 4)");
+    command.AddParameter("--stores COUNT", store_count, "Stores (default 7)");
     command.AddParameter("--gateways COUNT", gateway_count, "Gateways (default 3)");
     command.AddParameter("--sites COUNT", site_count, "Sites (default 3)");
     command.AddParameter("--set KEY=VALUE", settings,

@@ -9,7 +9,19 @@
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
+
+// Outside the unnamed namespace, so that Command::AddParameter finds it.
+static Status ParseValue(std::string_view text, Redundancy& value) {
+  for (const Redundancy redundancy : {Redundancy::kAuto, Redundancy::kCopies}) {
+    value = redundancy;
+    if (text == GetRedundancyName(redundancy)) return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "unknown redundancy {:?}: expected auto or copies", text);
+}
+
 namespace {
+
+constexpr char kRedundancyHelp[] = "auto (erasure coding from 5 failure domains on) or copies (always 3 copies)";
 
 std::string GetTypeName(const VolumeInfo& volume) { return volume.is_block ? "block" : "file"; }
 
@@ -17,7 +29,8 @@ Json ConvertToJson(const VolumeInfo& volume) {
   return {{"name", volume.name},
           {"id", fmt::format("{:016x}", volume.id)},
           {"type", GetTypeName(volume)},
-          {"shard", GetGroupName(volume.group)}};
+          {"shard", GetGroupName(volume.group)},
+          {"redundancy", GetRedundancyName(volume.redundancy)}};
 }
 
 bool IsDeleted(const VolumeOverview& volume) { return volume.deletion_time != WallTime(); }
@@ -30,11 +43,13 @@ struct CreateArguments {
   std::string name;
   std::optional<ByteSize> block_size;
   ByteSize quota;
+  std::optional<Redundancy> redundancy;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", name, "The new volume");
     command.AddParameter("--block SIZE", block_size, "Create a block volume of this size instead of a file volume");
     command.AddParameter("--quota SIZE", quota, "The most data that the volume may hold (default: unlimited)");
+    command.AddParameter("--redundancy MODE", redundancy, fmt::format("{}; default auto", kRedundancyHelp));
   }
 };
 
@@ -48,7 +63,8 @@ Status RunCreate(const GlobalOptions& options, const CreateArguments& arguments)
                                     .block_size_bytes = GetBytes(arguments.block_size).value_or(0),
                                     .quota_bytes = arguments.quota.bytes,
                                     .root_user_id = geteuid(),
-                                    .root_group_id = getegid()};
+                                    .root_group_id = getegid(),
+                                    .redundancy = arguments.redundancy};
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
   PrintResult(options, ConvertToJson(volume), fmt::format("Created {} volume {}.", GetTypeName(volume), volume.name));
   return {};
@@ -91,7 +107,10 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
   ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session->AskVolume(volume, GetUsageQuery{}));
   Json json = ConvertToJson(volume);
-  Table table{{"Name", volume.name}, {"Type", GetTypeName(volume)}, {"Shard", GetGroupName(volume.group)}};
+  Table table{{"Name", volume.name},
+              {"Type", GetTypeName(volume)},
+              {"Shard", GetGroupName(volume.group)},
+              {"Redundancy", std::string(GetRedundancyName(volume.redundancy))}};
   if (volume.is_block) {
     ROWAN_ASSIGN_OR_RETURN(const Attributes device, session->AskVolume(volume, GetAttributesQuery{kRootInode}));
     json["size_bytes"] = device.size;
@@ -142,6 +161,28 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
   }
   PrintResult(options, ConvertToJson(volume),
               fmt::format("Volume {} now has {}.", volume.name, fmt::join(changes, " and ")));
+  return {};
+}
+
+struct SetArguments {
+  std::string name;
+  std::optional<Redundancy> redundancy;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The volume");
+    command.AddParameter("--redundancy MODE", redundancy, kRedundancyHelp);
+  }
+};
+
+Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
+  if (!arguments.redundancy)
+    return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto or --redundancy copies");
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const SetRedundancyRequest request{session->CreateRequestId(), arguments.name, *arguments.redundancy};
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  PrintResult(options, ConvertToJson(volume),
+              fmt::format("Volume {} has the redundancy {}. Its existing data is converted in the background.",
+                          volume.name, GetRedundancyName(volume.redundancy)));
   return {};
 }
 
@@ -268,6 +309,7 @@ void AddVolumeCommands(Command& root) {
   group.AddCommand("list", "List the volumes", RunList);
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
+  group.AddCommand("set", "Change how a volume's data is protected, while it serves", RunSet);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);
   group.AddCommand("delete", "Delete a volume that is neither mounted nor released", RunDelete);
   group.AddCommand("purge", "Free the space of a deleted volume now", RunPurge);

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from harness import wait_until
-from workload import (COPY_COUNT, MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data,
+from workload import (CODING_OVERHEAD, MIB, TIMEOUT, WAIT_FOREVER, clear_caches, find_wrong_files, generate_data,
                       get_status, restart_nodes, start_workload, wait_until_consistent, write_files)
 
 # Longer than two reports of a session, after which the cluster knows which unlinked files are still open.
@@ -42,8 +42,8 @@ def verify_files(cluster, files):
 
 
 def wait_until_space_is_reclaimed(cluster, live_bytes):
-    wait_until(lambda: cluster.measure_disk_bytes("store") <= 1.3 * COPY_COUNT * live_bytes,
-               f"the stores use at most 1.3 times {COPY_COUNT} copies of {live_bytes} bytes", TIMEOUT)
+    wait_until(lambda: cluster.measure_disk_bytes("store") <= 1.3 * CODING_OVERHEAD * live_bytes,
+               f"the stores use at most 1.3 times the fragments of {live_bytes} bytes", TIMEOUT)
 
 
 def test_slow_export_reads_its_version(cluster):
@@ -82,7 +82,8 @@ def test_readers_of_unlinked_and_replaced_files_keep_their_data(cluster):
         assert unlinked_file.read() == files["file-0"]
         assert replaced_file.read() == files["file-1"]
     assert (reader / "file-1").read_bytes() == files["file-2"]
-    wait_until(lambda: get_status(cluster)["used_bytes"] <= 1.3 * COPY_COUNT * 16 * MIB, "the files are freed", TIMEOUT)
+    wait_until(lambda: get_status(cluster)["used_bytes"] <= 1.3 * CODING_OVERHEAD * 16 * MIB, "the files are freed",
+               TIMEOUT)
 
 
 def test_leader_deaths_during_collection_delete_nothing_live(cluster):

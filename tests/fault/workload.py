@@ -6,7 +6,8 @@ import random
 from harness import Recorder, wait_until
 
 MIB = 1 << 20
-COPY_COUNT = 3
+# Bytes on disk per byte of a large object, with the 4+2 fragments of the default cluster.
+CODING_OVERHEAD = 1.5
 # Long enough for a slow machine; only a hang reaches it.
 TIMEOUT = 240
 # ROWAN_LONG_FAULTS=1 selects the long form of the tests that have one.

@@ -122,7 +122,7 @@ def test_fenced_gateway_fails_writes(cluster):
     assert (other_path / "frame").read_bytes() == b"saved again"
 
 
-@pytest.mark.parametrize("role, new_name", [("store", "store-4"), ("meta", "meta-3"), ("gateway", "gateway-3"),
+@pytest.mark.parametrize("role, new_name", [("store", "store-7"), ("meta", "meta-3"), ("gateway", "gateway-3"),
                                             ("site", "site-3")])
 def test_replace_node(cluster, role, new_name):
     cluster.run("volume", "create", "shots")

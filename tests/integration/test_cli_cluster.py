@@ -16,7 +16,7 @@ from harness import run_rowan, wait_until
 
 
 def test_directory_layout(cluster):
-    counts = {"meta": 3, "store": 4, "gateway": 3, "site": 3}
+    counts = {"meta": 3, "store": 7, "gateway": 3, "site": 3}
     assert cluster.list_nodes() == sorted(f"{role}-{index}" for role in counts for index in range(counts[role]))
     authority_key = (cluster.directory / "tls/ca_private_key.pem").read_bytes()
     for name in cluster.list_nodes():
