@@ -1,54 +1,12 @@
 """Destroyed, rolled-back and corrupt disks."""
 
 import errno
-import random
-import shutil
 
 import pytest
 
 from harness import wait_until
-from workload import (TIMEOUT, WAIT_FOREVER, clear_caches, count_log_lines, find_wrong_files, get_status,
-                      start_workload, wait_until_consistent, write_files)
-
-
-def destroy_nodes(cluster, *names):
-    cluster.kill_nodes(*names)
-    for name in names:
-        cluster.wipe_node(name)
-
-
-def wait_until_replaced(cluster, store_name):
-    def is_replaced():
-        status = get_status(cluster)
-        store = next(node for node in status["nodes"] if node["name"] == store_name)
-        return store["placement_group_count"] == 0 and status["changing_placement_group_count"] == 0
-
-    wait_until(is_replaced, f"{store_name} is replaced", TIMEOUT)
-
-
-def copy_disk(cluster, name):
-    """Returns a function that rolls the node's disk back to its present state. The node must not run for either."""
-    directory = cluster.get_node_directory(name)
-    shutil.copytree(directory / "data", directory / "backup")
-
-    def roll_back():
-        cluster.wipe_node(name)
-        (directory / "backup").rename(directory / "data")
-
-    return roll_back
-
-
-def flip_bits(directory, pattern, count):
-    """Flips `count` bits in the written part of each matching file."""
-    generator = random.Random(1)
-    paths = [path for path in sorted(directory.glob(pattern)) if path.read_bytes().strip(b"\0")]
-    assert paths, f"no file below {directory} matches {pattern}"
-    for path in paths:
-        content = path.read_bytes().rstrip(b"\0")
-        with path.open("r+b") as file:
-            for offset in generator.sample(range(len(content)), min(count, len(content))):
-                file.seek(offset)
-                file.write(bytes([content[offset] ^ 1 << generator.randrange(8)]))
+from workload import (TIMEOUT, WAIT_FOREVER, clear_caches, copy_disk, count_log_lines, destroy_nodes, find_wrong_files,
+                      flip_bits, start_workload, wait_until_consistent, wait_until_replaced, write_files)
 
 
 @pytest.mark.parametrize("meta_count", [3, 5])

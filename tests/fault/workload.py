@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 
 from harness import Recorder, wait_until
 
@@ -54,13 +55,53 @@ def get_status(cluster):
 
 
 def wait_until_consistent(cluster):
-    """Waits until every object has all its copies, and they are intact."""
+    """Waits until every object has all its copies or fragments, and they are intact."""
     def is_consistent():
         report = cluster.try_json("fsck")
         assert not report.get("lost_object_count"), report
         return report and not any(report[key] for key in FSCK_PROBLEM_KEYS)
 
     wait_until(is_consistent, "fsck finds no problem", TIMEOUT)
+
+
+def destroy_nodes(cluster, *names):
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.wipe_node(name)
+
+
+def wait_until_replaced(cluster, store_name):
+    def is_replaced():
+        status = get_status(cluster)
+        store = next(node for node in status["nodes"] if node["name"] == store_name)
+        return store["placement_group_count"] == 0 and status["changing_placement_group_count"] == 0
+
+    wait_until(is_replaced, f"{store_name} is replaced", TIMEOUT)
+
+
+def copy_disk(cluster, name):
+    """Returns a function that rolls the node's disk back to its present state. The node must not run for either."""
+    directory = cluster.get_node_directory(name)
+    shutil.copytree(directory / "data", directory / "backup")
+
+    def roll_back():
+        cluster.wipe_node(name)
+        (directory / "backup").rename(directory / "data")
+
+    return roll_back
+
+
+def flip_bits(directory, pattern, count):
+    """Flips `count` bits in the written part of each matching file."""
+    generator = random.Random(1)
+    paths = [path for path in sorted(directory.glob(pattern)) if path.read_bytes().strip(b"\0")]
+    assert paths, f"no file below {directory} matches {pattern}"
+    for path in paths:
+        content = path.read_bytes().rstrip(b"\0")
+        with path.open("r+b") as file:
+            for offset in generator.sample(range(len(content)), min(count, len(content))):
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1 << generator.randrange(8)]))
 
 
 class Workload:
