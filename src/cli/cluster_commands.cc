@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/local_nodes.h"
 #include "cli/output.h"
+#include "cli/upgrade_command.h"
 #include "node/config_fields.h"
 #include "node/settings.h"
 
@@ -145,6 +146,7 @@ void AddClusterCommands(Command& root) {
   group.AddCommand("up", "Start a cluster on this machine, or those of its nodes that are not running", RunUp);
   group.AddCommand("down", "Stop a cluster on this machine and keep its data", RunDown);
   group.AddCommand("init", "Write configurations and certificates for a cluster of many machines", RunInit);
+  AddUpgradeCommand(group);
 }
 
 }  // namespace rowan
