@@ -96,3 +96,13 @@ Seed 13954 then showed that the fault itself was wrong for commits. Every attemp
 leader", the client had reported a definite failure, and the replay applied it 1.9 s later. No system that reports definite
 failures can survive the replay of a refused request, so commits are no longer replayed. Lost attempts, whose duplicates are
 real, still come from the network and pause faults.
+
+That left deduplication without its hardest case, a duplicate that is seconds late. The recorder now also watches the
+responses, and replays a commit only if each of its mutations had a final result.
+
+## A safeguard whose removal nothing caught
+
+`retired-snapshot-drop` removed a wake-up that made a site drop retired snapshots after a failed attempt. The guess was
+that its scenario no longer reached the right order of events. In fact a later change had made a site skip every object
+that no planned snapshot can read, so the attempt no longer failed and the wake-up was dead code. It is deleted, and the
+removal now applies to that check.

@@ -81,7 +81,7 @@ SAFEGUARDS = {
         Edit("src/object_log/object_log.cc", "++exhausted_compaction_count;", "exhausted_compaction_count = 0;"),
     ],
     "retired-snapshot-drop": [
-        Edit("src/site/stager.cc", "changed_.NotifyAll();\n    co_await backoff.Wait();", "co_await backoff.Wait();"),
+        Edit("src/site/volume_transfer.cc", "if (IsNeeded(pending))", "if (IsNeeded(pending) || true)"),
     ],
 }
 

@@ -4,11 +4,13 @@
 
 #include "catalog/diagnosis.h"
 #include "catalog/placement.h"
+#include "rpc/schema/shard.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kCheckTimeout = kNodeCheckDuration + 1s;
+constexpr size_t kMaxUnfinishedFileCount = 5;
 
 // Replaces the entry of `node` in `observations`, which is from its last heartbeat.
 Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo node, Observations& observations) {
@@ -28,6 +30,38 @@ Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo n
   observations.check_errors[node.id] = check.status();
   // A node that has sent a heartbeat meanwhile is running, so only the link to it has failed.
   if (monitor.GetSilence(node.id) >= replica.runtime().Now() - start_time) observations.checks.erase(node.id);
+}
+
+// An error is ignored: a shard that does not answer is a problem of its own.
+Task<> CheckUnfinishedFiles(CatalogReplica& replica, std::string channel, VolumeInfo volume,
+                            Observations& observations) {
+  const ViewQuery query{.view = {volume.id}, .query = ListUnfinishedQuery{.omits_open_files = true}};
+  const Result<ValidateResponse> response = co_await replica.context()
+                                                .cluster.GetGroupClient(volume.group)
+                                                .Call(ValidateRequest{volume.group, {query}}, kNodeCheckDuration);
+  if (!response.ok() || response->answers.empty() || !response->answers.front().answer.ok()) co_return;
+  const auto* page = std::get_if<UnfinishedPage>(&*response->answers.front().answer);
+  if (page == nullptr) co_return;
+  for (const UnfinishedFile& file :
+       std::span(page->files).first(std::min(page->files.size(), kMaxUnfinishedFileCount))) {
+    observations.volume_problems.push_back(
+        {Severity::kNotice,
+         fmt::format("the next publish of {0} is blocked: in volume {1}, {2}; see `rowan volume unfinished {1}`",
+                     channel, volume.name, DescribeUnfinishedFile(file))});
+  }
+}
+
+// Checks the volumes of each channel's newest release, which its next publish will probably need.
+void StartVolumeChecks(CatalogReplica& replica, Observations& observations, TaskGroup& checks) {
+  const CatalogState& state = replica.state();
+  if (!state.topology.HasFeatureVersion(kFeatureVersion2)) return;
+  for (const auto& [name, channel] : state.channels) {
+    if (channel.releases.empty()) continue;
+    for (const ReleasedVolume& released : channel.releases.rbegin()->second.release.volumes) {
+      const Result<VolumeInfo> volume = FindActiveVolume(state, released.name);
+      if (volume.ok()) checks.Spawn(CheckUnfinishedFiles(replica, name, *volume, observations));
+    }
+  }
 }
 
 void AddNodes(const Topology& topology, const NodeMonitor& monitor, const Observations& observations,
@@ -97,6 +131,7 @@ Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMo
     if (checks_nodes && (node.is_live || heartbeat != nullptr))
       checks.Spawn(CheckNode(replica, monitor, node, observations));
   }
+  if (checks_nodes) StartVolumeChecks(replica, observations, checks);
   co_await checks.Join();
   ROWAN_CO_RETURN_IF_ERROR(replica.CheckLeadership());
 

@@ -5,7 +5,9 @@
 
 #include "base/log.h"
 #include "meta/call_relay.h"
+#include "meta/object_auditor.h"
 #include "meta/shard_service.h"
+#include "rpc/schema/node_check.h"
 
 namespace rowan {
 namespace {
@@ -54,6 +56,7 @@ struct MetaServer::State {
     } else {
       ROWAN_CO_ASSIGN_OR_RETURN(group, co_await Shard::OpenGroup(raft_host, std::move(config), options.shard_state));
       shard_service.AddShard(*group);
+      auditors.try_emplace(group->id(), context, *group);
     }
     groups[group->id()] = group;
     tasks.Spawn(FollowDesiredMembers(*group));
@@ -105,6 +108,21 @@ struct MetaServer::State {
       report.problems.emplace_back("its disk is nearly full, and writes fail once a quorum needs it; free disk space");
     }
     report.fenced_nodes = shard_service.ListFencedNodes();
+    for (auto& [id, auditor] : auditors) auditor.FillReport(report);
+  }
+
+  Task<> RefreshReport() {
+    TaskGroup audits;
+    for (auto& [id, auditor] : auditors) audits.Spawn(auditor.Refresh());
+    co_await audits.Join();
+  }
+
+  Task<Result<Empty>> HandleAuditObjects(const PeerIdentity& /*peer*/, AuditObjectsRequest request) {
+    const auto found = auditors.find(request.group);
+    if (found == auditors.end()) co_return MakeError(ErrorCode::kNotLeader);
+    if (!groups.at(request.group)->GetLeaderTerm()) co_return groups.at(request.group)->MakeNotLeaderError();
+    found->second.AddSuspects(request.objects);
+    co_return Empty();
   }
 
   NodeContext context;
@@ -114,6 +132,7 @@ struct MetaServer::State {
   std::unique_ptr<CatalogService> catalog;
   ShardService shard_service;
   std::map<GroupId, RaftGroup*> groups;
+  std::map<GroupId, ObjectAuditor> auditors;
   std::vector<std::string> open_errors;
   TaskGroup tasks;
 };
@@ -139,6 +158,8 @@ Task<Status> MetaServer::Start() {
         co_await state.OpenGroup({kCatalogGroup, state.options.catalog_members, state.options.is_bootstrap}));
   }
   state.context.cluster.SetReportFiller(std::bind_front(&State::FillReport, &state));
+  state.context.cluster.SetReportRefresher(std::bind_front(&State::RefreshReport, &state));
+  state.context.rpc_server.Register(&state, &State::HandleAuditObjects);
   state.tasks.Spawn(state.FollowTopology());
   co_return {};
 }

@@ -196,8 +196,8 @@ class SimulatedNetwork::Socket {
 
 class SimulatedNetwork::SocketConnection final : public Connection {
  public:
-  explicit SocketConnection(std::shared_ptr<Socket> socket, WriteObserver observe_write = {})
-      : socket_(std::move(socket)), observe_write_(std::move(observe_write)) {}
+  SocketConnection(std::shared_ptr<Socket> socket, WriteObserver observe_write, bool is_client)
+      : socket_(std::move(socket)), observe_write_(std::move(observe_write)), is_client_(is_client) {}
   ~SocketConnection() override { socket_->Close(); }
 
   Task<Status> CompleteHandshake() override { return socket_->SendHandshake(); }
@@ -205,13 +205,14 @@ class SimulatedNetwork::SocketConnection final : public Connection {
   Duration GetRoundTripTime() const override { return socket_->GetMaxRoundTripTime(); }
   Task<Result<size_t>> Read(std::span<char> destination) override { return socket_->Read(destination); }
   Task<Status> Write(BufferList data) override {
-    if (observe_write_) observe_write_(data);
+    if (observe_write_) observe_write_(data, is_client_);
     return socket_->Write(std::move(data));
   }
 
  private:
   std::shared_ptr<Socket> socket_;
   WriteObserver observe_write_;
+  bool is_client_;
 };
 
 class SimulatedNetwork::SocketListener final : public Listener {
@@ -228,8 +229,8 @@ class SimulatedNetwork::SocketListener final : public Listener {
     co_return std::move(connection);
   }
 
-  void Enqueue(std::shared_ptr<Socket> socket) {
-    backlog_.push_back(std::make_unique<SocketConnection>(std::move(socket)));
+  void Enqueue(std::unique_ptr<Connection> connection) {
+    backlog_.push_back(std::move(connection));
     connected_.NotifyAll();
   }
 
@@ -264,9 +265,11 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address addr
     co_return MakeError(ErrorCode::kUnavailable, "connection to {} refused", address);
   }
   const auto [client_socket, server_socket] = Socket::CreatePair(*this, server);
-  std::unique_ptr<Connection> connection = std::make_unique<SocketConnection>(
-      client_socket, fabric_.observe_connection ? fabric_.observe_connection(server.identity_.name) : WriteObserver());
-  listener->second->Enqueue(server_socket);
+  const WriteObserver observer =
+      fabric_.observe_connection ? fabric_.observe_connection(server.identity_.name) : WriteObserver();
+  std::unique_ptr<Connection> connection =
+      std::make_unique<SocketConnection>(client_socket, observer, /*is_client=*/true);
+  listener->second->Enqueue(std::make_unique<SocketConnection>(server_socket, observer, /*is_client=*/false));
   ROWAN_CO_RETURN_IF_ERROR(co_await client_socket->WaitForHandshake());
   if (server.identity_.role != Role::kServer) {
     co_return MakeError(ErrorCode::kPermissionDenied, "{} does not have a server certificate", address);

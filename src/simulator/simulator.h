@@ -50,8 +50,8 @@ class SimulatedHost {
   virtual void SetDiskStalled(bool is_stalled) = 0;
 };
 
-// Receives each write of one connection's client.
-using WriteObserver = std::function<void(const BufferList&)>;
+// Receives each write of one connection. Its two ends call copies of it.
+using WriteObserver = std::function<void(const BufferList& data, bool is_from_client)>;
 // Called for each new connection. It may return an empty observer.
 using ConnectionObserver = std::function<WriteObserver(const std::string& server_name)>;
 

@@ -107,8 +107,6 @@ Task<> Stager::RunJob(Job& job, Release release) {
     previous_error = status;
     job.progress.problem = status.ToString();
     job.progress.total_bytes = job.progress.staged_bytes;
-    // A pending object may belong only to a retired snapshot, which the new map now allows to be dropped.
-    changed_.NotifyAll();
     co_await backoff.Wait();
   }
   LogInfo("staged release {} of channel {:?}: {} bytes in {:.3f} s", release.number, release.channel,

@@ -1,8 +1,8 @@
 // Keeps a sample of the requests that meta servers receive, so that a fault can deliver them again much later, as a
 // retransmission on an abandoned connection does.
 //
-// Commits are left out. A gateway reports a definite failure once every attempt has been refused (I3), so a replay
-// would be an attempt that no network can make. Their late duplicates come from the gateways' own retries instead.
+// A commit is kept only once its response shows a final result for every mutation. A gateway reports a definite failure
+// when every attempt has been refused (I3), so the replay of a refused one is an attempt that no network can make.
 #pragma once
 
 #include <map>
@@ -29,6 +29,10 @@ class RequestRecorder {
     std::vector<Frame> frames;
   };
 
+  // By call id, the commits of one connection that have no response yet.
+  using PendingCommits = std::map<uint64_t, Frame>;
+
+  void ObserveFrame(const Frame& frame, PendingCommits& pending_commits);
   void RecordRequest(const Frame& frame);
 
   RandomSource random_;

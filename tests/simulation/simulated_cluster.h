@@ -69,6 +69,10 @@ class SimulatedCluster {
 
   // Blocks both directions between `side` and all other hosts. The administrator stays with the others.
   void SetPartitioned(const std::set<std::string>& side, bool is_partitioned);
+  void SetLinkCut(const std::string& first, const std::string& second, bool is_cut) {
+    simulator_.SetLinkBlocked(first, second, is_cut);
+    simulator_.SetLinkBlocked(second, first, is_cut);
+  }
 
   GroupClient& GetGroupClient(GroupId group);
   // Fills in a new request id, unless the request has one.

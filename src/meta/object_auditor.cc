@@ -1,0 +1,97 @@
+#include "meta/object_auditor.h"
+
+#include <algorithm>
+
+#include "rpc/schema/node_check.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kAuditInterval = 30s;
+constexpr size_t kSampleSize = 4096;
+constexpr size_t kMaxSuspectCount = 4096;
+constexpr Duration kStoreSilenceTimeout = 500ms;
+// Lets the last copy of a recent write arrive.
+constexpr Duration kConfirmationDelay = 500ms;
+
+}  // namespace
+
+ObjectAuditor::ObjectAuditor(NodeContext context, RaftGroup& group)
+    : context_(context), shard_(context, group), check_(context.runtime, kAuditInterval, [this] { return Audit(); }) {}
+
+Task<> ObjectAuditor::Refresh() { return check_.Refresh(kNodeCheckDuration); }
+
+void ObjectAuditor::AddSuspects(const std::vector<ObjectUsage>& objects) {
+  for (const ObjectUsage& usage : objects) {
+    if (added_suspects_.size() < kMaxSuspectCount) added_suspects_[usage.object] = usage;
+  }
+}
+
+void ObjectAuditor::FillReport(NodeReport& report) {
+  if (!shard_.group().GetLeaderTerm()) return;
+  if (const auto count = std::ranges::count_if(suspects_, std::not_fn(&Inspection::MayBeReadable)); count > 0) {
+    report.AddProblem(Severity::kDataAtRisk, fmt::format("at least {} objects of shard {} are lost, and reading them "
+                                                         "fails; run `rowan fsck` to list the affected files",
+                                                         count, shard_.group().id()));
+  }
+  if (const auto count = std::ranges::count_if(suspects_, &Inspection::IsReadable); count > 0) {
+    report.AddProblem(Severity::kDegraded, fmt::format("at least {} objects of shard {} are missing on a running "
+                                                       "store; wait for their repair before you stop another store",
+                                                       count, shard_.group().id()));
+  }
+}
+
+Task<> ObjectAuditor::Audit() {
+  if (!shard_.group().GetLeaderTerm()) {
+    suspects_ = {};
+    co_return;
+  }
+  // An outdated topology names the wrong stores.
+  if (!context_.cluster.HasCatalogContact()) co_return;
+  std::map<ObjectId, ObjectUsage> objects = std::exchange(added_suspects_, {});
+  for (const Inspection& suspect : suspects_) objects[suspect.usage.object] = suspect.usage;
+  for (const ObjectUsage& usage : ListNextObjects()) objects[usage.object] = usage;
+  std::vector<Inspection> sample;
+  sample.reserve(objects.size());
+  for (const auto& [id, usage] : objects) sample.push_back({usage});
+  if (!(co_await InspectSample(sample)).ok()) co_return;
+  std::ranges::partition(sample, std::not_fn(&Inspection::IsReadable));
+  suspects_.assign(sample.begin(), sample.begin() + std::min<ptrdiff_t>(std::ssize(sample), kMaxSuspectCount));
+}
+
+// Leaves the objects that were suspect twice, and are still referenced afterwards.
+Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
+  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/false, kStoreSilenceTimeout);
+  for (const Duration delay : {Duration(), kConfirmationDelay}) {
+    co_await context_.runtime.Sleep(delay);
+    co_await inspector.InspectObjects(context_.cluster.topology(), sample);
+    std::erase_if(sample, std::not_fn(&Inspection::IsSuspect));
+    if (sample.empty()) co_return Status();
+  }
+  co_return co_await shard_.ReadFresh([&](ShardState& state) {
+    std::erase_if(sample, [&](const Inspection& suspect) {
+      return state.GetObjectState(suspect.usage.object) != ObjectState::kReferenced;
+    });
+    return Status();
+  });
+}
+
+std::vector<ObjectUsage> ObjectAuditor::ListNextObjects() {
+  std::vector<VolumeId> volumes = shard_.state().ListVolumes();
+  std::ranges::rotate(volumes, std::ranges::find(volumes, cursor_.volume));
+  std::vector<ObjectUsage> objects;
+  for (const VolumeId volume : volumes) {
+    if (std::exchange(cursor_.volume, volume) != volume) cursor_.after.reset();
+    while (true) {
+      if (objects.size() >= kSampleSize) return objects;
+      const Result<std::vector<ObjectUsage>> page = shard_.state().ListObjects(cursor_);
+      cursor_.after.reset();
+      if (!page.ok() || page->empty()) break;
+      objects.insert(objects.end(), page->begin(), page->end());
+      cursor_.after = page->back().object;
+    }
+  }
+  return objects;
+}
+
+}  // namespace rowan
