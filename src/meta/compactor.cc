@@ -40,7 +40,8 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
     const TimePoint start_time = context_.runtime.Now();
-    std::optional<std::vector<CompactionCandidate>> candidates = shard_.state().FindCompactionCandidates(mode);
+    std::optional<std::vector<CompactionCandidate>> candidates =
+        shard_.state().garbage().FindCompactionCandidates(mode);
     ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
     if (!candidates) {
       report.has_more_work = false;

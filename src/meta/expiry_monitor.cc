@@ -20,7 +20,7 @@ ExpiryMonitor::ExpiryMonitor(Runtime& runtime, Shard& shard, ShardOptions option
 
 Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
   ShardState& state = shard_.state();
-  const auto& attachments = state.GetAttachments();
+  const auto& attachments = state.queries().GetAttachments();
   if (const auto found = attachments.find(request.node);
       found == attachments.end() || found->second != request.generation) {
     return MakeError(ErrorCode::kFenced, "generation {} of node {} is fenced", request.generation, request.node);
@@ -29,8 +29,8 @@ Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
 
   RenewResponse response{shard_.GetCommitPoint()};
   for (SessionReport& report : request.session_reports) {
-    const Result<VolumeSummary> summary = state.GetVolumeSummary(report.volume);
-    if (!summary.ok() || !state.HasSession(report.volume, report.session, report.principal)) {
+    const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(report.volume);
+    if (!summary.ok() || !state.queries().HasSession(report.volume, report.session, report.principal)) {
       response.session_results.emplace_back(summary.ok() ? MakeError(ErrorCode::kSessionExpired) : summary.status());
       continue;
     }
@@ -46,12 +46,12 @@ Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
 }
 
 void ExpiryMonitor::RecordActivity(VolumeId volume, SessionId session, PrincipalId principal) {
-  if (shard_.state().HasSession(volume, session, principal)) sessions_[volume][session].silence = {};
+  if (shard_.state().queries().HasSession(volume, session, principal)) sessions_[volume][session].silence = {};
 }
 
-ReleaseUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version current_version) {
-  ReleaseUnlinkedInodes combined{volume, current_version};
-  for (const auto& [id, opened_version] : shard_.state().ListSessions(volume)) {
+FreeUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version current_version) {
+  FreeUnlinkedInodes combined{volume, current_version};
+  for (const auto& [id, opened_version] : shard_.state().queries().ListSessions(volume)) {
     const SessionState& session = sessions_[volume][id];
     // Without a report, only what was unlinked before the session began is out of its reach.
     combined.as_of_version =
@@ -62,8 +62,8 @@ ReleaseUnlinkedInodes ExpiryMonitor::CombineReports(VolumeId volume, Version cur
 }
 
 Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
-  for (const VolumeId volume : shard_.state().ListVolumes()) {
-    const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(volume);
+  for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+    const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
     if (!summary.ok() || !summary->has_deleted_snapshots) continue;
     ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(PurgeDeletedSnapshots{volume, min_age}));
   }
@@ -83,19 +83,20 @@ Task<> ExpiryMonitor::Run() {
   while (true) {
     co_await runtime_.Sleep(tick);
     co_await ExpireAttachments(tick);
-    const std::vector<VolumeId> volumes = shard_.state().ListVolumes();
+    const std::vector<VolumeId> volumes = shard_.state().queries().ListVolumes();
     for (const VolumeId volume : volumes) {
       co_await ExpireVolumeSessions(volume, tick);
       co_await ExpireHold(volume, tick);
     }
-    std::erase_if(sessions_, [&](const auto& entry) { return !shard_.state().GetVolumeSummary(entry.first).ok(); });
+    std::erase_if(sessions_,
+                  [&](const auto& entry) { return !shard_.state().queries().GetVolumeSummary(entry.first).ok(); });
   }
 }
 
 Task<> ExpiryMonitor::ExpireAttachments(Duration tick) {
   std::map<Generation, Duration> silences;
   std::vector<ExpireAttachment> commands;
-  for (const auto& [node, generation] : shard_.state().GetAttachments()) {
+  for (const auto& [node, generation] : shard_.state().queries().GetAttachments()) {
     const Duration silence = silences[generation] = attachment_silences_[generation] + tick;
     if (silence > options_.attachment_timeout) commands.push_back({node, generation});
   }
@@ -109,7 +110,7 @@ Task<> ExpiryMonitor::ExpireAttachments(Duration tick) {
 }
 
 Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
-  const std::map<SessionId, Version> open_sessions = shard_.state().ListSessions(volume);
+  const std::map<SessionId, Version> open_sessions = shard_.state().queries().ListSessions(volume);
   std::map<SessionId, SessionState>& sessions = sessions_[volume];
   std::erase_if(sessions, [&](const auto& entry) { return !open_sessions.contains(entry.first); });
   ExpireSessions command{volume};
@@ -123,7 +124,7 @@ Task<> ExpiryMonitor::ExpireVolumeSessions(VolumeId volume, Duration tick) {
 }
 
 Task<> ExpiryMonitor::ExpireHold(VolumeId volume, Duration tick) {
-  const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(volume);
+  const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
   const std::optional<VolumeHold> hold = summary.ok() ? summary->hold : std::nullopt;
   if (!hold) {
     hold_ages_.erase(volume);

@@ -20,7 +20,7 @@ class ExpiryMonitor {
   // Postpones the expiry of `session`, if it is open.
   void RecordActivity(VolumeId volume, SessionId session, PrincipalId principal);
   // What every open session of `volume` has stopped using.
-  ReleaseUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
+  FreeUnlinkedInodes CombineReports(VolumeId volume, Version current_version);
   Task<Status> PurgeSnapshots(Duration min_age);
 
  private:

@@ -29,12 +29,13 @@ Task<> GarbageCollector::Run() {
 }
 
 Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period) {
-  for (const VolumeId volume : shard_.state().ListVolumes()) ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseInodes(volume));
+  for (const VolumeId volume : shard_.state().queries().ListVolumes())
+    ROWAN_CO_RETURN_IF_ERROR(co_await FreeInodes(volume));
   GarbageReport report;
   const TimePoint deadline = runtime_.Now() + kMaxRoundDuration;
   do {
     report.has_more_work = false;
-    if (shard_.state().HasReclaimableRecords()) {
+    if (shard_.state().garbage().HasReclaimableRecords()) {
       ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(ReclaimRecords{}));
       report.has_more_work = true;
     }
@@ -43,17 +44,17 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period) {
   co_return report;
 }
 
-Task<Status> GarbageCollector::ReleaseInodes(VolumeId volume) {
-  const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(volume);
+Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {
+  const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(volume);
   if (!summary.ok() || !summary->has_unlinked_inodes) {
-    last_releases_.erase(volume);
+    last_proposals_.erase(volume);
     co_return {};
   }
-  ReleaseUnlinkedInodes command = expiry_monitor_.CombineReports(volume, summary->version);
+  FreeUnlinkedInodes command = expiry_monitor_.CombineReports(volume, summary->version);
   // Few held inodes are unlinked, and only those belong in the log.
   // Asking the map about each of millions would take seconds, so the unlinked ones are listed unless there are more.
   const size_t max_listed_count = std::min(command.held_inodes.size(), kMaxListedInodes);
-  if (const std::vector<InodeId> listed = shard_.state().ListUnlinkedInodes(volume, max_listed_count);
+  if (const std::vector<InodeId> listed = shard_.state().garbage().ListUnlinkedInodes(volume, max_listed_count);
       listed.size() < max_listed_count) {
     const absl::flat_hash_set<InodeId> unlinked_inodes(listed.begin(), listed.end());
     std::erase_if(command.held_inodes, [&](InodeId inode) { return !unlinked_inodes.contains(inode); });
@@ -62,15 +63,15 @@ Task<Status> GarbageCollector::ReleaseInodes(VolumeId volume) {
   for (const InodeId inode : std::exchange(command.held_inodes, {})) {
     if (!checked_inodes.insert(inode).second) continue;
     const Result<Answer> answer =
-        shard_.state().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
+        shard_.state().queries().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
     if (answer.ok() && std::get<Attributes>(*answer).link_count == 0) command.held_inodes.push_back(inode);
     if (checked_inodes.size() % kInodesPerYield == 0) co_await runtime_.Yield();
   }
   ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
-  std::pair release{command.as_of_version, command.held_inodes};
-  if (last_releases_[volume] == release) co_return {};
+  std::pair proposal{command.as_of_version, command.held_inodes};
+  if (last_proposals_[volume] == proposal) co_return {};
   ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(std::move(command)));
-  last_releases_[volume] = std::move(release);
+  last_proposals_[volume] = std::move(proposal);
   co_return {};
 }
 
@@ -78,7 +79,7 @@ Task<Status> GarbageCollector::DeleteDeadObjects(Duration grace_period, GarbageR
   ForgetObjects command;
   uint64_t byte_count = 0;
   const WallTime now = runtime_.GetWallTime();
-  for (const DeadObject& dead : shard_.state().ListDeadObjects(kMaxObjectsPerRound)) {
+  for (const DeadObject& dead : shard_.state().garbage().ListDeadObjects(kMaxObjectsPerRound)) {
     // A death time far in the future comes from another leader's clock, and must not stop collection.
     if (std::chrono::abs(now - dead.death_time) < grace_period) break;
     command.objects.push_back(dead.object);

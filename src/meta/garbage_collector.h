@@ -1,4 +1,4 @@
-// A leader's reclamation: releases unlinked inodes that no session holds (I14), drives deferred record deletion, and
+// A leader's reclamation: frees unlinked inodes that no session holds (I14), drives deferred record deletion, and
 // deletes objects from the stores. It deletes only what committed state lists as dead (I13), which stays true under any
 // later leader, so it is safe to stop at any point.
 #pragma once
@@ -19,7 +19,7 @@ class GarbageCollector {
 
  private:
   Task<> Run();
-  Task<Status> ReleaseInodes(VolumeId volume);
+  Task<Status> FreeInodes(VolumeId volume);
   Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);
 
   Runtime& runtime_;
@@ -28,7 +28,7 @@ class GarbageCollector {
   PayloadClient& payload_;
   ShardOptions options_;
   // The last command per volume, which is not worth repeating.
-  std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_releases_;
+  std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_proposals_;
   std::optional<TimePoint> last_deletion_time_;
   TaskGroup tasks_;
 };

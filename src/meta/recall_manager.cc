@@ -46,7 +46,8 @@ Task<Result<std::vector<Result<RecallNotice>>>> RecallManager::HandleWatches(std
   bool waits = true;
   std::vector<Status> admissions;
   for (const WatchRecallsRequest& watch : watches) {
-    admissions.push_back(shard_.state().GetLastBreakVersion(watch.volume, watch.session, watch.principal).status());
+    admissions.push_back(
+        shard_.state().queries().GetLastBreakVersion(watch.volume, watch.session, watch.principal).status());
     waits &= admissions.back().ok() && watch.waits && std::ranges::includes(watch.known_recalls, ListRecalls(watch));
     if (!admissions.back().ok()) continue;
     Holder& holder = holders_[{watch.volume, watch.session}];
@@ -60,7 +61,7 @@ Task<Result<std::vector<Result<RecallNotice>>>> RecallManager::HandleWatches(std
     std::vector<Result<RecallNotice>> notices;
     for (const WatchRecallsRequest& watch : watches) {
       const Status& admission = admissions[notices.size()];
-      const Result<Version> version = state.GetLastBreakVersion(watch.volume, watch.session, watch.principal);
+      const Result<Version> version = state.queries().GetLastBreakVersion(watch.volume, watch.session, watch.principal);
       if (!admission.ok() || !version.ok()) {
         notices.emplace_back(version.ok() ? MakeError(ErrorCode::kOverloaded) : version.status());
         continue;
@@ -95,7 +96,7 @@ Task<RecallState> RecallManager::HandleRecall(RecallRequest request, Duration ti
 Task<std::vector<InodeId>> RecallManager::ListOpenFiles(VolumeId volume) {
   std::vector<InodeId> inodes;
   for (ListUnfinishedQuery query;; co_await runtime_.Yield()) {
-    const Result<Answer> answer = shard_.state().AnswerQuery({.view = {volume}, .query = query}).answer;
+    const Result<Answer> answer = shard_.state().queries().AnswerQuery({.view = {volume}, .query = query}).answer;
     if (!answer.ok()) co_return inodes;
     const auto& page = std::get<UnfinishedPage>(*answer);
     for (const UnfinishedFile& file : page.files) inodes.push_back(file.inode);
@@ -110,7 +111,7 @@ void RecallManager::StartRecallsFor(const Mutation& mutation) {
   }
   for (const OperationTarget& target : GetProperties(mutation.operation).targets) {
     const Result<Answer> answer =
-        shard_.state().AnswerQuery({.view = {mutation.volume}, .query = MakeTargetQuery(target)}).answer;
+        shard_.state().queries().AnswerQuery({.view = {mutation.volume}, .query = MakeTargetQuery(target)}).answer;
     if (const Attributes* file = GetAttributes(answer)) {
       StartRecall({mutation.volume, LeaseKind::kWriteLease, file->inode}, mutation.session);
     }
@@ -119,7 +120,8 @@ void RecallManager::StartRecallsFor(const Mutation& mutation) {
 
 std::optional<RecallManager::RecallResult> RecallManager::StartRecall(const RecallRequest& request,
                                                                       SessionId requester) {
-  const std::optional<HeldLease> lease = shard_.state().FindLease(request.volume, request.inode, request.kind);
+  const std::optional<HeldLease> lease =
+      shard_.state().queries().FindLease(request.volume, request.inode, request.kind);
   if (!lease || lease->holder == requester || (request.max_epoch && lease->epoch > request.max_epoch))
     return std::nullopt;
   const HolderKey key{request.volume, lease->holder};
@@ -136,7 +138,7 @@ std::optional<RecallManager::RecallResult> RecallManager::StartRecall(const Reca
 Task<> RecallManager::RunRecall(HolderKey key, Recall recall, RecallResult result) {
   const VolumeId volume = key.first;
   for (const TimePoint polling_time = runtime_.Now() + kPollInterval;;) {
-    const std::optional<HeldLease> lease = shard_.state().FindLease(volume, recall.inode, recall.kind);
+    const std::optional<HeldLease> lease = shard_.state().queries().FindLease(volume, recall.inode, recall.kind);
     if (!lease || lease->epoch != recall.epoch || lease->holder != key.second) break;
     if (IsSilent(key) && recall.kind == LeaseKind::kLockDelegation) {
       result.Set(RecallState::kHolderSilent);
@@ -159,7 +161,7 @@ Task<> RecallManager::RunRecall(HolderKey key, Recall recall, RecallResult resul
 bool RecallManager::IsSilent(const HolderKey& key) {
   const TimePoint now = runtime_.Now();
   TimePoint silence_start_time = std::max(start_time_, holders_[key].watch_time);
-  const Result<VolumeSummary> summary = shard_.state().GetVolumeSummary(key.first);
+  const Result<VolumeSummary> summary = shard_.state().queries().GetVolumeSummary(key.first);
   if (summary.ok() && summary->last_move_id) {
     silence_start_time =
         std::max(silence_start_time, arrival_times_.try_emplace(summary->last_move_id, now).first->second);

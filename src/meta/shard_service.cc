@@ -19,14 +19,14 @@ bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) 
   VolumeId checked_volume;
   return std::ranges::any_of(mutations, [&](const Mutation& mutation) {
     if (std::exchange(checked_volume, mutation.volume) == mutation.volume) return false;
-    const Result<VolumeSummary> summary = state.GetVolumeSummary(mutation.volume);
+    const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(mutation.volume);
     return summary.ok() && summary->hold.has_value();
   });
 }
 
 std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutation>& mutations) {
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
-    const Result<Answer> child = state.AnswerQuery({.view = {volume}, .query = lookup}).answer;
+    const Result<Answer> child = state.queries().AnswerQuery({.view = {volume}, .query = lookup}).answer;
     return child.ok() ? std::get<Attributes>(*child).inode : InodeId();
   };
   std::vector<LeaseKey> keys;
@@ -45,7 +45,7 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
     if (!mutation.requests_leases || !result.ok()) continue;
     for (Query& follow_up : ListFollowUpQueries(mutation.operation, *result)) {
       ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
-      VersionedAnswer answer = shard.state().AnswerQuery(query);
+      VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
       keys.push_back(GetAnswerKeys(query, answer.answer));
       candidates.emplace_back(&*result, LeasedAnswer{std::move(query.query), std::move(answer)});
     }
@@ -148,7 +148,7 @@ std::set<NodeId> ShardService::ListFencedNodes() {
   std::set<NodeId> nodes;
   for (auto& [id, hosted] : shards_) {
     if (!FindLedShard(id).ok()) continue;
-    for (const NodeId node : hosted.shard.state().GetFencedNodes()) nodes.insert(node);
+    for (const NodeId node : hosted.shard.state().queries().GetFencedNodes()) nodes.insert(node);
   }
   return nodes;
 }
@@ -244,10 +244,10 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
     LeaseAuthority& leases = *hosted->leadership->leases;
     response.batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
     response.answers.reserve(request.queries.size());
-    state.PrefetchAnswers(request.queries);
+    state.queries().PrefetchAnswers(request.queries);
     size_t extent_count = 0;
     for (const ViewQuery& query : request.queries) {
-      VersionedAnswer& answer = response.answers.emplace_back(state.AnswerQuery(query));
+      VersionedAnswer& answer = response.answers.emplace_back(state.queries().AnswerQuery(query));
       // The gateway then splits the batch, or reads the range in pages.
       if (answer.answer.code() == ErrorCode::kTooLarge) return answer.answer.status();
       if (const auto* map = answer.answer.ok() ? std::get_if<ExtentMap>(&*answer.answer) : nullptr) {
@@ -308,7 +308,8 @@ Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.ReadDifference(request); });
+  co_return co_await hosted->shard.ReadFresh(
+      [&](ShardState& state) { return state.queries().ReadDifference(request); });
 }
 
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
@@ -317,7 +318,7 @@ Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const Pe
   co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<std::vector<ObjectState>> {
     std::vector<ObjectState> states;
     states.reserve(request.objects.size());
-    for (const ObjectId& object : request.objects) states.push_back(state.GetObjectState(object));
+    for (const ObjectId& object : request.objects) states.push_back(state.garbage().GetObjectState(object));
     return states;
   });
 }
@@ -325,7 +326,7 @@ Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const Pe
 Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,
                                                                        ListVolumeObjectsRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.ListObjects(request); });
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.garbage().ListObjects(request); });
 }
 
 Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,

@@ -16,7 +16,7 @@ constexpr Duration kMaxCatchUpDuration = 30s;
 }  // namespace
 
 bool VolumeMover::AdvanceMove(const MoveShardVolumeRequest& request) {
-  if (!shard_.state().IsMovePending(request.volume, request.move_id)) return true;
+  if (!shard_.state().migrations().IsMovePending(request.volume, request.move_id)) return true;
   if (tasks_.size() == 0) tasks_.Spawn(RunMove(request));
   return false;
 }
@@ -37,19 +37,19 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(state, co_await SendPage(page));
   }
   if (state != ArrivalState::kActivated) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await SetDeparture({request.volume, DepartureStep::kThaw}));
+    ROWAN_CO_RETURN_IF_ERROR(co_await ProposeMigrationStep({request.volume, MigrationStep::kThaw}));
     ROWAN_CO_RETURN_IF_ERROR(co_await CopyVolume(page));
   }
-  co_return (co_await SetDeparture({request.volume, DepartureStep::kFinish})).status();
+  co_return (co_await ProposeMigrationStep({request.volume, MigrationStep::kFinish})).status();
 }
 
 Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
-  shard_.state().BeginExport(page.volume);
-  const absl::Cleanup end_export = [&] { shard_.state().EndExport(); };
+  shard_.state().migrations().BeginExport(page.volume);
+  const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
   std::optional<TimePoint> freeze_deadline;
   bool is_frozen = false;
   while (!page.is_last) {
-    ExportPage exported = shard_.state().ReadExportPage();
+    ExportPage exported = shard_.state().migrations().ReadExportPage();
     ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
     ++page.page_number;
     page.changes = std::move(exported.changes);
@@ -59,7 +59,7 @@ Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
     if (!freeze_deadline) freeze_deadline = context_.runtime.Now() + kMaxCatchUpDuration;
     if (exported.backlog_count <= kFreezeBacklogCount || context_.runtime.Now() >= *freeze_deadline) {
       ROWAN_CO_RETURN_IF_ERROR(co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; },
-                                                          SetDeparture({page.volume, DepartureStep::kFreeze})));
+                                                          ProposeMigrationStep({page.volume, MigrationStep::kFreeze})));
       is_frozen = true;
     }
   }
@@ -73,6 +73,8 @@ Task<Result<ArrivalState>> VolumeMover::SendPage(const ReceiveVolumeRequest& pag
   co_return state;
 }
 
-Task<Result<Empty>> VolumeMover::SetDeparture(ChangeDeparture command) { return shard_.ProposeInTerm(term_, command); }
+Task<Result<Empty>> VolumeMover::ProposeMigrationStep(AdvanceMigration command) {
+  return shard_.ProposeInTerm(term_, command);
+}
 
 }  // namespace rowan

@@ -23,7 +23,7 @@ class VolumeMover {
   Task<Status> RunAttempt(MoveShardVolumeRequest request);
   Task<Status> CopyVolume(ReceiveVolumeRequest page);
   Task<Result<ArrivalState>> SendPage(const ReceiveVolumeRequest& page);
-  Task<Result<Empty>> SetDeparture(ChangeDeparture command);
+  Task<Result<Empty>> ProposeMigrationStep(AdvanceMigration command);
 
   NodeContext context_;
   Shard& shard_;

@@ -122,7 +122,7 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
   const Cached<Chunk>& chunk = map.Load<Chunk>(key.inode, key.index);
   if (map.history().IsCovered(chunk.stamp)) return 0;
   const Inode& file = map.Load<Inode>(key.inode).value;
-  if (file.is_released || file.IsChunkRemoved(key.index, chunk.value)) return 0;
+  if (file.is_freed || file.IsChunkRemoved(key.index, chunk.value)) return 0;
 
   std::vector<Extent> movable_extents;
   std::vector<Extent> sparse_object_extents;

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "volume/live_volume.h"
+#include "volume/shard_garbage.h"
 
 namespace rowan::volume {
 
@@ -17,7 +18,7 @@ class CompactionScanner {
   CompactionScanner(size_t page_record_count, CompactionMode mode)
       : page_record_count_(std::max<size_t>(page_record_count, 1)), mode_(mode) {}
 
-  // As ShardState::FindCompactionCandidates.
+  // As ShardGarbage::FindCompactionCandidates.
   std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes, bool spares_busy_volumes);
   void ForgetVolume(VolumeId volume) { passes_.erase(volume); }
 

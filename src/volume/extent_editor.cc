@@ -88,7 +88,7 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
 
   const bool is_removed = file_.IsChunkRemoved(index, chunk.value);
   chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
-    map.objects().ReleaseReference(extent.GetSource(map.volume()));
+    map.objects().RemoveReference(extent.GetSource(map.volume()));
     file_.mapped_bytes -= extent.length;
     ++work_count_;
   });

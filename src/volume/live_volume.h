@@ -4,12 +4,12 @@
 #include <set>
 
 #include "volume/map_reader.h"
-#include "volume/shard_state.h"
+#include "volume/shard_queries.h"
 
 namespace rowan::volume {
 
-// A ReleaseUnlinkedInodes command that ReclaimRecords is working through.
-struct InodeRelease {
+// A FreeUnlinkedInodes command that ReclaimRecords is working through.
+struct InodeSweep {
   Version next_version;
   Version as_of_version;
   std::set<InodeId> held_inodes;
@@ -37,7 +37,7 @@ struct VolumeHeader {
 
   uint64_t unlinked_inode_count = 0;
   Version first_unlinked_version;  // No kUnlinkedInodes key is lower, so scans need not pass over deleted keys.
-  std::optional<InodeRelease> inode_release;
+  std::optional<InodeSweep> inode_sweep;
   // The bounds of kRemovalQueue, which lists each inode that has a ChunkRemoval.
   uint64_t removal_queue_begin = 0;
   uint64_t removal_queue_end = 0;
@@ -63,7 +63,7 @@ struct LiveVolume {
   // kStale if the inode is missing.
   Result<Cached<Inode>*> LoadInode(InodeId id) {
     Cached<Inode>& inode = map.Load<Inode>(id);
-    if (!inode.exists() || inode->is_released) return MakeStaleInodeError(id);
+    if (!inode.exists() || inode->is_freed) return MakeStaleInodeError(id);
     return &inode;
   }
   // Also updates its allocated bytes and the volume's usage. Chunks that await removal still count, up to the size.

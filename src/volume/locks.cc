@@ -165,13 +165,13 @@ Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
   return Answer(FindConflict(locks, query.session, query.lock));
 }
 
-void ReleaseSessionLocks(LiveVolume& volume, SessionId session) {
+void RemoveSessionLocks(LiveVolume& volume, SessionId session) {
   for (const uint64_t inode : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocksBySession, session))) {
     DeleteLockRecord(volume, InodeId(inode), session);
   }
 }
 
-void ReleaseInodeLocks(LiveVolume& volume, InodeId inode) {
+void RemoveInodeLocks(LiveVolume& volume, InodeId inode) {
   for (const uint64_t session : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocks, inode))) {
     DeleteLockRecord(volume, inode, SessionId(session));
   }

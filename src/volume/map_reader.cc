@@ -100,7 +100,7 @@ std::vector<Extent> MapReader::ListExtents(const Inode& file, const ByteRange& r
 
 Result<const Inode*> MapReader::FindInode(InodeId id) {
   const Inode* inode = map_.Find<Inode>(snapshot_, id);
-  if (inode == nullptr || inode->is_released) return MakeStaleInodeError(id);
+  if (inode == nullptr || inode->is_freed) return MakeStaleInodeError(id);
   return inode;
 }
 

@@ -62,7 +62,7 @@ struct Inode {
   Version unmap_version;      // Of the last removal of a whole chunk.
   std::vector<ChunkRemoval> removals;
   std::vector<SessionId> writers;  // Sorted. The sessions for which the file is unfinished.
-  bool is_released = false;        // It is being reclaimed, and counts as missing.
+  bool is_freed = false;           // It is being reclaimed, and counts as missing.
 
   static constexpr size_t kBaseFieldCount = 11;
   WriteLease write_lease;

@@ -75,7 +75,7 @@ void ObjectLifecycle::HandleFirstReference(const ObjectId& object) {
   }
 }
 
-void ObjectLifecycle::HandleLastRelease(const ObjectId& object, uint32_t size) {
+void ObjectLifecycle::HandleUnreferenced(const ObjectId& object, uint32_t size) {
   const auto found = state_.attachments.find(object.generation);
   if (found == state_.attachments.end() || object.sequence < found->second.object_watermark) {
     return AddDeadObject(object, size);

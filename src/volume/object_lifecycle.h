@@ -5,7 +5,7 @@
 #include <set>
 
 #include "volume/object_table.h"
-#include "volume/shard_state.h"
+#include "volume/shard_garbage.h"
 
 namespace rowan::volume {
 
@@ -54,7 +54,7 @@ class ObjectLifecycle final : public ObjectObserver {
   bool IsSealed(const ObjectId& object) const;
 
   void HandleFirstReference(const ObjectId& object) override;
-  void HandleLastRelease(const ObjectId& object, uint32_t size) override;
+  void HandleUnreferenced(const ObjectId& object, uint32_t size) override;
 
   void AddDeadObject(const ObjectId& object, uint32_t size);
   std::vector<DeadObject> ListDeadObjects(size_t max_count);

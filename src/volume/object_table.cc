@@ -15,7 +15,7 @@ void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size) {
   cache_.MarkDirty(record);
 }
 
-void ObjectTable::ReleaseReference(const ObjectRange& range) {
+void ObjectTable::RemoveReference(const ObjectRange& range) {
   Cached<ObjectRecord>& record = Load(range.object);
   if (record->referenced_bytes < range.length) {
     return static_cast<void>(ReportMissingRecord(cache_.store(), "object sequence", range.object.sequence));
@@ -24,7 +24,7 @@ void ObjectTable::ReleaseReference(const ObjectRange& range) {
   totals_.referenced_bytes -= range.length;
   if (record->referenced_bytes > 0) return cache_.MarkDirty(record);
   totals_.stored_bytes -= record->size;
-  observer_.HandleLastRelease(range.object, record->size);
+  observer_.HandleUnreferenced(range.object, record->size);
   cache_.Delete(record);
 }
 

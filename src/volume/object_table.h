@@ -22,7 +22,7 @@ class ObjectObserver {
  public:
   virtual ~ObjectObserver() = default;
   virtual void HandleFirstReference(const ObjectId& object) = 0;
-  virtual void HandleLastRelease(const ObjectId& object, uint32_t size) = 0;
+  virtual void HandleUnreferenced(const ObjectId& object, uint32_t size) = 0;
 };
 
 class ObjectTable {
@@ -33,9 +33,10 @@ class ObjectTable {
   Cached<ObjectRecord>& Load(const ObjectId& object) {
     return cache_.Load<ObjectRecord>(MakeVolumeKey(history_.volume(), VolumeTable::kObjects, object));
   }
-  // Add before releasing, so that a count never passes through zero. `object_size` matters only to the first reference.
+  // These count the bytes of `range`. A caller that replaces a reference adds the new one first, so that the count
+  // never passes through zero. `object_size` is used only for the first reference to the object.
   void AddReference(const ObjectRange& range, uint32_t object_size = 0);
-  void ReleaseReference(const ObjectRange& range);
+  void RemoveReference(const ObjectRange& range);
 
   std::vector<ObjectUsage> List(const std::optional<ObjectId>& after, size_t max_count);
 

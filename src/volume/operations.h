@@ -62,8 +62,8 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
 OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation);
 std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode);
 Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query);
-void ReleaseSessionLocks(LiveVolume& volume, SessionId session);
-void ReleaseInodeLocks(LiveVolume& volume, InodeId inode);
+void RemoveSessionLocks(LiveVolume& volume, SessionId session);
+void RemoveInodeLocks(LiveVolume& volume, InodeId inode);
 
 // unfinished_files.cc
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);

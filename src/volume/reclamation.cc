@@ -6,11 +6,11 @@
 namespace rowan::volume {
 namespace {
 
-constexpr size_t kReleaseBatchSize = 64;
+constexpr size_t kSweepBatchSize = 64;
 
-// Deletes a released inode once its last chunk is gone.
+// Deletes a freed inode once its last chunk is gone.
 void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
-  if (inode->is_released && inode->removals.empty()) {
+  if (inode->is_freed && inode->removals.empty()) {
     volume.header.usage.used_bytes -= inode->attributes.allocated_bytes;
     volume.map.Delete(inode);
   } else {
@@ -18,15 +18,15 @@ void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
   }
 }
 
-size_t ReleaseInode(LiveVolume& volume, InodeId id) {
+size_t FreeInode(LiveVolume& volume, InodeId id) {
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
   if (!inode.exists()) {
     static_cast<void>(ReportMissingRecord(volume.store(), "unlinked inode", id.value()));
     return 0;
   }
-  inode->is_released = true;
+  inode->is_freed = true;
   --volume.header.usage.inode_count;
-  ReleaseInodeLocks(volume, id);
+  RemoveInodeLocks(volume, id);
   EndWriteLease(volume, inode.value);
   if (std::exchange(inode->attributes.has_xattrs, false)) volume.map.Delete(volume.map.Load<Xattrs>(id));
   ExtentEditor editor(volume, inode.value);
@@ -35,27 +35,27 @@ size_t ReleaseInode(LiveVolume& volume, InodeId id) {
   return editor.work_count();
 }
 
-size_t AdvanceInodeRelease(LiveVolume& volume) {
+size_t AdvanceInodeSweep(LiveVolume& volume) {
   VolumeHeader& header = volume.header;
-  InodeRelease& release = *header.inode_release;
+  InodeSweep& sweep = *header.inode_sweep;
   const std::vector<StoredPair> unlinks =
-      ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, release.next_version),
-                 volume.MakeKey(VolumeTable::kUnlinkedInodes, release.as_of_version + 1), kReleaseBatchSize);
+      ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.next_version),
+                 volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), kSweepBatchSize);
   size_t work_count = 1;
   for (const auto& [key, value] : unlinks) {
     if (work_count++ >= kReclamationBudget) return work_count;
-    release.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
+    sweep.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
     const auto inode = DecodeStored<InodeId>(volume.store(), value);
-    if (release.held_inodes.contains(inode)) {
-      release.has_skipped_inode = true;
+    if (sweep.held_inodes.contains(inode)) {
+      sweep.has_skipped_inode = true;
       continue;
     }
-    work_count += ReleaseInode(volume, inode);
+    work_count += FreeInode(volume, inode);
     volume.store().Delete(key);
     --header.unlinked_inode_count;
-    if (!release.has_skipped_inode) header.first_unlinked_version = release.next_version;
+    if (!sweep.has_skipped_inode) header.first_unlinked_version = sweep.next_version;
   }
-  if (unlinks.size() < kReleaseBatchSize) header.inode_release.reset();
+  if (unlinks.size() < kSweepBatchSize) header.inode_sweep.reset();
   return work_count;
 }
 
@@ -96,21 +96,21 @@ std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count) {
   return inodes;
 }
 
-void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command) {
+void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
   VolumeHeader& header = volume.header;
   if (header.unlinked_inode_count == 0) return;
-  header.inode_release = {header.first_unlinked_version,
-                          std::min(command.as_of_version, header.version),
-                          {command.held_inodes.begin(), command.held_inodes.end()}};
+  header.inode_sweep = {header.first_unlinked_version,
+                        std::min(command.as_of_version, header.version),
+                        {command.held_inodes.begin(), command.held_inodes.end()}};
 }
 
 bool HasReclaimableRecords(LiveVolume& volume) {
-  return HasRemovals(volume.header) || volume.header.inode_release || volume.map.history().HasSweeps();
+  return HasRemovals(volume.header) || volume.header.inode_sweep || volume.map.history().HasSweeps();
 }
 
 size_t ReclaimBatch(LiveVolume& volume) {
   if (HasRemovals(volume.header)) return AdvanceRemovalQueue(volume);
-  return volume.header.inode_release ? AdvanceInodeRelease(volume) : volume.map.SweepHistory();
+  return volume.header.inode_sweep ? AdvanceInodeSweep(volume) : volume.map.SweepHistory();
 }
 
 }  // namespace rowan::volume

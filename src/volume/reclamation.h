@@ -8,8 +8,8 @@ namespace rowan::volume {
 // Records that the operation at the header's version removed the last link of `inode`.
 void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
 std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
-// Replaces any release that is in progress.
-void BeginInodeRelease(LiveVolume& volume, const ReleaseUnlinkedInodes& command);
+// Makes ReclaimBatch free the inodes that `command` selects. It replaces any sweep that is in progress.
+void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);
 
 bool HasReclaimableRecords(LiveVolume& volume);
 // Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.

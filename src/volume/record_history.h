@@ -53,16 +53,19 @@ class RecordHistory {
   // Whether a snapshot sees the live record that has `stamp`.
   bool IsCovered(Version stamp) const { return stamp && stamp <= GetNewestSnapshot(); }
 
-  // `snapshot` is an existing snapshot, or at least stamp(). Cached changes must have been flushed.
+  // Adds a name or pin to `snapshot`, which is an existing snapshot or else a new one of at least stamp(). Before a
+  // new one, the caller must have flushed its cached changes to the store.
   void AddSnapshotReference(Version snapshot);
+  // Removes a name or pin from `snapshot`. After its last, Sweep deletes the records that only it has covered.
   void RemoveSnapshotReference(Version snapshot);
 
-  // Maintains history and indexes before the live record, which has `old_stamp`, is deleted or written with stamp().
-  // If it is covered and `old_value` is nullopt, its stamped value is read from the store.
+  // Updates the history and its indexes before the caller replaces the live record `key`, or deletes it unless
+  // `will_exist`. `old_stamp` is the stamp of that record, and `old_value` its stamped value. If that is needed and is
+  // nullopt, it is read from the store.
   void PrepareReplacement(const RecordKey& key, Version old_stamp, std::optional<std::string> old_value,
                           bool will_exist);
 
-  // Both return the stamped value that `snapshot` sees. The first ignores the live record.
+  // Both return the stamped value of `key` that `snapshot` sees, if any. ReadHistory ignores the live record.
   std::optional<std::string> ReadHistory(const RecordKey& key, Version snapshot);
   std::optional<std::string> Read(const RecordKey& key, Version snapshot);
   // Lists the records of a snapshot or of the live volume in [begin, end), examining about `max_count`. A page may be

@@ -59,7 +59,7 @@ void ReplicaVolume::ApplyChange(DecodedChange& change) {
         if constexpr (std::is_same_v<T, Chunk>) {
           map.AddReferences(value);
           // A covered record takes its references into history.
-          if (!history_copy) map.ReleaseReferences(record.value);
+          if (!history_copy) map.RemoveReferences(record.value);
         }
         record.value = std::move(value);
         change.is_deletion ? map.Delete(record, std::move(history_copy)) : map.Save(record, std::move(history_copy));

@@ -103,7 +103,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   if (header.session_count >= kMaxSessions) {
     return MakeError(ErrorCode::kBusy, "volume has reached the limit of {} sessions", kMaxSessions);
   }
-  if (LoadSession(volume, operation.predecessor).exists()) ReleaseSessionLocks(volume, operation.predecessor);
+  if (LoadSession(volume, operation.predecessor).exists()) RemoveSessionLocks(volume, operation.predecessor);
   EndSession(volume, operation.predecessor);
   if (operation.is_exclusive) {
     header.exclusive_session = context.session;
@@ -119,7 +119,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CloseSession&) {
-  ReleaseSessionLocks(context.volume, context.session);
+  RemoveSessionLocks(context.volume, context.session);
   EndSession(context.volume, context.session);
   return MutationResult();
 }

@@ -39,14 +39,14 @@ struct PurgeDeletedSnapshots {
 };
 
 // Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
-struct ReleaseUnlinkedInodes {
+struct FreeUnlinkedInodes {
   using Response = Empty;
   VolumeId volume;
   Version as_of_version;
   std::vector<InodeId> held_inodes;
 };
 
-// Does a bounded amount of deferred work: released inodes, truncated ranges, deleted snapshots and deleted volumes.
+// Does a bounded amount of deferred work: freed inodes, truncated ranges, deleted snapshots and deleted volumes.
 struct ReclaimRecords {
   using Response = Empty;
 };
@@ -57,24 +57,24 @@ struct ForgetObjects {
   std::vector<ObjectId> objects;
 };
 
-enum class DepartureStep : uint8_t {
+enum class MigrationStep : uint8_t {
   kFreeze,  // The volume stops serving here, and keeps its records.
   kThaw,    // A frozen volume serves again.
   kFinish,  // A frozen volume's records are deleted, but not its objects.
 };
 
-struct ChangeDeparture {
+struct AdvanceMigration {
   using Response = Empty;
   VolumeId volume;
-  DepartureStep step = DepartureStep::kFreeze;
+  MigrationStep step = MigrationStep::kFreeze;
 };
 
 using ShardOperation =
     std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest, DeleteShardVolumeRequest,
                  ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
-                 DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, ReleaseUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, ChangeDeparture, ReceiveVolumeRequest, SetSnapshotDeletedRequest, PurgeDeletedSnapshots,
-                 AcceptUnfinishedRequest, BreakWriteLeaseCommand>;
+                 DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
+                 ForgetObjects, AdvanceMigration, ReceiveVolumeRequest, SetSnapshotDeletedRequest,
+                 PurgeDeletedSnapshots, AcceptUnfinishedRequest, BreakWriteLeaseCommand>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.

@@ -257,7 +257,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
     // A tombstone for every new object would slow ListUnreferencedObjects.
     if (const Key key = MakeUnreferencedKey(object); store_.Get(key)) store_.Delete(key);
   }
-  void HandleLastRelease(const ObjectId& object, uint32_t) override { store_.Put(MakeUnreferencedKey(object), {}); }
+  void HandleUnreferenced(const ObjectId& object, uint32_t) override { store_.Put(MakeUnreferencedKey(object), {}); }
 
   ReplicaVolume& AddVolume(VolumeId id, ReplicaHeader header) {
     return volumes_.try_emplace(id, cache_, id, std::move(header), static_cast<ObjectObserver&>(*this)).first->second;

@@ -27,7 +27,7 @@ std::optional<T> LoadStored(WriteBehindStore& store, std::string_view key) {
   return DecodeStored<T>(store, *value);
 }
 
-// A value that starts with the version at which it was created.
+// A value that starts with its stamp, which is the version from which it exists (record_history.h).
 struct StampedValue {
   Version stamp;
   std::string_view payload;

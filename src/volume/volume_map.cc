@@ -6,8 +6,8 @@ void VolumeMap::AddReferences(const Chunk& chunk) {
   for (const ChunkExtent& extent : chunk.extents) objects_.AddReference(extent.GetSource(volume()));
 }
 
-void VolumeMap::ReleaseReferences(const Chunk& chunk) {
-  for (const ChunkExtent& extent : chunk.extents) objects_.ReleaseReference(extent.GetSource(volume()));
+void VolumeMap::RemoveReferences(const Chunk& chunk) {
+  for (const ChunkExtent& extent : chunk.extents) objects_.RemoveReference(extent.GetSource(volume()));
 }
 
 void VolumeMap::CreateSnapshot(Version snapshot) {
@@ -21,7 +21,7 @@ size_t VolumeMap::SweepHistory() {
   const size_t record_count = history_.Sweep(kBatchSize, [&](const RecordKey& key, std::string_view payload) {
     if (key.kind != RecordKind::kChunk) return;
     const auto chunk = DecodeStored<Chunk>(store(), payload);
-    ReleaseReferences(chunk);
+    RemoveReferences(chunk);
     extent_count += chunk.extents.size();
   });
   return 1 + record_count + extent_count;

@@ -29,7 +29,7 @@ class VolumeMap {
   RecordHistory& history() { return history_; }
   ObjectTable& objects() { return objects_; }
 
-  // The live record, which may be absent. Follow a change with Save or Delete.
+  // Returns the live record, which may be absent. A caller that changes it must then call Save or Delete.
   template <typename T>
   Cached<T>& Load(InodeId inode, uint64_t index = 0) {
     return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}));
@@ -42,7 +42,7 @@ class VolumeMap {
                           [] { return std::optional<std::string>(); });
   }
 
-  // The record that `snapshot` sees, or the live one for Version(). Null if there is none.
+  // Returns the record that `snapshot` sees, or the live one for Version(), or null if there is none.
   template <typename T>
   const T* Find(Version snapshot, InodeId inode, uint64_t index = 0) {
     Cached<T>* record = &Load<T>(inode, index);
@@ -75,7 +75,7 @@ class VolumeMap {
   }
 
   void AddReferences(const Chunk& chunk);
-  void ReleaseReferences(const Chunk& chunk);
+  void RemoveReferences(const Chunk& chunk);
 
   // `snapshot` is at least history().stamp(), and is added with one reference.
   void CreateSnapshot(Version snapshot);

@@ -71,7 +71,7 @@ bool DequeueChange(LiveVolume& volume, Inode& file, uint64_t index, auto use) {
   const std::optional<WriteData> write = LoadStored<WriteData>(volume.store(), key);
   if (!write) return ReportMissingRecord(volume.store(), "queued change of inode", file.id().value()).ok();
   use(*write);
-  if (write->payload.range.length > 0) volume.map.objects().ReleaseReference(write->payload.range);
+  if (write->payload.range.length > 0) volume.map.objects().RemoveReference(write->payload.range);
   volume.store().Delete(key);
   return true;
 }

@@ -38,7 +38,7 @@ class VolumeBenchmark {
     Measure("random 4 KiB writes", 2'000'000, [&](size_t) { Write(kRootInode, draw_offset(), kBlockBytes); });
     Measure("GetExtents, 4 KiB", 2'000'000,
             [&](size_t) { Ask(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}}); });
-    const Version version = state_->GetVolumeSummary(volume_)->version;
+    const Version version = state_->queries().GetVolumeSummary(volume_)->version;
     Measure("GetExtents, unchanged", 2'000'000,
             [&](size_t) { Ask(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}, version}); });
     CreateSnapshot("base");
@@ -59,13 +59,14 @@ class VolumeBenchmark {
     const Version base = CreateSnapshot("base");
     for (size_t count = 0; count < 100; ++count) Write(kRootInode + 1 + random_() % file_count, 0, kBlockBytes);
     const Version target = CreateSnapshot("target");
-    Measure("differences of 100 files", 100,
-            [&](size_t) { ROWAN_CHECK(state_->ReadDifference({kGroup, volume_, base, target})->next_cursor.empty()); });
+    Measure("differences of 100 files", 100, [&](size_t) {
+      ROWAN_CHECK(state_->queries().ReadDifference({kGroup, volume_, base, target})->next_cursor.empty());
+    });
     Measure("unlink and reclaim", file_count, [&](size_t index) {
       Mutate(RemoveEntry{kRootInode, std::to_string(index)});
       if (index % 1000 != 999) return;
-      Apply(ReleaseUnlinkedInodes{volume_, state_->GetVolumeSummary(volume_)->version});
-      while (state_->HasReclaimableRecords()) Apply(ReclaimRecords());
+      Apply(FreeUnlinkedInodes{volume_, state_->queries().GetVolumeSummary(volume_)->version});
+      while (state_->garbage().HasReclaimableRecords()) Apply(ReclaimRecords());
     });
   }
 
@@ -113,7 +114,7 @@ class VolumeBenchmark {
     object_offset_ = 0;
   }
 
-  void Ask(Query query) { ROWAN_CHECK(state_->AnswerQuery({{volume_}, {}, std::move(query)}).answer.ok()); }
+  void Ask(Query query) { ROWAN_CHECK(state_->queries().AnswerQuery({{volume_}, {}, std::move(query)}).answer.ok()); }
 
   void Checkpoint() {
     state_->FlushCaches();

@@ -27,7 +27,7 @@ class CompactionTest : public testing::Test, public TestShard {
   // Returns the relocated bytes.
   uint64_t RunPass(CompactionMode mode = CompactionMode::kBackground) {
     uint64_t relocated_bytes = 0;
-    while (const auto candidates = state->FindCompactionCandidates(mode)) {
+    while (const auto candidates = state->garbage().FindCompactionCandidates(mode)) {
       for (const CompactionCandidate& candidate : *candidates) {
         EXPECT_EQ(Relocate(candidate), Status());
         for (const Extent& extent : candidate.extents) relocated_bytes += extent.source.length;
@@ -86,7 +86,7 @@ TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {
 TEST_F(CompactionTest, PayloadInASnapshotStaysUntilTheSnapshotIsDeleted) {
   Fill(kMiB);
   Write(file_, 0, kMiB / 2 + 1);
-  const CompactionCandidate candidate = state->FindCompactionCandidates(CompactionMode::kBackground)->at(0);
+  const CompactionCandidate candidate = state->garbage().FindCompactionCandidates(CompactionMode::kBackground)->at(0);
   CreateSnapshot("release");
   EXPECT_EQ(Relocate(candidate).code, ErrorCode::kConflict);
   Write(file_, kMiB - 1, 1);
@@ -100,7 +100,7 @@ TEST_F(CompactionTest, PayloadInASnapshotStaysUntilTheSnapshotIsDeleted) {
 TEST_F(CompactionTest, RelocationLosesToAConcurrentWrite) {
   Fill(kMiB);
   Write(file_, 0, kMiB / 2);
-  const CompactionCandidate candidate = state->FindCompactionCandidates(CompactionMode::kBackground)->at(0);
+  const CompactionCandidate candidate = state->garbage().FindCompactionCandidates(CompactionMode::kBackground)->at(0);
   Write(file_, kMiB - 1, 1);
   const std::vector<Extent> extents = GetView().ListExtents(file_);
   EXPECT_EQ(Relocate(candidate).code, ErrorCode::kConflict);

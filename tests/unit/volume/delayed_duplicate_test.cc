@@ -105,11 +105,11 @@ TEST_F(DelayedDuplicateTest, ExclusiveOpenDoesNotFenceTheSessionOfItsRetry) {
 }
 
 TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateAVolumeThatMoves) {
-  for (const DepartureStep step : {DepartureStep::kFreeze, DepartureStep::kFinish}) {
-    ASSERT_TRUE(Apply(ChangeDeparture{kVolume, step}).ok());
+  for (const MigrationStep step : {MigrationStep::kFreeze, MigrationStep::kFinish}) {
+    ASSERT_TRUE(Apply(AdvanceMigration{kVolume, step}).ok());
     ReclaimAll();
     EXPECT_TRUE(Apply(CreateShardVolumeRequest{kGroup, kVolume}).ok());
-    ASSERT_EQ(state->GetVolumeSummary(kVolume).code(), ErrorCode::kVolumeMoved);
+    ASSERT_EQ(state->queries().GetVolumeSummary(kVolume).code(), ErrorCode::kVolumeMoved);
   }
 }
 

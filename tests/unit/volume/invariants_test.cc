@@ -9,7 +9,7 @@ class InvariantsTest : public testing::Test, public TestShard {
   Mutation MakeAppend() { return MakeMutation(WriteData{file_, 0, true, MakePayload(10)}); }
   uint64_t GetSize() { return GetAttributes(file_).size; }
   void Reattach() { generation = Apply(AttachRequest{kGroup, kGateway, generation})->generation; }
-  size_t CountDeadObjects() { return state->ListDeadObjects(SIZE_MAX).size(); }
+  size_t CountDeadObjects() { return state->garbage().ListDeadObjects(SIZE_MAX).size(); }
 
   InodeId file_ = Create("file");
 };
@@ -20,7 +20,7 @@ TEST_F(InvariantsTest, I1IdsDoNotRepeatAfterDeletionAndRestart) {
   ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
   ASSERT_TRUE(Mutate(CloseSession()).ok());
   ASSERT_TRUE(Apply(ExpireAttachment{kGateway, generation}).ok());
-  ReleaseInodes();
+  FreeInodes();
   ReclaimAll();
   Reopen();
   Reattach();
@@ -101,7 +101,7 @@ TEST_F(InvariantsTest, I4RestartedClientClosesItsPredecessor) {
   const Mutation delayed = MakeAppend();
   const SessionId successor = Mutate(OpenSession{"host-a", session, true})->session;
   EXPECT_EQ(Commit(delayed).code(), ErrorCode::kSessionExpired);
-  EXPECT_EQ(state->ListSessions(kVolume), (std::map<SessionId, Version>{{successor, GetVersion()}}));
+  EXPECT_EQ(state->queries().ListSessions(kVolume), (std::map<SessionId, Version>{{successor, GetVersion()}}));
 }
 
 TEST_F(InvariantsTest, I4ResultsAreBoundedButTheLowestSequenceStillApplies) {
@@ -120,7 +120,8 @@ TEST_F(InvariantsTest, I7FloorAboveTheVersionIsRefusedButNotRecorded) {
   Mutation append = MakeAppend();
   append.floor = GetVersion() + 1;
   EXPECT_EQ(Commit(append).code(), ErrorCode::kUnavailable);
-  EXPECT_EQ(state->AnswerQuery({{kVolume}, append.floor, GetUsageQuery()}).answer.code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(state->queries().AnswerQuery({{kVolume}, append.floor, GetUsageQuery()}).answer.code(),
+            ErrorCode::kUnavailable);
   OpenWriter("host-b");
   EXPECT_TRUE(Commit(append).ok());
 }
@@ -132,33 +133,33 @@ TEST_F(InvariantsTest, I13ObjectAboveTheWatermarkMayBeNamedAgain) {
   ASSERT_TRUE(Mutate(WriteData{file_, 0, false, payload}).ok());
   Write(file_, 0, 10);
   Reopen();
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kUndecided);
   payload.range.offset = 10;
   ASSERT_TRUE(Mutate(WriteData{file_, 10, false, payload}).ok());
   SealObjects();
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kReferenced);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kReferenced);
   EXPECT_EQ(CountDeadObjects(), 0u);
 
   Write(file_, 10, 10);
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kDead);
-  EXPECT_EQ(state->ListDeadObjects(10).at(0).size, 20u);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
+  EXPECT_EQ(state->garbage().ListDeadObjects(10).at(0).size, 20u);
   EXPECT_EQ(Mutate(WriteData{file_, 0, false, payload}).code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(InvariantsTest, I13ObjectThatNoCommitNamedDiesWithItsGeneration) {
   const ObjectId orphan = MakePayload(10).range.object;
-  EXPECT_EQ(state->GetObjectState(orphan), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState(orphan), ObjectState::kUndecided);
   Reattach();
-  EXPECT_EQ(state->GetObjectState(orphan), ObjectState::kDead);
-  EXPECT_EQ(state->GetObjectState({kVolume, generation + 1, 1}), ObjectState::kUndecided);
-  EXPECT_EQ(state->GetObjectState({kVolume, Generation(1), 1}), ObjectState::kUndecided);
-  EXPECT_EQ(state->GetObjectState({kVolume + 1, orphan.generation, 1}), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState(orphan), ObjectState::kDead);
+  EXPECT_EQ(state->garbage().GetObjectState({kVolume, generation + 1, 1}), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState({kVolume, Generation(1), 1}), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState({kVolume + 1, orphan.generation, 1}), ObjectState::kUndecided);
 }
 
 TEST_F(InvariantsTest, I13FencedCommitDoesNotAdvanceTheWatermark) {
   const StoredRange payload = MakePayload(10);
   ASSERT_TRUE(Apply(CommitRequest{kGroup, kGateway + 1, generation, 100}).ok());
-  EXPECT_EQ(state->GetObjectState(payload.range.object), ObjectState::kUndecided);
+  EXPECT_EQ(state->garbage().GetObjectState(payload.range.object), ObjectState::kUndecided);
 }
 
 TEST_F(InvariantsTest, I13PinKeepsObjectsUntilItsSessionExpires) {
@@ -168,12 +169,12 @@ TEST_F(InvariantsTest, I13PinKeepsObjectsUntilItsSessionExpires) {
   Write(file_, 0, 10);
   SealObjects();
   ReclaimAll();
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kReferenced);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kReferenced);
   EXPECT_EQ(GetView(pin).ListExtents(file_).at(0).source.object, object);
   ASSERT_TRUE(Apply(ExpireSessions{kVolume, {reader}}).ok());
   EXPECT_EQ(GetView(pin).Ask(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
   ReclaimAll();
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kDead);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
 }
 
 TEST_F(InvariantsTest, I13DeletedVolumeIsReclaimedInStepsAndNeverReturns) {
@@ -182,10 +183,10 @@ TEST_F(InvariantsTest, I13DeletedVolumeIsReclaimedInStepsAndNeverReturns) {
   const ObjectId object = ListObjects().at(0).object;
   ASSERT_TRUE(Apply(DeleteShardVolumeRequest{kGroup, kVolume}).ok());
   Reopen();
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kDead);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
   EXPECT_EQ(Commit(MakeAppend()).code(), ErrorCode::kStale);
   EXPECT_EQ(Apply(CreateShardVolumeRequest{kGroup, kVolume}).code(), ErrorCode::kStale);
-  EXPECT_EQ(state->GetVolumeSummary(kVolume + 1).code(), ErrorCode::kVolumeMoved);
+  EXPECT_EQ(state->queries().GetVolumeSummary(kVolume + 1).code(), ErrorCode::kVolumeMoved);
   EXPECT_GT(ReclaimAll(), 2u);
   EXPECT_EQ(CountDeadObjects(), kObjectCount);
   Reopen();
@@ -198,7 +199,7 @@ TEST_F(InvariantsTest, I13DeadObjectsAreListedOldestFirstUntilForgotten) {
   SealObjects();
   ASSERT_TRUE(Apply(ForgetObjects{{objects[0], objects[2], objects[4]}}).ok());
   Reopen();
-  const std::vector<DeadObject> dead = state->ListDeadObjects(10);
+  const std::vector<DeadObject> dead = state->garbage().ListDeadObjects(10);
   ASSERT_EQ(dead.size(), 2u);
   EXPECT_EQ(dead[0].object, objects[1]);
   EXPECT_EQ(dead[1].object, objects[3]);
@@ -208,27 +209,27 @@ TEST_F(InvariantsTest, I14UnlinkedFileLastsUntilAReportAfterTheUnlinkOmitsIt) {
   const ObjectId object = Write(file_, 0, 10);
   SealObjects();
   const Version unlink_version = Mutate(RemoveEntry{kRootInode, "file"})->version;
-  ASSERT_TRUE(Apply(ReleaseUnlinkedInodes{kVolume, unlink_version - 1}).ok());
+  ASSERT_TRUE(Apply(FreeUnlinkedInodes{kVolume, unlink_version - 1}).ok());
   ReclaimAll();
-  ReleaseInodes({file_});
+  FreeInodes({file_});
   ReclaimAll();
   EXPECT_EQ(GetAttributes(file_).link_count, 0u);
   EXPECT_EQ(GetView().ListExtents(file_).at(0).source.object, object);
-  EXPECT_TRUE(state->GetVolumeSummary(kVolume)->has_unlinked_inodes);
+  EXPECT_TRUE(state->queries().GetVolumeSummary(kVolume)->has_unlinked_inodes);
 
-  ReleaseInodes();
+  FreeInodes();
   ReclaimAll();
   EXPECT_EQ(Ask(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
-  EXPECT_EQ(state->GetObjectState(object), ObjectState::kDead);
-  EXPECT_FALSE(state->GetVolumeSummary(kVolume)->has_unlinked_inodes);
+  EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
+  EXPECT_FALSE(state->queries().GetVolumeSummary(kVolume)->has_unlinked_inodes);
 }
 
 TEST_F(InvariantsTest, I14PartlyReclaimedFileIsStaleNotSparse) {
   for (uint64_t index = 0; index < 1000; ++index) Write(file_, index * kMaxObjectBytes, kMaxObjectBytes);
   ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
-  ReleaseInodes();
+  FreeInodes();
   ASSERT_TRUE(Apply(ReclaimRecords()).ok());
-  ASSERT_TRUE(state->HasReclaimableRecords());
+  ASSERT_TRUE(state->garbage().HasReclaimableRecords());
   EXPECT_EQ(Ask(GetExtentsQuery{file_, {0, 10}}).code(), ErrorCode::kStale);
   ReclaimAll();
   EXPECT_TRUE(ListObjects().empty());
@@ -249,7 +250,7 @@ TEST(StoreFormatTest, UndecodableRecordSetsTheStoreError) {
   for (auto& [key, value] : disk.values) {
     if (key.starts_with('v') && key[9] == 'r') value.pop_back();
   }
-  ShardState::Create(kGroup, *disk.store, {})->AnswerQuery({{kVolume}, {}, GetAttributesQuery{kRootInode}});
+  ShardState::Create(kGroup, *disk.store, {})->queries().AnswerQuery({{kVolume}, {}, GetAttributesQuery{kRootInode}});
   EXPECT_EQ(disk.store->status().code, ErrorCode::kCorrupt);
 }
 

@@ -184,16 +184,16 @@ class RandomModelTest : public testing::TestWithParam<int> {
     }
   }
 
-  void ReleaseInodes() {
+  void FreeInodes() {
     const InodeId held = DrawInode(false);
-    shard_.ReleaseInodes({held});
+    shard_.FreeInodes({held});
     const Model before = model_;
     std::erase_if(model_.inodes,
                   [&](const auto& pair) { return pair.first != held && before.CountLinks(pair.first) == 0; });
   }
 
   void Compact() {
-    const auto candidates = shard_.state->FindCompactionCandidates(CompactionMode::kBackground);
+    const auto candidates = shard_.state->garbage().FindCompactionCandidates(CompactionMode::kBackground);
     for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
       ASSERT_EQ(shard_.Relocate(candidate), Status());
       if (!model_.inodes.contains(candidate.inode)) continue;
@@ -257,7 +257,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     std::map<ObjectId, uint64_t> references;
     for (const ObjectUsage& usage : shard_.ListObjects()) references[usage.object] = usage.referenced_bytes;
     ASSERT_EQ(references, RecountReferences(shard_.disk));
-    for (const DeadObject& dead : shard_.state->ListDeadObjects(SIZE_MAX)) {
+    for (const DeadObject& dead : shard_.state->garbage().ListDeadObjects(SIZE_MAX)) {
       ASSERT_FALSE(references.contains(dead.object));
     }
   }
@@ -272,7 +272,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
       return ChangeReplica(peer_site_, site_.GetDifferenceSource(), site_.replica->ListSnapshots(kVolume));
     }
     if (choice < 85) return (DrawBelow(2) ? site_ : peer_site_).replica->ReclaimRecords();
-    if (choice < 87) return ReleaseInodes();
+    if (choice < 87) return FreeInodes();
     if (choice < 89) return static_cast<void>(shard_.Apply(ReclaimRecords()));
     if (choice < 93) return Compact();
     if (choice < 95) return shard_.SealObjects();
@@ -282,7 +282,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
 
   void CheckShardLeaksNothing() {
     ASSERT_TRUE(shard_.Apply(ExpireSessions{kVolume, {shard_.session}}).ok());
-    shard_.ReleaseInodes();
+    shard_.FreeInodes();
     shard_.ReclaimAll();
     shard_.SealObjects();
     shard_.Reopen();
@@ -301,7 +301,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     for (const ObjectUsage& usage : shard_.ListObjects()) referenced_bytes += usage.referenced_bytes;
     EXPECT_EQ(referenced_bytes, expected_bytes);
     EXPECT_EQ(shard_.Ask(GetUsageQuery())->used_bytes, expected_bytes);
-    EXPECT_EQ(shard_.ListObjects().size() + shard_.state->ListDeadObjects(SIZE_MAX).size(),
+    EXPECT_EQ(shard_.ListObjects().size() + shard_.state->garbage().ListDeadObjects(SIZE_MAX).size(),
               shard_.last_object_sequence);
   }
 

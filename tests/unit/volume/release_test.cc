@@ -55,7 +55,7 @@ TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
   EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).name, "c");
   EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery())->inode_count, 3u);
   DeleteSnapshot("c");
-  EXPECT_EQ(state->ReadDifference({kGroup, kVolume, {}, snapshot}).code(), ErrorCode::kStale);
+  EXPECT_EQ(state->queries().ReadDifference({kGroup, kVolume, {}, snapshot}).code(), ErrorCode::kStale);
 }
 
 TEST_F(ReleaseTest, DeletedSnapshotLastsUntilItIsOldAndUnpinned) {
@@ -106,7 +106,8 @@ TEST(DifferenceTest, CostDoesNotDependOnTheVolumeSize) {
 }
 
 TEST_F(ReleaseTest, InvalidCursorIsRefused) {
-  EXPECT_EQ(state->ReadDifference({kGroup, kVolume, {}, CreateSnapshot("a"), "x"}).code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(state->queries().ReadDifference({kGroup, kVolume, {}, CreateSnapshot("a"), "x"}).code(),
+            ErrorCode::kInvalidArgument);
 }
 
 TEST_F(ReleaseTest, ReplicaReportsOnlyChangedPayloadInBothDirections) {
@@ -147,7 +148,7 @@ TEST_F(ReleaseTest, MalformedPageHasNoEffect) {
   const ObjectId object = Write(file_, 0, 10);
   const Version snapshot = CreateSnapshot("first");
   ASSERT_TRUE(*site_.replica->BeginSnapshot(kVolume, Version(), snapshot));
-  DifferencePage page = *state->ReadDifference({kGroup, kVolume, {}, snapshot});
+  DifferencePage page = *state->queries().ReadDifference({kGroup, kVolume, {}, snapshot});
   page.changes.back().value->pop_back();
   EXPECT_EQ(site_.replica->ApplyPage(kVolume, page).code(), ErrorCode::kInvalidArgument);
   page.changes.back() = {"c"};

@@ -125,13 +125,13 @@ void TestShard::SealObjects() {
   ASSERT_TRUE(Apply(request).ok());
 }
 
-void TestShard::ReleaseInodes(std::vector<InodeId> held_inodes) {
-  ASSERT_TRUE(Apply(ReleaseUnlinkedInodes{kVolume, GetVersion(), std::move(held_inodes)}).ok());
+void TestShard::FreeInodes(std::vector<InodeId> held_inodes) {
+  ASSERT_TRUE(Apply(FreeUnlinkedInodes{kVolume, GetVersion(), std::move(held_inodes)}).ok());
 }
 
 size_t TestShard::ReclaimAll() {
   size_t entry_count = 0;
-  for (; state->HasReclaimableRecords() && disk.store->status().ok(); ++entry_count) {
+  for (; state->garbage().HasReclaimableRecords() && disk.store->status().ok(); ++entry_count) {
     EXPECT_TRUE(Apply(ReclaimRecords()).ok());
   }
   return entry_count;
@@ -145,17 +145,17 @@ void TestShard::Reopen() {
 }
 
 TestView TestShard::GetView(Version snapshot) {
-  return {[this](const ViewQuery& query) { return state->AnswerQuery(query); }, snapshot};
+  return {[this](const ViewQuery& query) { return state->queries().AnswerQuery(query); }, snapshot};
 }
 
 DifferenceFunction TestShard::GetDifferenceSource() {
-  return [this](const ReadDifferenceRequest& request) { return state->ReadDifference(request); };
+  return [this](const ReadDifferenceRequest& request) { return state->queries().ReadDifference(request); };
 }
 
 std::vector<ObjectUsage> TestShard::ListObjects() {
   std::vector<ObjectUsage> objects;
   for (ListVolumeObjectsRequest request{kGroup, kVolume};; request.after = objects.back().object) {
-    const std::vector<ObjectUsage> page = *state->ListObjects(request);
+    const std::vector<ObjectUsage> page = *state->garbage().ListObjects(request);
     if (page.empty()) return objects;
     objects.insert(objects.end(), page.begin(), page.end());
   }

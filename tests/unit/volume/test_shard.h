@@ -77,12 +77,12 @@ class TestShard {
   void DeleteSnapshot(std::string name) { ASSERT_TRUE(Apply(DeleteSnapshotRequest{kGroup, kVolume, name}).ok()); }
   Status Relocate(const CompactionCandidate& candidate);
   void SealObjects();
-  void ReleaseInodes(std::vector<InodeId> held_inodes = {});
+  void FreeInodes(std::vector<InodeId> held_inodes = {});
   // Returns the number of entries that it took.
   size_t ReclaimAll();
   void Reopen();
 
-  Version GetVersion() { return state->GetVolumeSummary(kVolume)->version; }
+  Version GetVersion() { return state->queries().GetVolumeSummary(kVolume)->version; }
   TestView GetView(Version snapshot = {});
   template <typename T>
   Result<typename T::Answer> Ask(const T& query) {

@@ -1,0 +1,57 @@
+// Finds what a shard can reclaim or compact. It changes no replicated state: the leader proposes commands for that.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+
+struct DeadObject {
+  ObjectId object;
+  uint32_t size = 0;
+  WallTime death_time{};
+};
+
+enum class CompactionMode : uint8_t {
+  kBackground,
+  // As kBackground, except that a volume under heavy writes keeps more garbage, much of which is about to die.
+  kPeriodic,
+  // For full stores. A pass empties a small share of the objects, those with more garbage than the volume's mean, so
+  // that its copies fit into the stores' reserve.
+  kUrgent,
+};
+
+// Extents of one inode that are worth rewriting together: at most kMaxObjectBytes, and covered by no snapshot.
+struct CompactionCandidate {
+  InodeId inode;
+  std::vector<Extent> extents;
+};
+
+namespace volume {
+
+struct LiveShard;
+
+class ShardGarbage {
+ public:
+  explicit ShardGarbage(LiveShard& shard) : shard_(shard) {}
+
+  // Returns up to `max_count` inodes of the volume `id` that have no link and have not been freed, oldest first.
+  std::vector<InodeId> ListUnlinkedInodes(VolumeId id, size_t max_count);
+  // Returns true while a ReclaimRecords command would have work.
+  bool HasReclaimableRecords();
+  ObjectState GetObjectState(const ObjectId& object);
+  Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request);
+  // Returns up to `max_count` objects that were referenced and are now dead, oldest first. ForgetObjects removes them.
+  std::vector<DeadObject> ListDeadObjects(size_t max_count);
+  // Returns live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the
+  // shard, each with bounded work. The call that ends a pass returns nullopt.
+  std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode);
+
+ private:
+  LiveShard& shard_;
+};
+
+}  // namespace volume
+}  // namespace rowan

@@ -1,0 +1,105 @@
+#include "volume/shard_queries.h"
+
+#include "volume/difference.h"
+#include "volume/live_shard.h"
+#include "volume/mutation_dispatch.h"
+#include "volume/sessions.h"
+#include "volume/snapshots.h"
+#include "volume/unfinished_files.h"
+
+namespace rowan::volume {
+namespace {
+
+Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
+  if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
+  if (const auto* list = std::get_if<ListSnapshotsQuery>(&query)) {
+    return Answer(ListNamedSnapshots(volume, list->lists_deleted));
+  }
+  if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
+  if (std::holds_alternative<GetUsageQuery>(query)) {
+    const VolumeHeader& header = volume.header;
+    return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,
+                              header.session_count, header.snapshot_name_count});
+  }
+  return volume.GetReader().AnswerQuery(query);
+}
+
+}  // namespace
+
+void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {
+  for (const ViewQuery& query : queries) {
+    const auto* extents = std::get_if<GetExtentsQuery>(&query.query);
+    if (extents != nullptr) shard_.prefetcher.Add(query.view.volume, extents->inode, extents->range.offset);
+  }
+  shard_.prefetcher.Prefetch(/*includes_objects=*/false);
+}
+
+VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(query.view.volume);
+  if (!found.ok()) return {Version(), found.status()};
+  LiveVolume& volume = **found;
+  const Version version = volume.header.version;
+  const Version snapshot = query.view.snapshot;
+  if (snapshot && volume.map.history().HasSnapshot(snapshot)) {
+    return {snapshot, MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)};
+  }
+  if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
+  if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
+  return {version, AnswerLiveQuery(volume, query.query)};
+}
+
+Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  RecordHistory& history = volume->map.history();
+  const Version base = request.base_snapshot;
+  const Version target = request.target_snapshot;
+  if (base && !history.HasSnapshot(base)) return MakeStaleSnapshotError({request.volume, base});
+  if (!history.HasSnapshot(target)) return MakeStaleSnapshotError({request.volume, target});
+  return ReadDifferencePage(history, base, target, request.cursor, shard_.options.page_record_count);
+}
+
+const std::map<NodeId, Generation>& ShardQueries::GetAttachments() { return shard_.header.lifecycle.generations; }
+
+const std::set<NodeId>& ShardQueries::GetFencedNodes() { return shard_.header.lifecycle.fenced_nodes; }
+
+std::vector<VolumeId> ShardQueries::ListVolumes() {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, volume] : shard_.volumes) ids.push_back(id);
+  return ids;
+}
+
+Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
+  ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, shard_.FindVolume(id));
+  return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0,
+                       volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
+}
+
+std::map<SessionId, Version> ShardQueries::ListSessions(VolumeId id) {
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() ? volume::ListSessions(**found) : std::map<SessionId, Version>();
+}
+
+bool ShardQueries::HasSession(VolumeId id, SessionId session, PrincipalId principal) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() && IsOpenFor(LoadSession(**found, session), principal);
+}
+
+Result<Version> ShardQueries::GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(id));
+  if (!HasSession(id, session, principal)) return MakeError(ErrorCode::kSessionExpired);
+  return LoadSession(*volume, session)->last_break_version;
+}
+
+std::optional<HeldLease> ShardQueries::FindLease(VolumeId id, InodeId inode, LeaseKind kind) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  if (!volume.ok()) return std::nullopt;
+  if (kind == LeaseKind::kLockDelegation) return FindLockDelegation(**volume, inode);
+  const Inode& file = (*volume)->map.Load<Inode>(inode).value;
+  if (!file.attributes.write_lease_holder) return std::nullopt;
+  return HeldLease{file.attributes.write_lease_holder, file.write_lease.epoch};
+}
+
+}  // namespace rowan::volume

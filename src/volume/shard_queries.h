@@ -1,0 +1,64 @@
+// Reads of a shard's applied state. They are fresh only if the caller has confirmed its leadership (I5).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "volume/shard_commands.h"
+
+namespace rowan {
+
+struct VolumeHold {
+  uint64_t hold_id = 0;
+  Duration timeout{};
+};
+
+struct VolumeSummary {
+  Version version;
+  std::optional<VolumeHold> hold;  // While it lasts, mutations of files fail with kVolumeHeld.
+  bool has_unlinked_inodes = false;
+  bool has_deleted_snapshots = false;
+  LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
+};
+
+// A write lease or a lock delegation.
+struct HeldLease {
+  SessionId holder;
+  Version epoch;
+};
+
+namespace volume {
+
+struct LiveShard;
+
+// For a volume that the shard does not serve, a Result has the error of LiveShard::FindVolume, and a list is empty.
+class ShardQueries {
+ public:
+  explicit ShardQueries(LiveShard& shard) : shard_(shard) {}
+
+  // Starts to load what `queries` need into the CPU's cache, which makes the AnswerQuery calls for them faster.
+  void PrefetchAnswers(std::span<const ViewQuery> queries);
+  VersionedAnswer AnswerQuery(const ViewQuery& query);
+  Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
+
+  const std::map<NodeId, Generation>& GetAttachments();
+  const std::set<NodeId>& GetFencedNodes();
+  std::vector<VolumeId> ListVolumes();
+  // Reads only memory, so it is cheap enough for every commit.
+  Result<VolumeSummary> GetVolumeSummary(VolumeId id);
+  // Returns each open session, with the version at which it was opened.
+  std::map<SessionId, Version> ListSessions(VolumeId id);
+  bool HasSession(VolumeId id, SessionId session, PrincipalId principal = {});
+  // Returns RecallNotice::last_break_version, or kSessionExpired unless `principal` has opened `session`.
+  Result<Version> GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal);
+  std::optional<HeldLease> FindLease(VolumeId id, InodeId inode, LeaseKind kind);
+
+ private:
+  LiveShard& shard_;
+};
+
+}  // namespace volume
+}  // namespace rowan
