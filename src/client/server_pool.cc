@@ -37,17 +37,20 @@ std::string_view GetKindName(NodeKind kind) { return kind == NodeKind::kSite ? "
 
 }  // namespace
 
-ServerPool::Attempts::Attempts(ServerPool& pool)
+ServerPool::Attempts::Attempts(ServerPool& pool, size_t server_index)
     : pool_(pool),
       start_time_(pool.runtime().Now()),
-      address_(pool.current_address_),
+      address_(pool.SelectAddress(server_index)),
       backoff_(pool.runtime(), 5ms, 200ms) {
   ++pool_.operation_count_;
 }
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
-  pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= pool_.options_.silence_timeout);
+  // Every server would give these answers.
+  if (error.code != ErrorCode::kRecallNeeded && error.code != ErrorCode::kVolumeHeld) {
+    pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= pool_.options_.silence_timeout);
+  }
   const Duration io_timeout = pool_.options_.io_timeout;
   if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
   if (failure_count_++ > 0) co_await backoff_.Wait();
@@ -141,6 +144,14 @@ Task<Status> ServerPool::RefreshServers(Address address) {
   co_return {};
 }
 
+const Address& ServerPool::SelectAddress(size_t server_index) const {
+  if (server_index == 0 || !options_.allows_failover) return current_address_;
+  const size_t current_index = std::ranges::find(servers_, current_address_, &Endpoint::address) - servers_.begin();
+  const Address& address = servers_[(current_index + server_index) % servers_.size()].address;
+  const auto avoided = avoided_until_.find(address);
+  return avoided != avoided_until_.end() && runtime().Now() < avoided->second ? current_address_ : address;
+}
+
 Task<> ServerPool::ReturnToPreferredServer() {
   for (Duration interval = kMinReturnInterval;;) {
     co_await runtime().Sleep(interval + runtime().GetRandomDuration(interval));
@@ -191,8 +202,9 @@ Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
 }
 
 void ServerPool::ReportFailure(const Address& address, bool was_slow) {
-  if (!options_.allows_failover || address != current_address_) return;
+  if (!options_.allows_failover) return;
   avoided_until_[address] = runtime().Now() + kAvoidanceDuration;
+  if (address != current_address_) return;
   const auto failed = std::ranges::find(servers_, address, &Endpoint::address);
   const size_t next_index = failed == servers_.end() ? 0 : (failed - servers_.begin() + 1) % servers_.size();
   LogDebug("failing over from {} to {}", address, servers_[next_index].name);

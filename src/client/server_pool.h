@@ -38,7 +38,9 @@ class ServerPool {
   // The attempts of one operation: `do { ...Call(...) } while (co_await attempts.PrepareRetry(error));`.
   class Attempts {
    public:
-    explicit Attempts(ServerPool& pool);
+    // The first attempt goes to the server that is `server_index` positions after the current one, if that has not
+    // failed lately, so that one transfer can use several servers. Retries go to the current server.
+    explicit Attempts(ServerPool& pool, size_t server_index = 0);
 
     // The server of this attempt.
     const Address& address() const { return address_; }
@@ -93,6 +95,7 @@ class ServerPool {
   Task<Status> RefreshServers(Address address);
   Task<> ChooseNearSites();
   void MoveNearServersFirst();
+  const Address& SelectAddress(size_t server_index) const;
   Task<> ReturnToPreferredServer();
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);

@@ -120,12 +120,12 @@ Task<Status> Session::WaitForRecalls(const Operation& operation) {
   co_return Status();
 }
 
-Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t /*gateway_index*/,
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t gateway_index,
                                                         bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
   bool has_refreshed_generation = false;
 
-  for (ServerPool::Attempts attempts(pool_);;) {
+  for (ServerPool::Attempts attempts(pool_, gateway_index);;) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;

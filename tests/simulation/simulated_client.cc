@@ -23,6 +23,7 @@ Task<Status> SimulatedClient::OpenVolume(std::string volume_name) {
   ROWAN_CO_ASSIGN_OR_RETURN(volume_,
                             co_await VolumeClient::Open(*pool_, {.volume_name = volume_name,
                                                                  .host_name = host_.name(),
+                                                                 .uses_write_back = options_.uses_write_back,
                                                                  .state_path = "session",
                                                                  .renewal_interval = options_.renewal_interval}));
   volume_->SetHeldInodeLister([this] { return std::vector(held_inodes.begin(), held_inodes.end()); });
