@@ -48,7 +48,7 @@ SAFEGUARDS = {
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),
     ],
     "object-watermark": [
-        Edit("src/volume/shard_state.cc", "is_foreign || lifecycle_.IsSealed(object)", "is_foreign || true"),
+        Edit("src/volume/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)", "is_foreign || true"),
     ],
     "epoch-seal": [
         return_early("src/store/store_server.cc", "CheckEpoch(const PutObjectRequest& request) const {", "return {}"),
