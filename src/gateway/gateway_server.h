@@ -5,19 +5,9 @@
 
 #include "cluster/cluster_view.h"
 #include "commit/object_packer.h"
-#include "gateway/validator.h"
+#include "gateway/gateway_options.h"
 
 namespace rowan {
-
-struct GatewayOptions {
-  size_t map_cache_bytes = 64 * kMiB;
-  // Client requests in progress. It must exceed the request rate times the latency.
-  uint32_t max_request_count = 1024;
-  PayloadOptions payload;
-  AttachmentOptions attachment;
-  BatcherOptions validation = kDefaultValidationOptions;
-  PackingOptions packing;
-};
 
 class GatewayServer {
  public:

@@ -76,21 +76,6 @@ BufferList JoinPieces(const ReadPlan& plan) {
   return result;
 }
 
-// A read of several pieces through callbacks.
-struct GatheredRead {
-  void CompletePiece(Piece& piece, Result<BufferList> data) {
-    if (!callback) return;
-    if (!data.ok()) return std::exchange(callback, nullptr)(std::move(data));
-    piece.data = *std::move(data);
-    if (++completed_count == plan.pieces.size()) callback(JoinPieces(plan));
-  }
-
-  ReadPlan plan;
-  // Empty after a failure.
-  ReadCallback callback;
-  size_t completed_count = 0;
-};
-
 Task<> ReadPieces(RangeReader& reader, std::span<Piece> pieces, ReadProgress& progress) {
   while (progress.status.ok() && progress.next_index < pieces.size()) {
     Piece& piece = pieces[progress.next_index++];
@@ -123,17 +108,6 @@ Task<Result<BufferList>> ExecutePlan(RangeReader& reader, ReadPlan plan) {
 Task<Result<BufferList>> ReadFileRange(RangeReader& reader, const ExtentMap& map, ByteRange range) {
   ReadPlan plan = PlanRead(map, range);
   return plan.IsOneRange() ? reader.ReadRange(plan.pieces[0].source) : ExecutePlan(reader, std::move(plan));
-}
-
-void StartFileRangeRead(absl::FunctionRef<void(ObjectRange, ReadCallback)> start_read, const ExtentMap& map,
-                        ByteRange range, ReadCallback callback) {
-  ReadPlan plan = PlanRead(map, range);
-  if (plan.IsOneRange()) return start_read(plan.pieces[0].source, std::move(callback));
-  if (plan.pieces.empty()) return callback(JoinPieces(plan));
-  const auto read = std::make_shared<GatheredRead>(std::move(plan), std::move(callback));
-  for (Piece& piece : read->plan.pieces) {
-    start_read(piece.source, [read, &piece](Result<BufferList> data) { read->CompletePiece(piece, std::move(data)); });
-  }
 }
 
 }  // namespace rowan

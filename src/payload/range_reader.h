@@ -1,17 +1,12 @@
 // Turns an extent map into file bytes: the read path that gateways, sites and the compactor share.
 #pragma once
 
-#include <absl/functional/any_invocable.h>
-#include <absl/functional/function_ref.h>
-
 #include "base/buffer.h"
 #include "base/status.h"
 #include "rpc/schema/query.h"
 #include "runtime/task.h"
 
 namespace rowan {
-
-using ReadCallback = absl::AnyInvocable<void(Result<BufferList>)>;
 
 class RangeReader {
  public:
@@ -23,8 +18,5 @@ class RangeReader {
 // The bytes of `range` below `map.file_size`, with zeros for holes. `map` covers at least `range`, and need not outlive
 // the call. If any extent cannot be read, the whole read fails (I6).
 Task<Result<BufferList>> ReadFileRange(RangeReader& reader, const ExtentMap& map, ByteRange range);
-// The same without a coroutine. `start_read` is as PayloadClient::StartRead, and is called for all extents at once.
-void StartFileRangeRead(absl::FunctionRef<void(ObjectRange, ReadCallback)> start_read, const ExtentMap& map,
-                        ByteRange range, ReadCallback callback);
 
 }  // namespace rowan

@@ -4,8 +4,6 @@
 // A batch is closed before its sender starts, so whatever the sender does begins after every item was submitted (I5).
 #pragma once
 
-#include <absl/functional/any_invocable.h>
-
 #include <functional>
 #include <memory>
 #include <vector>
@@ -30,7 +28,6 @@ class Batcher {
  public:
   // Returns one outcome per item, within the given time.
   using Sender = std::function<Task<Result<std::vector<Outcome>>>(std::vector<Item>, Duration)>;
-  using Callback = absl::AnyInvocable<void(Outcome)>;
 
   Batcher(Runtime& runtime, BatcherOptions options, Sender sender)
       : runtime_(runtime), options_(options), sender_(std::move(sender)), slots_(options.max_in_flight) {}
@@ -41,12 +38,6 @@ class Batcher {
     const std::shared_ptr<Batch> batch = open_batch_;
     co_await batch->completed.Wait();
     co_return batch->TakeOutcome(index);
-  }
-
-  // Without a coroutine. `callback` runs in a task of the Batcher, unless that is destroyed first.
-  void Submit(Item item, size_t cost, Callback callback) {
-    const size_t index = AddItem(std::move(item), cost);
-    open_batch_->callbacks.emplace_back(index, std::move(callback));
   }
 
   void SetMinInterval(Duration interval) { options_.min_interval = interval; }
@@ -62,8 +53,6 @@ class Batcher {
     size_t cost = 0;
     Result<std::vector<Outcome>> outcomes;
     WaitQueue completed;
-    // With the indexes of their items.
-    std::vector<std::pair<size_t, Callback>> callbacks;
   };
 
   // Returns the item's index in the open batch.
@@ -98,7 +87,6 @@ class Batcher {
           MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
     }
     batch->completed.NotifyAll();
-    for (auto& [index, callback] : batch->callbacks) callback(batch->TakeOutcome(index));
   }
 
   Runtime& runtime_;

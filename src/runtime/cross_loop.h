@@ -51,6 +51,14 @@ class Remote {
     return AwaitCall(caller, receiver_, std::move(function));
   }
 
+  // As Call, but a caller on the object's own loop runs `function` directly, so there the object must outlive the task.
+  template <typename Function>
+  std::invoke_result_t<Function&, T&> CallOrRun(Runtime& caller, Function function) const {
+    if (caller.mailbox() != receiver_->mailbox || receiver_->object == nullptr)
+      return Call(caller, std::move(function));
+    return RunDirectly(*static_cast<T*>(receiver_->object), std::move(function));
+  }
+
   // Runs `function`, which is callable as void(T&), on the object's loop, unless the object is destroyed first.
   template <typename Function>
   void Post(Function function) const {
@@ -60,6 +68,11 @@ class Remote {
   }
 
  private:
+  template <typename Function>
+  static std::invoke_result_t<Function&, T&> RunDirectly(T& object, Function function) {
+    co_return co_await function(object);
+  }
+
   template <typename Function, typename CallTask = std::invoke_result_t<Function&, T&>>
   static CallTask AwaitCall(Runtime& caller, std::shared_ptr<internal::ReceiverState> receiver, Function function) {
     const auto result = std::make_shared<std::optional<decltype(std::declval<CallTask>().await_resume())>>();

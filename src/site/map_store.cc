@@ -110,6 +110,7 @@ void MapStore::IndexViews() {
       if (channels.empty() || channels.back() != key.channel) channels.push_back(key.channel);
     }
   }
+  if (view_change_handler_) view_change_handler_();
 }
 
 const std::vector<std::string>* MapStore::FindChannels(const View& view) const {

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -57,6 +58,8 @@ class MapStore {
   const std::map<ReleaseKey, Release>& staged_releases() const { return staged_releases_; }
   // The channels whose staged releases contain `view`; null if there is none.
   const std::vector<std::string>* FindChannels(const View& view) const;
+  // `handler` is called whenever a result of FindChannels may have changed.
+  void SetViewChangeHandler(std::function<void()> handler) { view_change_handler_ = std::move(handler); }
   // The release counts as staged once it is durable.
   Task<Status> AddStagedRelease(Release release);
   void RemoveStagedRelease(const ReleaseKey& key);
@@ -96,6 +99,7 @@ class MapStore {
   Header header_;
   std::map<ReleaseKey, Release> staged_releases_;
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
+  std::function<void()> view_change_handler_;
   // Serializes checkpoints, and keeps a cancelled caller from interrupting one.
   Batcher<Durability, Status> writes_;
 };

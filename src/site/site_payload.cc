@@ -40,11 +40,8 @@ SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::u
     : metrics_(context.runtime.metrics()),
       log_(std::move(log)),
       may_be_referenced_(std::move(may_be_referenced)),
-      reader_(context, options.payload),
       store_health_(context, options.staging_reads),
-      stores_(context, options.staging_reads, store_health_) {
-  reader_.SetLocalSource(std::bind_front(&SitePayload::ReadBlocksForHost, this));
-}
+      stores_(context, options.staging_reads, store_health_) {}
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options,
                                                              ReferenceChecker may_be_referenced) {

@@ -1,4 +1,4 @@
-// A site's payload: a memory cache, then the staged copy, then the stores (I9).
+// The payload that a site has staged.
 //
 // A staged copy has whole blocks with the writer's checksums. It is a prefix of its object, or, if the maps name few
 // blocks of that prefix, a sparse copy: another object of the log, which has a bitmap and then just those blocks. A
@@ -26,7 +26,6 @@ class SitePayload {
   // The object of which `log_object`, from a listing of the log, is a copy.
   static ObjectId GetCopiedObject(ObjectId log_object);
 
-  RangeReader& reader() { return reader_; }
   ObjectLog& log() { return *log_; }
 
   // Whether the staged prefix has `blocks`.
@@ -39,6 +38,8 @@ class SitePayload {
   Task<Status> PutCopy(ObjectId object, BlockSet blocks, Buffer data);
   Task<Result<Buffer>> ReadStagedBlocks(ObjectId object, BlockSet blocks);
   Task<Result<Buffer>> ReadStoredBlocks(ObjectId object, BlockSet blocks);
+  // Exactly those blocks. After an error the caller reads from the stores, while the copy is being repaired.
+  Task<Result<Buffer>> ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count);
   Status DeleteCopy(const ObjectId& object);
 
  private:
@@ -50,15 +51,12 @@ class SitePayload {
   // These return exactly the blocks of the run, or an error.
   Task<Result<Buffer>> ReadSparseRun(ObjectId object, BlockRun run);
   Task<Result<Buffer>> ReadStagedRun(ObjectId object, BlockRun run);
-  Task<Result<Buffer>> ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count);
   void StartRepair(const ObjectId& object);
   Task<> RepairCopy(ObjectId object);
 
   Metrics& metrics_;
   std::unique_ptr<ObjectLog> log_;
   ReferenceChecker may_be_referenced_;
-  PayloadClient reader_;
-  // Staging bypasses the cache of `reader_`.
   StoreHealth store_health_;
   ReplicaReader stores_;
   std::set<ObjectId> repairing_objects_;

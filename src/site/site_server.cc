@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "cluster/load_meter.h"
 #include "payload/block_checksums.h"
 #include "rpc/schema/gateway.h"
 #include "site/channel_reader.h"
 #include "site/site_storage.h"
+#include "site/site_worker.h"
 
 namespace rowan {
 namespace {
@@ -69,67 +69,6 @@ struct SiteServer::State {
     return channels.leases().HandleSync(request.sync);
   }
 
-  // Returns nullopt if no staged release contains the view.
-  std::optional<Result<VersionedAnswer>> AnswerQuery(const PeerIdentity& peer, const ViewQuery& query) {
-    ROWAN_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
-    const std::vector<std::string>* view_channels = maps->FindChannels(query.view);
-    if (view_channels == nullptr) return std::nullopt;
-    Status access;
-    for (const std::string& channel : *view_channels) {
-      access = CheckChannelAccess(peer, channel);
-      if (access.ok()) break;
-    }
-    ROWAN_RETURN_IF_ERROR(access);
-    VersionedAnswer answer = maps->replica().AnswerQuery(query);
-    ROWAN_RETURN_IF_ERROR(storage.GetMaps());
-    return answer;
-  }
-
-  // The host learned of the view before it asked, so a plan that was read later and omits it proves its retirement.
-  Task<Status> RefuseView(View view) {
-    PlanFollower& follower = storage.follower();
-    if (!follower.ContainsView(view)) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await follower.RefreshPlan());
-      if (!follower.ContainsView(view)) {
-        co_return MakeError(ErrorCode::kStale, "no release contains snapshot {} of volume {}", view.snapshot,
-                            view.volume);
-      }
-    }
-    ++refusal_count;
-    co_return MakeError(ErrorCode::kUnavailable, "{} has not staged snapshot {} of volume {}",
-                        context.cluster.self().name, view.snapshot, view.volume);
-  }
-
-  Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request) {
-    std::optional<Result<VersionedAnswer>> answer = AnswerQuery(peer, request.query);
-    if (!answer) co_return co_await RefuseView(request.query.view);
-    ++query_count;
-    co_return *std::move(answer);
-  }
-
-  Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request) {
-    ByteRange range = request.range;
-    if (range.length > kMaxIoBytes || range.offset > kMaxFileBytes) {
-      co_return MakeError(ErrorCode::kInvalidArgument, "read of {} bytes at offset {} exceeds a limit", range.length,
-                          range.offset);
-    }
-    range.length = std::min(range.length, kMaxFileBytes - range.offset);
-    auto answer = AnswerQuery(peer, {request.view, request.floor, GetExtentsQuery{request.inode, range}});
-    if (!answer) co_return co_await RefuseView(request.view);
-    ROWAN_CO_ASSIGN_OR_RETURN(const VersionedAnswer extents, *std::move(answer));
-    ROWAN_CO_RETURN_IF_ERROR(extents.answer);
-    Result<BufferList> data =
-        co_await ReadFileRange(storage.payload().reader(), std::get<ExtentMap>(*extents.answer), range);
-    if (!data.ok()) {
-      // Another site may have the payload, even if the stores have lost it.
-      co_return MakeError(ErrorCode::kUnavailable, "cannot read inode {} at offset {}: {}", request.inode, range.offset,
-                          data.status());
-    }
-    ++read_count;
-    read_bytes += data->size();
-    co_return ReadResponse{extents.version, *std::move(data)};
-  }
-
   Task<Result<WaitForMapResponse>> HandleWaitForMap(const PeerIdentity&, WaitForMapRequest request) {
     const TimePoint deadline = context.runtime.GetDeadline(std::min(request.max_wait, kMaxPeerWait));
     for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
@@ -177,13 +116,14 @@ struct SiteServer::State {
 
   NodeContext context;
   const SiteOptions options;
-  uint64_t& query_count = context.runtime.metrics().GetValue("site_queries_total");
-  uint64_t& read_count = context.runtime.metrics().GetValue("site_reads_total");
-  uint64_t& read_bytes = context.runtime.metrics().GetValue("site_read_bytes_total");
   uint64_t& resolution_count = context.runtime.metrics().GetValue("site_resolutions_total");
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
   SiteStorage storage;
+  CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
+  const SiteWorker::Shared shared{options, storage_receiver.remote(), storage.view_change_count(),
+                                  std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
+  std::optional<SiteWorker> worker;
 };
 
 SiteServer::SiteServer(NodeContext context, SiteOptions options) : state_(std::make_unique<State>(context, options)) {}
@@ -195,16 +135,14 @@ Task<> SiteServer::ReturnLeases() { return state_->channels.leases().Close(); }
 Task<Status> SiteServer::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->storage.Start());
   RpcServer& server = state_->context.rpc_server;
-  LoadMeter& load_meter = state_->context.cluster.load_meter();
   server.Register(state_.get(), &State::HandleReadChannel);
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
   server.Register(state_.get(), &State::HandleSyncLeases);
-  load_meter.RegisterMetered(server, state_.get(), &State::HandleQuery);
-  load_meter.RegisterMetered(server, state_.get(), &State::HandleRead);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);
   server.Register(state_.get(), &State::HandleFetchObject);
+  state_->worker.emplace(state_->context, state_->shared);
   co_return {};
 }
 

@@ -37,6 +37,7 @@ Task<Status> SiteStorage::Start() {
 
 Task<Status> SiteStorage::OpenMaps() {
   ROWAN_CO_ASSIGN_OR_RETURN(auto maps, co_await MapStore::Open(context_.runtime, options_, payload_->log().index_id()));
+  maps->SetViewChangeHandler([this] { ++view_change_count_; });
   staging_ = std::make_unique<Staging>(*this, std::move(maps));
   co_return {};
 }
@@ -51,6 +52,35 @@ Result<MapStore*> SiteStorage::GetMaps() {
   return MakeError(ErrorCode::kUnavailable, "{} cannot read its maps: {}", context_.cluster.self().name, status);
 }
 
+Task<Result<std::vector<std::string>>> SiteStorage::FindChannels(View view) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, GetMaps());
+  if (const std::vector<std::string>* channels = maps->FindChannels(view)) co_return *channels;
+  // The host learned of the view before it asked, so a plan that was read later and omits it proves its retirement.
+  if (!follower_.ContainsView(view)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await follower_.RefreshPlan());
+    if (!follower_.ContainsView(view)) {
+      co_return MakeError(ErrorCode::kStale, "no release contains snapshot {} of volume {}", view.snapshot,
+                          view.volume);
+    }
+  }
+  co_return RefuseUnstagedView(view);
+}
+
+Result<VersionedAnswer> SiteStorage::AnswerQuery(const ViewQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(MapStore * maps, GetMaps());
+  // The maps may have been replaced since the caller's FindChannels.
+  if (maps->FindChannels(query.view) == nullptr) return RefuseUnstagedView(query.view);
+  VersionedAnswer answer = maps->replica().AnswerQuery(query);
+  ROWAN_RETURN_IF_ERROR(GetMaps());
+  return answer;
+}
+
+Status SiteStorage::RefuseUnstagedView(const View& view) {
+  ++refusal_count_;
+  return MakeError(ErrorCode::kUnavailable, "{} has not staged snapshot {} of volume {}", context_.cluster.self().name,
+                   view.snapshot, view.volume);
+}
+
 Task<> SiteStorage::MonitorMaps() {
   while (true) {
     co_await context_.runtime.Sleep(kMonitorInterval);
@@ -59,6 +89,7 @@ Task<> SiteStorage::MonitorMaps() {
     if (status.ok() && (!log.status().ok() || log.index_id() == staging_->maps->payload_index_id())) continue;
     if (staging_) LogWarning("reopening the maps: {}", status.ok() ? "the payload index was rebuilt" : status.message);
     staging_.reset();
+    ++view_change_count_;
     follower_.RequestReport();
     // After any other error, the durable state is still consistent.
     status = status.code == ErrorCode::kCorrupt ? co_await MapStore::Remove(context_.runtime) : Status();

@@ -1,6 +1,7 @@
 // Owns a site's payload, maps and staging, and replaces the maps when they or the payload index turn out to be damaged.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "site/stager.h"
@@ -15,8 +16,13 @@ class SiteStorage {
 
   // kUnavailable while the maps are damaged or being replaced. The pointer is valid until the next co_await.
   Result<MapStore*> GetMaps();
+  // The channels whose staged releases contain `view`. If there is none: kStale once the view has been retired, and
+  // otherwise kUnavailable.
+  Task<Result<std::vector<std::string>>> FindChannels(View view);
+  // Increases whenever a result of FindChannels may change. Any thread may read it.
+  const std::atomic<uint64_t>& view_change_count() const { return view_change_count_; }
+  Result<VersionedAnswer> AnswerQuery(const ViewQuery& query);
   SitePayload& payload() { return *payload_; }
-  PlanFollower& follower() { return follower_; }
   // Requires that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
   // Notified when a map grows or is complete, and when an object ceases to be pending.
@@ -33,12 +39,15 @@ class SiteStorage {
 
   Task<Status> OpenMaps();
   Status CheckMaps() const;
+  Status RefuseUnstagedView(const View& view);
   Task<> MonitorMaps();
   void FillSyncRequest(SyncSiteRequest& request);
   void FillNodeReport(NodeReport& report);
 
   NodeContext context_;
   const SiteOptions& options_;
+  uint64_t& refusal_count_ = context_.runtime.metrics().GetValue("site_unstaged_refusals_total");
+  std::atomic<uint64_t> view_change_count_ = 0;
   WaitQueue plan_changed_;
   WaitQueue transfer_advanced_;
   std::unique_ptr<SitePayload> payload_;

@@ -13,15 +13,6 @@ constexpr size_t kMaxRecentMissCount = 1 << 20;
 
 }  // namespace
 
-const BlockCache::Run* BlockCache::Find(const ObjectRange& range) {
-  const auto object = runs_.find(range.object);
-  if (object == runs_.end()) return nullptr;
-  const auto next = std::ranges::upper_bound(object->second, range.offset, {}, &RunReference::end_offset);
-  if (next == object->second.end() || next->offset >= range.offset + range.length) return nullptr;
-  if (next->offset <= range.offset && !next->run->is_pending) Protect(*next->run);
-  return next->run.get();
-}
-
 bool BlockCache::Admit(const ObjectRange& range) {
   if (size_bytes() + 2 * kMaxRunBytes < capacity_bytes_) return true;
   recent_misses_.resize(std::clamp<size_t>(capacity_bytes_ / kBytesPerRecentMiss, 1, kMaxRecentMissCount));
@@ -32,31 +23,39 @@ bool BlockCache::Admit(const ObjectRange& range) {
 
 size_t BlockCache::GetCost(const Run& run) { return run.data->size() + sizeof(Run) + 2 * sizeof(ObjectId); }
 
-std::pair<std::shared_ptr<BlockCache::Run>, bool> BlockCache::FindOrReserve(const ObjectRange& range) {
+BlockCache::Lookup BlockCache::FindOrReserve(const ObjectRange& range, Admission admission) {
   const uint32_t begin = range.offset - range.offset % kChecksumBlockBytes;
   uint32_t end =
       std::min<uint32_t>(CountBlocks(range.offset + range.length) * kChecksumBlockBytes, begin + kMaxRunBytes);
-  auto& runs = runs_[range.object];
-  const auto next = std::ranges::upper_bound(runs, range.offset, {}, &RunReference::end_offset);
-  if (next != runs.end() && next->offset <= range.offset) {
-    if (!next->run->is_pending) Protect(*next->run);
-    return {next->run, false};
+  size_t index = 0;
+  if (const auto object = runs_.find(range.object); object != runs_.end()) {
+    const auto& runs = object->second;
+    index = std::ranges::upper_bound(runs, range.offset, {}, &RunReference::end_offset) - runs.begin();
+    if (index < runs.size() && runs[index].offset <= range.offset) {
+      const std::shared_ptr<Run>& run = runs[index].run;
+      if (!run->is_pending) Protect(*run);
+      return {run->is_pending ? RunState::kPending : RunState::kComplete, run};
+    }
+    if (index < runs.size() && runs[index].offset < end) {
+      end = runs[index].offset;
+      admission = Admission::kAlways;
+    }
   }
-  if (next != runs.end()) end = std::min(end, next->offset);
+  if (admission == Admission::kIfRepeated && !Admit(range)) return {RunState::kNotAdmitted};
   auto run = std::make_shared<Run>();
   run->range = {range.object, begin, end - begin};
-  runs.insert(next, {begin, end, run});
-  return {std::move(run), true};
+  auto& runs = runs_[range.object];
+  runs.insert(runs.begin() + index, {begin, end, run});
+  return {RunState::kReserved, std::move(run)};
 }
 
 void BlockCache::Complete(const std::shared_ptr<Run>& run, Result<Buffer> data, bool is_write) {
   run->data = std::move(data);
   run->is_pending = false;
-  run->completed.NotifyAll();
   if (!run->data.ok()) return Erase(*run);
   MoveToSegment(*run,
                 !is_write && run->data->size() >= kMinStreamedRunBytes ? Segment::kStreamed : Segment::kUnprotected);
-  while (GetQueue(Segment::kStreamed).size_bytes > std::min(kMaxStreamedBytes, capacity_bytes_ / 4)) {
+  while (GetQueue(Segment::kStreamed).size_bytes > max_streamed_bytes_) {
     EvictOldest(Segment::kStreamed);
   }
   // The other two segments together never exceed the capacity.

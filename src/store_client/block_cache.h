@@ -9,9 +9,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <memory>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/status.h"
@@ -20,6 +22,9 @@
 
 namespace rowan {
 
+class Mailbox;
+
+// Not thread-safe: see SharedBlockCache.
 class BlockCache {
  public:
   static constexpr uint32_t kMaxRunBytes = 256 * kKiB;
@@ -29,27 +34,43 @@ class BlockCache {
 
   enum class Segment : uint8_t { kStreamed, kUnprotected, kProtected };
 
+  // A task that waits for a pending run. Only the loop of `mailbox` may notify `completed`.
+  struct RunWaiter {
+    std::shared_ptr<Mailbox> mailbox;
+    WaitQueue completed;
+  };
+
   struct Run : internal::ListHook {
     // Whole blocks. `data` is shorter if the object ends first.
     ObjectRange range;
     bool is_pending = true;
     Segment segment = Segment::kUnprotected;
     Result<Buffer> data;
-    WaitQueue completed;
+    std::vector<std::shared_ptr<RunWaiter>> waiters;
   };
 
-  explicit BlockCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  // A full cache admits a short read only if the same miss has occurred recently: most blocks are not read again before
+  // they would be evicted, and caching one costs as much as fetching it.
+  enum class Admission : uint8_t { kAlways, kIfRepeated };
 
-  // The first run that overlaps `range`, or null. It counts as a hit if it has data and contains the first byte.
-  const Run* Find(const ObjectRange& range);
-  // Records a miss of a short read, and returns whether to cache it. A full cache admits only a recently repeated miss:
-  // most blocks are not read again before they would be evicted, and caching one costs as much as fetching it.
-  bool Admit(const ObjectRange& range);
+  enum class RunState : uint8_t {
+    kComplete,
+    kPending,
+    kReserved,     // The run is new, and covers as much of the range as it can. The caller must pass it to Complete.
+    kNotAdmitted,  // No run overlaps the range, and `run` is null.
+  };
 
-  // The run that contains the first byte of `range`, and whether it is new. A new run is pending and covers as much of
-  // `range` as it can; the caller must pass it to Complete.
-  std::pair<std::shared_ptr<Run>, bool> FindOrReserve(const ObjectRange& range);
-  // Wakes the run's waiters. A run that failed leaves the cache. A write that is cached is not part of a stream.
+  struct Lookup {
+    RunState state;
+    std::shared_ptr<Run> run;
+  };
+
+  explicit BlockCache(size_t capacity_bytes, size_t max_streamed_bytes = kMaxStreamedBytes)
+      : capacity_bytes_(capacity_bytes), max_streamed_bytes_(std::min(max_streamed_bytes, capacity_bytes / 4)) {}
+
+  // Finds the run that contains the first byte of `range`.
+  Lookup FindOrReserve(const ObjectRange& range, Admission admission = Admission::kAlways);
+  // A run that failed leaves the cache. A write that is cached is not part of a stream.
   void Complete(const std::shared_ptr<Run>& run, Result<Buffer> data, bool is_write = false);
 
   size_t size_bytes() const { return queues_[0].size_bytes + queues_[1].size_bytes + queues_[2].size_bytes; }
@@ -66,6 +87,8 @@ class BlockCache {
     size_t size_bytes = 0;
   };
 
+  // Records a miss, and returns whether to cache it.
+  bool Admit(const ObjectRange& range);
   static size_t GetCost(const Run& run);
   Queue& GetQueue(Segment segment) { return queues_[static_cast<size_t>(segment)]; }
   void MoveToSegment(Run& run, Segment segment);
@@ -74,6 +97,7 @@ class BlockCache {
   void Erase(const Run& run);
 
   size_t capacity_bytes_;
+  size_t max_streamed_bytes_;
   std::array<Queue, 3> queues_;
   // Fingerprints of recent misses, by hash.
   std::vector<uint16_t> recent_misses_;

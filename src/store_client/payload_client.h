@@ -1,7 +1,6 @@
 // Puts objects on the stores and reads them back, through a cache that never needs invalidation (I1).
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -10,6 +9,8 @@
 #include "payload/range_reader.h"
 
 namespace rowan {
+
+class SharedBlockCache;
 
 struct PayloadOptions {
   size_t cache_bytes = 256 * kMiB;
@@ -47,14 +48,9 @@ struct PutOptions {
 
 class PayloadClient : public RangeReader {
  public:
-  // As ObjectLog::ReadBlocks: the blocks are verified already.
-  using BlockSource = std::function<Task<Result<Buffer>>(ObjectId, uint32_t first_block, uint32_t block_count)>;
-
-  PayloadClient(NodeContext context, PayloadOptions options);
+  // Without `cache`, it has one of its own of `options.cache_bytes`.
+  PayloadClient(NodeContext context, PayloadOptions options, std::shared_ptr<SharedBlockCache> cache = nullptr);
   ~PayloadClient() override;
-
-  // A cache miss asks `source` first, and the stores after any error.
-  void SetLocalSource(BlockSource source);
 
   // A group whose stores are responsive and have space: a coded one if `coding` and the size allow it, and otherwise
   // one with copies, where a gateway's small object goes to a home store (home_store.h). Errors: kUnavailable,
@@ -68,9 +64,6 @@ class PayloadClient : public RangeReader {
   // Verifies checksums, hedges, and reports bad copies for repair (I9). kNotFound if every store lacks the object, and
   // kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
-  // As ReadRange, for a short range and without a coroutine. `callback` runs at once after a cache hit, and otherwise
-  // under the rules of PendingCall::Complete. Its bytes may be part of a network frame, so it must not keep them.
-  void StartRead(ObjectRange range, ReadCallback callback);
   // For objects that are proven dead (I13). Succeeds once the reachable stores have deleted them; a store that was
   // down finds them in its own sweep.
   Task<Status> DeleteObjects(std::vector<ObjectId> objects);

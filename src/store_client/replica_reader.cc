@@ -1,5 +1,6 @@
 #include "store_client/replica_reader.h"
 
+#include "runtime/interruptible_task.h"
 #include "store_client/coded_read.h"
 
 namespace rowan {
@@ -15,33 +16,16 @@ struct ReplicaReader::Attempt {
   WaitQueue copy_completed;
 };
 
-struct ReplicaReader::Read final : PendingCall, internal::ListHook {
-  void Complete(Result<Buffer> response) override {
-    Result<Buffer> blocks = response.ok() ? Decode<ReadBlocksRequest::Response>(*response) : std::move(response);
-    if (is_linked() && blocks.ok() && VerifyBlocks(request.object, request.first_block, blocks->view()).ok()) {
-      const std::unique_ptr<Read> owner(this);
-      return callback(std::move(blocks));
-    }
-    if (is_linked()) reader->Escalate(*this);
-    if (first_result) first_result->Set(std::move(blocks));
-  }
-
+struct ReplicaReader::Read : Waiter {
   ReadBlocksRequest request;
-  Callback callback;
-  ReplicaReader* reader = nullptr;
   TimePoint start_time;
   NodeId first_store;  // NodeId() if no single store was asked for all the blocks.
-  // Present after the escalation.
-  std::optional<Future<Result<Buffer>>> first_result;
+  std::optional<InterruptibleTask<Result<Buffer>>> first_call;
 };
 
 ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health)
     : context_(context), options_(options), health_(health), hedges_(context, options, health) {
-  tasks_.Spawn(WatchDirectReads());
-}
-
-ReplicaReader::~ReplicaReader() {
-  while (!direct_reads_.empty()) delete static_cast<Read*>(&direct_reads_.front());
+  tasks_.Spawn(InterruptSlowFirstCalls());
 }
 
 StoreList ReplicaReader::OrderStores(const PlacementGroup& group, const ObjectId& object) {
@@ -78,54 +62,45 @@ NodeId ReplicaReader::PlanFirstCall(const PlacementGroup& group, ReadBlocksReque
   return health_.FindUsableHolder(group, index);
 }
 
-void ReplicaReader::StartRead(const ObjectId& object, uint32_t first_block, uint32_t block_count, Callback callback) {
-  Read& read = *new Read();
-  read.request = {object, Epoch(), first_block, block_count};
-  read.callback = std::move(callback);
-  read.reader = this;
-  read.start_time = context_.runtime.Now();
-  direct_reads_.push_back(read);
-  direct_read_started_.NotifyAll();
-  hedges_.RecordRead();
-
+void ReplicaReader::PrepareFirstCall(Read& read) {
   const Topology& topology = context_.cluster.topology();
-  const PlacementGroup* group = FindPlacementGroup(topology, object.placement.group());
-  if (group == nullptr) return Escalate(read);
+  const PlacementGroup* group = FindPlacementGroup(topology, read.request.object.placement.group());
+  if (group == nullptr) return;
   read.request.epoch = group->epoch;
   ReadBlocksRequest first_request = read.request;
   read.first_store = PlanFirstCall(*group, first_request);
-  if (!read.first_store) return Escalate(read);
-  Status status = context_.rpc_client.StartCall(FindStore(topology, read.first_store)->address, first_request,
-                                                options_.timeout, options_.silence_timeout, read);
-  if (!status.ok()) read.Complete(std::move(status));
+  if (!read.first_store) return;
+  read.first_call.emplace(context_.rpc_client.Call(FindStore(topology, read.first_store)->address, first_request,
+                                                   options_.timeout, options_.silence_timeout));
 }
 
 Task<Result<Buffer>> ReplicaReader::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  const Future<Result<Buffer>> result;
-  StartRead(object, first_block, block_count, [result](Result<Buffer> blocks) { result.Set(std::move(blocks)); });
-  co_return co_await result.Take();
+  Read read{{}, {object, Epoch(), first_block, block_count}, context_.runtime.Now()};
+  hedges_.RecordRead();
+  PrepareFirstCall(read);
+  if (auto* first_call = read.first_call ? &*read.first_call : nullptr) {
+    first_call_waiters_.push_back(read);
+    first_call_started_.NotifyAll();
+    Result<Buffer>* const blocks = co_await first_call->WaitForCompletion(/*interruption=*/read);
+    if (blocks != nullptr && blocks->ok() && VerifyBlocks(object, first_block, (*blocks)->view()).ok()) {
+      co_return std::move(*blocks);
+    }
+  }
+  co_return co_await ReadInAnyEpoch(read);
 }
 
-Task<> ReplicaReader::WatchDirectReads() {
+Task<> ReplicaReader::InterruptSlowFirstCalls() {
   while (true) {
-    while (direct_reads_.empty()) co_await direct_read_started_.Wait();
-    Read& oldest = static_cast<Read&>(direct_reads_.front());
+    while (first_call_waiters_.empty()) co_await first_call_started_.Wait();
+    Read& oldest = static_cast<Read&>(first_call_waiters_.front());
     const Duration remaining = oldest.start_time + options_.min_hedge_delay - context_.runtime.Now();
     if (remaining > Duration::zero()) {
       co_await context_.runtime.Sleep(remaining);
     } else {
-      Escalate(oldest);
+      oldest.Schedule();
     }
   }
 }
-
-void ReplicaReader::Escalate(Read& read) {
-  read.unlink();
-  read.first_result.emplace();
-  tasks_.Spawn(FinishRead(std::unique_ptr<Read>(&read)));
-}
-
-Task<> ReplicaReader::FinishRead(std::unique_ptr<Read> read) { read->callback(co_await ReadInAnyEpoch(*read)); }
 
 Task<Result<Buffer>> ReplicaReader::ReadInAnyEpoch(Read& read) {
   const ObjectId& object = read.request.object;
@@ -154,7 +129,7 @@ Task<Result<Buffer>> ReplicaReader::ReadInAnyEpoch(Read& read) {
 Task<Result<Buffer>> ReplicaReader::ReadFragments(Read& read, const PlacementGroup& group) {
   CodedRead coded_read(context_, options_, health_, hedges_, group, read.request, read.start_time);
   std::optional<CodedRead::StartedCall> first_call;
-  if (read.first_store && read.first_result) first_call = {read.first_store, read.first_result->Take()};
+  if (read.first_store && read.first_call) first_call = {read.first_store, read.first_call->TakeResult()};
   co_return co_await coded_read.Run(std::move(first_call));
 }
 
@@ -165,10 +140,10 @@ Task<Result<Buffer>> ReplicaReader::ReadCopies(Read& read, const PlacementGroup&
   Attempt attempt{request, read.start_time + options_.timeout};
   TaskGroup copies;
   for (size_t index = 0; index < stores.size() && !attempt.result.ok(); ++index) {
-    const bool is_asked = stores[index] == read.first_store && read.first_result;
+    const bool is_asked = stores[index] == read.first_store && read.first_call;
     ++attempt.pending_count;
     copies.Spawn(
-        ReadCopy(attempt, stores[index], is_asked ? read.first_result->Take() : CallStore(attempt, stores[index])));
+        ReadCopy(attempt, stores[index], is_asked ? read.first_call->TakeResult() : CallStore(attempt, stores[index])));
     if (index + 1 == stores.size()) break;
     co_await WaitForCopyOrHedge(attempt, stores[index], is_asked ? read.start_time : context_.runtime.Now());
   }

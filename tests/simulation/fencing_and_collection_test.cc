@@ -91,6 +91,41 @@ TEST_F(CollectionTest, KeepsAnObjectWhoseCommitIsStillOnItsWay) {
   EXPECT_THAT(Read(MountVolume({.preferred_server = "gateway-1", .allows_failover = false}), file), IsOkAndHolds(2));
 }
 
+TEST_F(CollectionTest, LeasedMapThatCompactionHasOutdatedIsDroppedWhileAStoreIsDead) {
+  constexpr ByteRange kKeptRange{0, 8 * kKiB};
+  StartCluster({.store_count = 3, .configure = [](NodeConfig& config) { config.meta.shard.compaction_interval = 1h; }});
+  SimulatedClient& writer = MountVolume({.preferred_server = "gateway-1", .allows_failover = false});
+  const InodeId file = *Run(writer.CreateFile("cache"));
+  ASSERT_THAT(Run(writer.WritePattern(file, {0, kMiB}, 1)), IsOk());
+  ASSERT_THAT(Run(writer.WritePattern(file, {kKeptRange.length, kMiB}, 2)), IsOk());
+  cluster_->RunFor(10s);
+
+  // A client without a cache, which holds a lease at gateway-0.
+  LeaseHolderId holder;
+  const auto renew_lease = [&] {
+    const SyncClientLeasesRequest request{.volume = volume_.id, .sync = {LeaseSyncKind::kRenew, holder}};
+    holder = Run(cluster_->CallNode("gateway-0", request))->holder;
+  };
+  const auto read_block = [&](uint64_t offset) {
+    renew_lease();
+    const ReadRequest request{
+        {volume_.id}, Version(), file, {offset, 4 * kKiB}, {.holder = holder, .is_in_term = true}};
+    return Run(cluster_->CallNode("gateway-0", request));
+  };
+  for (int count = 0; count < 3; ++count) ASSERT_THAT(read_block(0), IsOk());
+  ASSERT_GT(cluster_->GetMetric("gateway_leased_maps_total"), 0U);
+
+  GetHost("store-0").Kill();
+  for (int count = 0; count < 30 && cluster_->GetMetric("shard_deleted_objects_total") == 0; ++count) {
+    ASSERT_THAT(Run(cluster_->CallShard(CollectGarbageRequest{volume_.group})), IsOk());
+    cluster_->RunFor(100ms);
+    renew_lease();
+  }
+  ASSERT_GT(cluster_->GetMetric("shard_deleted_objects_total"), 0U);
+  EXPECT_THAT(read_block(4 * kKiB), IsOk());
+  EXPECT_EQ(cluster_->GetMetric("gateway_read_restarts_total"), 1U);
+}
+
 TEST_F(CollectionTest, SlowReadersOfAPinAndOfAReplacedFileGetExactlyTheirVersion) {
   constexpr uint64_t kChunkBytes = 64 * kKiB;
   constexpr uint64_t kChunkCount = 6;

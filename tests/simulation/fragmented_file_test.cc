@@ -19,7 +19,20 @@ TEST_F(FragmentedFileTest, ReadsARangeWhoseExtentsExceedOneMessage) {
   const Result<BufferList> data = Run(client.reader().Read(file, {0, kFileBytes}));
   ASSERT_THAT(data, IsOk());
   EXPECT_TRUE(data->Flatten().view() == std::string(kFileBytes, 'x'));
-  EXPECT_GT(cluster_->GetMetric("gateway_paged_maps_total"), 0U);
+  EXPECT_GT(cluster_->GetMetric("gateway_fragmented_reads_total"), 0U);
+  EXPECT_THAT(Run(client.reader().Ask(GetExtentsQuery{file, {1, kMaxExtentsPerAnswer}})), IsOk());
+  EXPECT_THAT(Run(client.reader().Ask(GetExtentsQuery{file, {0, kMaxExtentsPerAnswer + 1}})),
+              HasCode(ErrorCode::kTooLarge));
+
+  // Each of these has an answer, but together they exceed a batch.
+  std::vector<Task<Result<BufferList>>> reads;
+  for (uint64_t index = 0; index < 3; ++index) {
+    reads.push_back(client.reader().Read(file, {index * kMaxExtentsPerAnswer, kMaxExtentsPerAnswer}));
+  }
+  for (const Result<BufferList>& page : Run(RunAll(std::move(reads)))) {
+    ASSERT_THAT(page, IsOk());
+    EXPECT_TRUE(page->Flatten().view() == std::string(kMaxExtentsPerAnswer, 'x'));
+  }
 }
 
 }  // namespace

@@ -25,18 +25,6 @@ class ReadFileRangeTest : public testing::Test, public RangeReader {
     return simulator_.Run(ReadFileRange(*this, ExtentMap(map), range));
   }
 
-  // Completes the pieces in reverse order.
-  Result<BufferList> ReadThroughCallbacks(const ExtentMap& map, ByteRange range) {
-    std::vector<std::pair<ObjectRange, ReadCallback>> pieces;
-    std::vector<Result<BufferList>> results;
-    StartFileRangeRead(
-        [&](ObjectRange piece, ReadCallback callback) { pieces.emplace_back(piece, std::move(callback)); }, map, range,
-        [&](Result<BufferList> data) { results.push_back(std::move(data)); });
-    for (; !pieces.empty(); pieces.pop_back()) pieces.back().second(simulator_.Run(ReadRange(pieces.back().first)));
-    EXPECT_EQ(results.size(), 1);
-    return results.at(0);
-  }
-
   Simulator simulator_{1};
   ObjectId missing_object_;
   size_t read_count_ = 0;
@@ -59,7 +47,6 @@ TEST_F(ReadFileRangeTest, MatchesAByteArray) {
     map.file_size = expected.size();
     const ByteRange range{random() % (expected.size() + 5), round % 9 == 0 ? UINT64_MAX : random() % 100};
     EXPECT_EQ(Read(map, range)->Flatten().view(), expected.substr(std::min(range.offset, map.file_size), range.length));
-    EXPECT_EQ(*ReadThroughCallbacks(map, range), *Read(map, range));
   }
 }
 
@@ -77,7 +64,6 @@ TEST_F(ReadFileRangeTest, BoundsConcurrencyAndFailsAsAWhole) {
   EXPECT_EQ(max_concurrency_, 64);
   missing_object_ = MakeObjectId(900);
   EXPECT_EQ(Read(map, {0, 1000}).code(), ErrorCode::kNotFound);
-  EXPECT_EQ(ReadThroughCallbacks(map, {0, 1000}).code(), ErrorCode::kNotFound);
 }
 
 }  // namespace

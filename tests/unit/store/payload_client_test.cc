@@ -38,20 +38,6 @@ TEST_P(PayloadClientTest, ReadsCachedObjectsWithoutAStore) {
   EXPECT_EQ(CountStoreReads(), 0);
 }
 
-Task<Result<Buffer>> ReadFirstObject(ObjectId object, uint32_t /*first_block*/, uint32_t /*block_count*/) {
-  if (object.sequence != 1) co_return MakeError(ErrorCode::kCorrupt);
-  co_return EncodeBlocks(object, MakeObjectData(object, 100));
-}
-
-TEST_P(PayloadClientTest, AsksTheLocalSourceBeforeTheStores) {
-  StartCluster();
-  PutObjects(2, 100);
-  simulator_.RunFor(1s);
-  client_->SetLocalSource(ReadFirstObject);
-  ExpectAllReadable();
-  EXPECT_EQ(CountStoreReads(), 1);
-}
-
 TEST_P(PayloadClientTest, ConcurrentMissesShareOneFetch) {
   StartCluster();
   PutObjects(1, kMiB);

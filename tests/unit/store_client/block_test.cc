@@ -32,11 +32,17 @@ TEST(BlockChecksumsTest, DetectsFlippedMisplacedAndTruncatedBlocks) {
   }
 }
 
+using RunState = BlockCache::RunState;
+
+bool IsAdmitted(BlockCache& cache, const ObjectRange& range) {
+  return cache.FindOrReserve(range, BlockCache::Admission::kIfRepeated).state == RunState::kReserved;
+}
+
 // Returns true on a hit.
 bool AccessBlock(BlockCache& cache, uint64_t sequence) {
-  const auto [run, is_new] = cache.FindOrReserve({MakeObjectId(sequence), 0, kChecksumBlockBytes});
-  if (is_new) cache.Complete(run, Buffer::AllocateZeroed(kChecksumBlockBytes));
-  return !is_new;
+  const auto [state, run] = cache.FindOrReserve({MakeObjectId(sequence), 0, kChecksumBlockBytes});
+  if (state == RunState::kReserved) cache.Complete(run, Buffer::AllocateZeroed(kChecksumBlockBytes));
+  return state != RunState::kReserved;
 }
 
 TEST(BlockCacheTest, AScanDoesNotEvictWhatWasHit) {
@@ -51,9 +57,9 @@ TEST(BlockCacheTest, AScanDoesNotEvictWhatWasHit) {
 TEST(BlockCacheTest, AStreamTakesOnlyAQuarterOfTheCapacity) {
   BlockCache cache(8 * kMiB);
   const auto access_run = [&](uint64_t sequence) {
-    const auto [run, is_new] = cache.FindOrReserve({MakeObjectId(sequence), 0, BlockCache::kMaxRunBytes});
-    if (is_new) cache.Complete(run, Buffer::AllocateZeroed(BlockCache::kMaxRunBytes));
-    return !is_new;
+    const auto [state, run] = cache.FindOrReserve({MakeObjectId(sequence), 0, BlockCache::kMaxRunBytes});
+    if (state == RunState::kReserved) cache.Complete(run, Buffer::AllocateZeroed(BlockCache::kMaxRunBytes));
+    return state != RunState::kReserved;
   };
   for (uint64_t sequence = 0; sequence < 100; ++sequence) EXPECT_FALSE(access_run(sequence));
   EXPECT_LE(cache.size_bytes(), 2 * kMiB);
@@ -64,27 +70,28 @@ TEST(BlockCacheTest, AStreamTakesOnlyAQuarterOfTheCapacity) {
 
 TEST(BlockCacheTest, AFullCacheAdmitsOnlyARepeatedMiss) {
   BlockCache cache(8 * kMiB);
-  EXPECT_TRUE(cache.Admit({MakeObjectId(5000), 0, kChecksumBlockBytes}));
+  EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(5000), 0, kChecksumBlockBytes}));
   for (uint64_t sequence = 0; sequence < 3000; ++sequence) AccessBlock(cache, sequence);
   for (uint32_t offset = 0; offset < 100 * kChecksumBlockBytes; offset += kChecksumBlockBytes) {
-    EXPECT_FALSE(cache.Admit({MakeObjectId(5001), offset, kChecksumBlockBytes}));
-    EXPECT_TRUE(cache.Admit({MakeObjectId(5001), offset, kChecksumBlockBytes}));
+    EXPECT_FALSE(IsAdmitted(cache, {MakeObjectId(5001), offset, kChecksumBlockBytes}));
+    EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(5001), offset, kChecksumBlockBytes}));
   }
 }
 
-TEST(BlockCacheTest, FindsOnlyAnOverlappingRun) {
+TEST(BlockCacheTest, RunsDoNotOverlap) {
   BlockCache cache(kMiB);
   const ObjectId object = MakeObjectId(1);
-  const auto run = cache.FindOrReserve({object, kChecksumBlockBytes, 1}).first;
-  EXPECT_EQ(cache.Find({object, 0, kChecksumBlockBytes}), nullptr);
-  EXPECT_EQ(cache.Find({object, 1, kChecksumBlockBytes}), run.get());
-  EXPECT_EQ(cache.Find({object, 2 * kChecksumBlockBytes - 1, 1}), run.get());
-  EXPECT_EQ(cache.Find({object, 2 * kChecksumBlockBytes, 1}), nullptr);
+  const auto run = cache.FindOrReserve({object, kChecksumBlockBytes, 1}).run;
+  EXPECT_EQ(cache.FindOrReserve({object, 1, kChecksumBlockBytes}).run->range,
+            (ObjectRange{object, 0, kChecksumBlockBytes}));
+  EXPECT_EQ(cache.FindOrReserve({object, 2 * kChecksumBlockBytes - 1, 1}).run, run);
+  EXPECT_EQ(cache.FindOrReserve({object, kChecksumBlockBytes, 1}).state, RunState::kPending);
+  EXPECT_EQ(cache.FindOrReserve({object, 2 * kChecksumBlockBytes, 1}).state, RunState::kReserved);
 }
 
 TEST(BlockCacheTest, DoesNotKeepAFailure) {
   BlockCache cache(kMiB);
-  cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).first, MakeError(ErrorCode::kUnavailable));
+  cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).run, MakeError(ErrorCode::kUnavailable));
   EXPECT_FALSE(AccessBlock(cache, 1));
 }
 

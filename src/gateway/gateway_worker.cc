@@ -1,0 +1,157 @@
+#include "gateway/gateway_worker.h"
+
+#include "base/checksum.h"
+#include "cluster/load_meter.h"
+#include "gateway/session_balancer.h"
+#include "gateway/squashed_reads.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxHeldInodeCount = 1 << 20;
+constexpr size_t kMaxMutationBytes = 128 * kKiB;
+constexpr size_t kMaxReturnedKeyCount = 64;
+
+PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
+
+Access GetRequiredAccess(const Operation& operation) {
+  return GetProperties(operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
+}
+
+// Keeps one client's oversized request from failing the batch that it would share with others.
+Status CheckMutationSize(const MutateRequest& request) {
+  if (const size_t count =
+          std::max(request.mutation.abandoned_sequences.size(), request.mutation.abandoned_creations.size());
+      count > kMaxAbandonedSequences) {
+    return MakeError(ErrorCode::kTooLarge, "{} abandoned sequences exceed {}", count, kMaxAbandonedSequences);
+  }
+  if (const size_t count = request.lease_return.keys.size(); count > kMaxReturnedKeyCount) {
+    return MakeError(ErrorCode::kTooLarge, "{} returned lease keys exceed {}", count, kMaxReturnedKeyCount);
+  }
+  if (std::holds_alternative<WriteData>(request.mutation.operation)) {
+    if (!request.data.empty() && request.data.size() <= kMaxIoBytes) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", request.data.size(),
+                     kMaxIoBytes);
+  }
+  const size_t size = EncodeToString(request.mutation.operation).size();
+  if (size <= kMaxMutationBytes) return {};
+  return MakeError(ErrorCode::kTooLarge, "mutation of {} bytes exceeds {}", size, kMaxMutationBytes);
+}
+
+}  // namespace
+
+GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
+    : validator(worker.context_, group, worker.shared_.options.validation),
+      attachment(worker.context_, group, worker.shared_.options.attachment),
+      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing) {}
+
+GatewayWorker::GatewayWorker(NodeContext context, Shared& shared)
+    : context_(context),
+      shared_(shared),
+      query_count_(context.runtime.metrics().GetValue("gateway_queries_total")),
+      payload_(context, shared.options.payload, shared.block_cache),
+      answers_(shared.options.map_cache_bytes / 4),
+      file_reader_(context.runtime, payload_, shared.options.map_cache_bytes / 4 * 3, "gateway") {
+  RpcServer& server = context.rpc_server;
+  LoadMeter& load_meter = context.cluster.load_meter();
+  server.Register(this, &GatewayWorker::HandleGetGeneration);
+  load_meter.RegisterMetered(server, this, &GatewayWorker::HandleQuery);
+  load_meter.RegisterMetered(server, this, &GatewayWorker::HandleRead);
+  load_meter.RegisterMetered(server, this, &GatewayWorker::HandleMutate);
+  server.Register(this, &GatewayWorker::HandleRenewSession);
+  server.Register(this, &GatewayWorker::HandleSyncLeases);
+}
+
+Task<> GatewayWorker::ReturnLeases() {
+  TaskGroup returns;
+  for (auto& [group, link] : links_) returns.Spawn(link.validator.leases().Close());
+  co_await returns.Join();
+}
+
+Task<Result<Generation>> GatewayWorker::HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  Result<Generation> generation = co_await route.link->attachment.GetGeneration();
+  // A client that fails here leaves without a metered request, so the gateway would look idle and healthy.
+  if (!generation.ok()) shared_.balancer.Post(std::mem_fn(&SessionBalancer::RecordFailure));
+  co_return generation;
+}
+
+Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, request.query.view.volume, Access::kRead));
+  Validator& validator = route.link->validator;
+  if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(validator, answers_, request));
+  ++query_count_;
+  ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await validator.AnswerClient(answers_, std::move(request)));
+  if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
+    usage->cluster_available_bytes = context_.cluster.GetAvailableBytes();
+  }
+  co_return response;
+}
+
+// Not a coroutine, so that a read whose route is known has one frame less.
+Task<Result<ReadResponse>> GatewayWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {
+  if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(request.view.volume)) {
+    const Result<VolumeRoute> route = GetRoute(peer, *volume, Access::kRead);
+    if (route.ok() && !route->is_root_squashed) return file_reader_.Read(route->link->validator, request);
+  }
+  return ResolveRouteAndRead(peer, request);
+}
+
+Task<Result<ReadResponse>> GatewayWorker::ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.view.volume, Access::kRead));
+  if (route.is_root_squashed) {
+    const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(route.link->validator, answers_, query));
+  }
+  co_return co_await file_reader_.Read(route.link->validator, request);
+}
+
+Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& peer, MutateRequest request) {
+  Mutation& mutation = request.mutation;
+  ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
+                            co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation.operation)));
+  mutation.principal = GetPrincipal(peer);
+  if (route.is_root_squashed && mutation.privilege != Privilege::kNobody)
+    mutation.privilege = Privilege::kAnyUserButRoot;
+  if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
+  // Leased answers would bypass CheckSquashedQuery.
+  if (route.is_root_squashed) mutation.requests_leases = false;
+  co_return co_await route.link->writes.Apply(std::move(request));
+}
+
+Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request) {
+  const VolumeId volume = request.report.volume;
+  request.report.principal = GetPrincipal(peer);
+  if (request.report.held_inodes.size() > kMaxHeldInodeCount) {
+    co_return MakeError(ErrorCode::kTooLarge, "{} held inodes exceed {}", request.report.held_inodes.size(),
+                        kMaxHeldInodeCount);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  Result<Version> version = co_await route.link->attachment.RenewSession(std::move(request.report));
+  if (version.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
+  co_return version;
+}
+
+Task<Result<LeaseUpdate>> GatewayWorker::HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  co_return co_await route.link->validator.leases().HandleSync(request.sync);
+}
+
+Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,
+                                                                     Access access) {
+  if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id))
+    co_return GetRoute(peer, *volume, access);
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(volume_id));
+  co_return GetRoute(peer, volume, access);
+}
+
+Result<GatewayWorker::VolumeRoute> GatewayWorker::GetRoute(const PeerIdentity& peer, const VolumeInfo& volume,
+                                                           Access access) {
+  ROWAN_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
+  return VolumeRoute{&links_.try_emplace(volume.group, *this, volume.group).first->second,
+                     !volume.is_block && context_.cluster.IsRootSquashed(peer, volume.name)};
+}
+
+}  // namespace rowan

@@ -1,0 +1,66 @@
+// Serves the reads, queries and mutations of the clients that are connected to one of a gateway's event loops. It
+// checks each request's grant, finds the volume's shard, and passes the request to the read path or the write pipeline.
+#pragma once
+
+#include <map>
+
+#include "gateway/gateway_options.h"
+#include "gateway/write_pipeline.h"
+#include "reader/file_reader.h"
+
+namespace rowan {
+
+class SessionBalancer;
+
+class GatewayWorker {
+ public:
+  // What all workers use. It outlives them.
+  struct Shared {
+    const GatewayOptions& options;
+    Remote<SessionBalancer> balancer;
+    std::shared_ptr<SharedBlockCache> block_cache;
+  };
+
+  // Registers the handlers.
+  GatewayWorker(NodeContext context, Shared& shared);
+
+  // For a planned stop: see LeaseRelay::Close.
+  Task<> ReturnLeases();
+
+ private:
+  struct ShardLink {
+    ShardLink(GatewayWorker& worker, GroupId group);
+
+    Validator validator;
+    Attachment attachment;
+    WritePipeline writes;
+  };
+
+  struct VolumeRoute {
+    ShardLink* link = nullptr;
+    // Decided together with the grant, because a volume that was just looked up need not be in the cache.
+    bool is_root_squashed = false;
+  };
+
+  Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request);
+  Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
+  Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request);
+  Task<Result<Version>> HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request);
+  Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request);
+
+  // Both check the peer's grant, and find the volume's shard.
+  Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
+  Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);
+  Task<Result<ReadResponse>> ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request);
+
+  NodeContext context_;
+  Shared& shared_;
+  uint64_t& query_count_;
+  PayloadClient payload_;
+  AnswerCache answers_;
+  FileReader file_reader_;
+  std::map<GroupId, ShardLink> links_;
+};
+
+}  // namespace rowan

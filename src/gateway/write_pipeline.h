@@ -1,0 +1,38 @@
+// The write path of a gateway's worker for one shard: it makes a mutation's data durable on the stores (I2), commits
+// the mutation, and passes the leases that come back on to the client.
+#pragma once
+
+#include <map>
+
+#include "commit/object_packer.h"
+#include "lease/lease_relay.h"
+#include "rpc/schema/gateway.h"
+
+namespace rowan {
+
+class WritePipeline {
+ public:
+  WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
+                const PackingOptions& packing);
+
+  // The caller has checked the client's grant, and has set the mutation's principal and privilege.
+  Task<Result<MutationResult>> Apply(MutateRequest request);
+
+ private:
+  // The payload is empty unless `generation` is the attachment's; the shard then only deduplicates or refuses the
+  // write.
+  Task<Result<PackedData>> StoreData(VolumeId volume, Generation generation, BufferList data);
+  ObjectPacker& GetPacker(VolumeId volume_id);
+
+  NodeContext context_;
+  PayloadClient& payload_;
+  Attachment& attachment_;
+  LeaseRelay& leases_;
+  const PackingOptions& packing_;
+  std::map<VolumeId, ObjectPacker> packers_;
+  uint64_t& write_count_;
+  uint64_t& written_bytes_;
+  uint64_t& metadata_mutation_count_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,91 @@
+#include "site/site_worker.h"
+
+#include "cluster/load_meter.h"
+#include "site/site_storage.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMapCacheBytes = 16 * kMiB;
+
+}  // namespace
+
+SiteWorker::SiteWorker(NodeContext context, const Shared& shared)
+    : context_(context),
+      shared_(shared),
+      query_count_(context.runtime.metrics().GetValue("site_queries_total")),
+      queries_(context.runtime, {}, std::bind_front(&SiteWorker::SendQueries, this)),
+      store_health_(context, shared.options.payload),
+      stores_(context, shared.options.payload, store_health_),
+      payload_(context.runtime, shared.block_cache, std::bind_front(&SiteWorker::ReadBlocks, this)),
+      file_reader_(context.runtime, payload_, kMapCacheBytes, "site") {
+  LoadMeter& load_meter = context.cluster.load_meter();
+  load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleQuery);
+  load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleRead);
+}
+
+template <typename T>
+Task<Result<T>> SiteWorker::RunIfPermitted(const PeerIdentity& peer, View view, Task<Result<T>> task) {
+  const uint64_t change_count = shared_.view_change_count;
+  if (std::exchange(view_change_count_, change_count) != change_count) channels_by_view_.clear();
+  const auto cached = channels_by_view_.find(view);
+  if (cached != channels_by_view_.end() && CheckAccess(peer, cached->second).ok()) return task;
+  const auto check_and_run = [](SiteWorker& worker, const PeerIdentity& caller, View requested_view,
+                                Task<Result<T>> permitted_task) -> Task<Result<T>> {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<std::string> channels, co_await worker.LoadChannels(requested_view));
+    ROWAN_CO_RETURN_IF_ERROR(worker.CheckAccess(caller, channels));
+    co_return co_await permitted_task;
+  };
+  return check_and_run(*this, peer, view, std::move(task));
+}
+
+Task<Result<VersionedAnswer>> SiteWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
+  ++query_count_;
+  const View view = request.query.view;
+  return RunIfPermitted(peer, view, RunQuery(std::move(request.query)));
+}
+
+Task<Result<ReadResponse>> SiteWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {
+  return RunIfPermitted(peer, request.view, file_reader_.Read(*this, request));
+}
+
+Task<Result<std::vector<std::string>>> SiteWorker::LoadChannels(View view) {
+  const uint64_t initial_change_count = view_change_count_;
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<std::string> channels,
+                            co_await shared_.storage.CallOrRun(
+                                context_.runtime, [view](SiteStorage& storage) { return storage.FindChannels(view); }));
+  if (view_change_count_ == initial_change_count) channels_by_view_[view] = channels;
+  co_return channels;
+}
+
+Status SiteWorker::CheckAccess(const PeerIdentity& peer, const std::vector<std::string>& channels) const {
+  Status access = MakeError(ErrorCode::kPermissionDenied);
+  for (size_t index = 0; index < channels.size() && !access.ok(); ++index) {
+    access = context_.cluster.CheckAccess(peer, GrantScope::kChannel, channels[index], Access::kRead);
+  }
+  return access;
+}
+
+Task<Result<VersionedAnswer>> SiteWorker::RunQuery(ViewQuery query) { return queries_.Submit(std::move(query)); }
+
+Task<Result<std::vector<Result<VersionedAnswer>>>> SiteWorker::SendQueries(std::vector<ViewQuery> queries,
+                                                                           Duration /*timeout*/) {
+  auto answer_all =
+      [queries = std::move(queries)](SiteStorage& storage) -> Task<Result<std::vector<Result<VersionedAnswer>>>> {
+    std::vector<Result<VersionedAnswer>> answers;
+    answers.reserve(queries.size());
+    for (const ViewQuery& query : queries) answers.push_back(storage.AnswerQuery(query));
+    co_return answers;
+  };
+  return shared_.storage.CallOrRun(context_.runtime, std::move(answer_all));
+}
+
+Task<Result<Buffer>> SiteWorker::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
+  Result<Buffer> staged = co_await shared_.storage.CallOrRun(context_.runtime, [=](SiteStorage& storage) {
+    return storage.payload().ReadBlocksForHost(object, first_block, block_count);
+  });
+  if (staged.ok()) co_return staged;
+  co_return co_await stores_.ReadBlocks(object, first_block, block_count);
+}
+
+}  // namespace rowan

@@ -1,0 +1,59 @@
+// Answers hosts' queries and reads on one of a site's event loops. The staged maps and payload belong to the main loop,
+// so a worker asks that loop for what its caches lack, with the queries of one turn in one call.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+
+#include "reader/file_reader.h"
+#include "runtime/batcher.h"
+#include "site/site_options.h"
+#include "store_client/cached_reader.h"
+#include "store_client/replica_reader.h"
+
+namespace rowan {
+
+class SiteStorage;
+
+class SiteWorker final : private MapSource {
+ public:
+  // What all workers use. It outlives them.
+  struct Shared {
+    const SiteOptions& options;
+    Remote<SiteStorage> storage;
+    const std::atomic<uint64_t>& view_change_count;  // As in SiteStorage.
+    std::shared_ptr<SharedBlockCache> block_cache;
+  };
+
+  // Registers the handlers.
+  SiteWorker(NodeContext context, const Shared& shared);
+
+ private:
+  Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
+  Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  // Runs `task` if `view` is staged, and `peer` may read one of its channels.
+  template <typename T>
+  Task<Result<T>> RunIfPermitted(const PeerIdentity& peer, View view, Task<Result<T>> task);
+  Task<Result<std::vector<std::string>>> LoadChannels(View view);
+  Status CheckAccess(const PeerIdentity& peer, const std::vector<std::string>& channels) const;
+
+  Task<Result<VersionedAnswer>> RunQuery(ViewQuery query) override;
+  Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
+  // From the staged copy, or else from the stores (I9).
+  Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+
+  NodeContext context_;
+  const Shared& shared_;
+  uint64_t& query_count_;
+  // A cache of the staged views, which is valid while `shared_.view_change_count` equals `view_change_count_`.
+  absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
+  uint64_t view_change_count_ = 0;
+  Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
+  StoreHealth store_health_;
+  ReplicaReader stores_;
+  CachedReader payload_;
+  FileReader file_reader_;
+};
+
+}  // namespace rowan

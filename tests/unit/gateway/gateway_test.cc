@@ -1,0 +1,141 @@
+// A gateway against a scripted catalog and shard.
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_server.h"
+#include "unit/cluster/scripted_cluster.h"
+
+namespace rowan {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr VolumeId kVolume{9};
+
+class GatewayTest : public ScriptedClusterTest {
+ protected:
+  GatewayTest() {
+    topology_.grants = {{"host", GrantScope::kVolume, "shots", /*is_writable=*/true}};
+    Script<LookUpVolumeRequest>([this](const auto& request) {
+      ++lookup_count_;
+      return VolumeInfo{request.volume, "shots", kShard};
+    });
+    Script<AttachRequest>(
+        [this](const auto&) { return AttachResponse{generation_ = generation_ + 1, /*is_new=*/true}; });
+    Script<RenewRequest>([](const auto&) { return RenewResponse(); });
+    Script<ValidateRequest>(std::bind_front(&GatewayTest::Validate, this));
+    Script<CommitRequest>([this](const CommitRequest& request) {
+      CommitResponse response;
+      for (const Mutation& mutation : request.mutations) {
+        mutations_.push_back(mutation);
+        response.mutation_results.push_back(request.generation == generation_ ? Result<MutationResult>(MutationResult())
+                                                                              : MakeError(ErrorCode::kFenced));
+      }
+      return response;
+    });
+    StartNode(NodeKind::kGateway, [](NodeContext context) -> Task<> {
+      GatewayServer gateway(context, {});
+      EXPECT_TRUE((co_await gateway.Start()).ok());
+      co_await ServeForever(context);
+    });
+  }
+
+  // Answers with the attributes of the queried inode.
+  Result<ValidateResponse> Validate(const ValidateRequest& request) {
+    batch_sizes_.push_back(request.queries.size());
+    if (request.queries.size() > max_batch_size_) return MakeError(ErrorCode::kTooLarge);
+    ValidateResponse response;
+    for (const ViewQuery& query : request.queries) {
+      const Answer attributes = Attributes{.inode = std::get<GetAttributesQuery>(query.query).inode};
+      response.answers.push_back({Version(1), answer_error_.ok() ? Result<Answer>(attributes) : answer_error_});
+    }
+    return response;
+  }
+
+  static QueryRequest MakeQuery(uint64_t inode) {
+    return {{.view = {kVolume}, .query = GetAttributesQuery{InodeId(inode)}}};
+  }
+
+  // Sends the queries at once.
+  void ExpectAnswers(size_t query_count) {
+    std::vector<Task<Result<VersionedAnswer>>> calls;
+    while (calls.size() < query_count) calls.push_back(client_.Call(kNodeAddress, MakeQuery(calls.size() + 1), 5s));
+    uint64_t inode = 0;
+    for (const Result<VersionedAnswer>& response : simulator_.Run(RunAll(std::move(calls)))) {
+      ASSERT_TRUE(response.ok()) << response.status().ToString();
+      EXPECT_EQ(GetAttributes(response->answer)->inode, InodeId(++inode));
+    }
+  }
+
+  ErrorCode Mutate(Generation generation, Operation operation, BufferList data = {}) {
+    return Call(MutateRequest{generation, {.volume = kVolume, .operation = std::move(operation)}, std::move(data)})
+        .code();
+  }
+
+  size_t lookup_count_ = 0;
+  Generation generation_;
+  std::vector<size_t> batch_sizes_;
+  size_t max_batch_size_ = SIZE_MAX;
+  Status answer_error_;
+  std::vector<Mutation> mutations_;
+};
+
+TEST_F(GatewayTest, ConcurrentQueriesShareValidations) {
+  ExpectAnswers(16);
+  EXPECT_LE(batch_sizes_.size(), 3);
+  EXPECT_EQ(lookup_count_, 1);
+}
+
+TEST_F(GatewayTest, SplitsABatchWhoseAnswersAreTooLarge) {
+  max_batch_size_ = 3;
+  ExpectAnswers(16);
+  EXPECT_GT(std::ranges::max(batch_sizes_), 3);
+  max_batch_size_ = 0;
+  EXPECT_EQ(Call(MakeQuery(1)).code(), ErrorCode::kTooLarge);
+}
+
+TEST_F(GatewayTest, LooksUpAMovedVolumeAgain) {
+  answer_error_ = MakeError(ErrorCode::kVolumeMoved);
+  EXPECT_EQ(Call(MakeQuery(1)).code(), ErrorCode::kVolumeMoved);
+  answer_error_ = {};
+  ExpectAnswers(1);
+  EXPECT_EQ(lookup_count_, 2);
+}
+
+TEST_F(GatewayTest, RefusesAQueryWithinTwoSecondsWithoutALeader) {
+  ExpectAnswers(1);
+  meta_host_.Pause(/*freezes_clock=*/false);
+  const TimePoint start_time = simulator_.runtime().Now();
+  EXPECT_EQ(Call(MakeQuery(1)).code(), ErrorCode::kUnavailable);
+  EXPECT_LT(simulator_.runtime().Now() - start_time, 2s);  // Virtual time.
+}
+
+TEST_F(GatewayTest, RefusedMutationsDoNotReachTheShard) {
+  const Generation generation = *Call(GetGenerationRequest{kVolume});
+  EXPECT_EQ(Mutate(generation, WriteData{}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(Mutate(generation, SetXattr{.value = std::string(kMiB, 'x')}), ErrorCode::kTooLarge);
+  topology_.grants[0].is_writable = false;
+  PublishTopology();
+  EXPECT_EQ(Mutate(generation, RemoveEntry{}), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(mutations_.empty());
+}
+
+TEST_F(GatewayTest, SquashesRootIfTheGrantSaysSo) {
+  topology_.grants[0].squashes_root = true;
+  PublishTopology();
+  EXPECT_EQ(Mutate(*Call(GetGenerationRequest{kVolume}), RemoveEntry{}), ErrorCode::kOk);
+  EXPECT_THAT(mutations_, ElementsAre(testing::Field(&Mutation::privilege, Privilege::kAnyUserButRoot)));
+}
+
+TEST_F(GatewayTest, WriteOfAnotherGenerationReachesTheShardWithoutPayload) {
+  EXPECT_EQ(Mutate(Generation(77), WriteData{}, Buffer::Copy("data")), ErrorCode::kFenced);
+  ASSERT_EQ(mutations_.size(), 1);
+  EXPECT_EQ(std::get<WriteData>(mutations_[0].operation).payload.range.length, 0);
+}
+
+TEST_F(GatewayTest, WriteIsNotCommittedWithoutStores) {
+  EXPECT_EQ(Mutate(*Call(GetGenerationRequest{kVolume}), WriteData{}, Buffer::Copy("data")), ErrorCode::kUnavailable);
+  EXPECT_TRUE(mutations_.empty());
+}
+
+}  // namespace
+}  // namespace rowan
