@@ -77,14 +77,14 @@ Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
 }
 
 std::vector<ObjectUsage> ObjectAuditor::ListNextObjects() {
-  std::vector<VolumeId> volumes = shard_.state().ListVolumes();
+  std::vector<VolumeId> volumes = shard_.state().queries().ListVolumes();
   std::ranges::rotate(volumes, std::ranges::find(volumes, cursor_.volume));
   std::vector<ObjectUsage> objects;
   for (const VolumeId volume : volumes) {
     if (std::exchange(cursor_.volume, volume) != volume) cursor_.after.reset();
     while (true) {
       if (objects.size() >= kSampleSize) return objects;
-      const Result<std::vector<ObjectUsage>> page = shard_.state().ListObjects(cursor_);
+      const Result<std::vector<ObjectUsage>> page = shard_.state().garbage().ListObjects(cursor_);
       cursor_.after.reset();
       if (!page.ok() || page->empty()) break;
       objects.insert(objects.end(), page->begin(), page->end());
