@@ -64,8 +64,13 @@ add_layer(cli DEPENDS admin bench fuse monitor nbd node transfer LIBRARIES CLI11
 add_executable(rowan src/main.cc)
 target_link_libraries(rowan PRIVATE rowan_cli absl::failure_signal_handler absl::symbolize)
 
-# The tarball has its libraries there. DT_RPATH, unlike DT_RUNPATH, also applies to their own dependencies.
+# The packages have their libraries there. DT_RPATH, unlike DT_RUNPATH, also applies to their own dependencies.
 target_link_options(rowan PRIVATE LINKER:--disable-new-dtags)
 set_target_properties(rowan PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN/../lib/rowan")
+
+add_executable(rowan_launcher src/launcher.cc)
+target_compile_options(rowan_launcher PRIVATE -fno-sanitize=all)
+target_link_options(rowan_launcher PRIVATE -fno-sanitize=all -static)
+add_dependencies(rowan rowan_launcher)
 
 add_subdirectory(tests EXCLUDE_FROM_ALL)

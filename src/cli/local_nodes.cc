@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/auxv.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -30,9 +31,16 @@ constexpr int kMaxPortAttempts = 1000;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kStopGracePeriod = 10s;
 
-Result<pid_t> SpawnNode(const ClusterDirectory& directory, const std::string& name) {
+std::string GetProgramPath() {
   std::error_code error;
-  std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
+  const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  // In the tarball, the executable is the dynamic loader in lib/rowan, which has no loader of its own (launcher.cc).
+  const bool is_loader = getauxval(AT_BASE) == 0;
+  return is_loader ? (executable.parent_path() / "../../bin/rowan").lexically_normal() : executable;
+}
+
+Result<pid_t> SpawnNode(const ClusterDirectory& directory, const std::string& name) {
+  std::string program = GetProgramPath();
   std::string command = "serve";
   std::string config_path = directory.GetNodeConfigPath(name);
   const std::array<char*, 4> arguments{program.data(), command.data(), config_path.data(), nullptr};

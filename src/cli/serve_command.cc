@@ -7,6 +7,7 @@
 #include "monitor/node_endpoints.h"
 #include "node/config_fields.h"
 #include "node/server_config.h"
+#include "runtime/posix/socket_address.h"
 
 namespace rowan {
 namespace {
@@ -62,12 +63,26 @@ Status CheckOwnCertificate(const ServerConfig& config) {
       name, config.tls.certificate, GetRoleName(identity.role), identity.name);
 }
 
+// After a boot, the name service may not know this machine's name yet. Any other error is left for Listen to report.
+void WaitUntilResolvable(const Address& address) {
+  constexpr Duration kRetryInterval = 500ms;
+  constexpr Duration kLogInterval = 30s;
+  for (Duration waited_time{};; waited_time += kRetryInterval) {
+    const Status status = ResolveAddress(address, AI_PASSIVE).status();
+    if (status.code != ErrorCode::kUnavailable) return;
+    if (waited_time % kLogInterval == Duration()) LogWarning("waiting to listen on {}: {}", address, status);
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
 Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const ServerConfig config, LoadServerConfig(arguments.config_path));
   SetLogLevel(config.log_level);
   if (config.has_json_logs) UseJsonLogs(config.node.self.name);
   std::signal(SIGPIPE, SIG_IGN);
   ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(config.pid_file); }));
+  WaitUntilResolvable(config.node.listen_address.empty() ? config.node.self.address : config.node.listen_address);
+  if (!config.http_address.empty()) WaitUntilResolvable(config.http_address);
   const PosixRuntimeOptions runtime_options{.data_directory = config.data_directory, .tls = config.tls};
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
   ROWAN_RETURN_IF_ERROR(CheckOwnCertificate(config));
