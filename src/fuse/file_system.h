@@ -1,5 +1,5 @@
 // The base of every Rowan file system: the handlers that only read one inode of a View, and the binding of coroutine
-// handlers to libfuse's callbacks. The kernel checks permissions (default_permissions); see journal/fuse.md.
+// handlers to libfuse's callbacks.
 #pragma once
 
 #include <fcntl.h>
@@ -38,6 +38,8 @@ class FileSystem {
   Task<Result<BufferList>> ReadFully(fuse_ino_t node, size_t size, off_t offset);
   virtual Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
   virtual Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node);
+  virtual Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
+  virtual Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file);
   virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
 
   template <typename Query>
@@ -76,9 +78,7 @@ class FileSystem {
   Runtime& runtime() const { return session_.runtime(); }
 
  private:
-  Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity);
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
-  Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file);
 
   FuseSession& session_;
 };

@@ -151,11 +151,12 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
   };
 }
 
-void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, const fuse_entry_param* entry) {
+void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages,
+                                        const fuse_entry_param* entry) {
   patch_next_reply_ = [](const iovec& payload) {
     GetTrailingStruct<fuse_open_out>(payload).open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
   };
-  const fuse_file_info file{.direct_io = 1, .fh = handle};
+  const fuse_file_info file{.direct_io = 1, .keep_cache = keeps_pages, .fh = handle};
   if (entry != nullptr) {
     fuse_reply_create(request, entry, &file);
   } else {
@@ -253,14 +254,6 @@ Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, Task<Status
   const int error = ConvertToErrno(status->code);
   if (error == EIO) LogWarning("a request on {:?} failed with EIO: {}", options_.mount_point, *status);
   fuse_reply_err(request, error);
-}
-
-Task<> FuseSession::ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte) {
-  return SendNotification([node, offset = static_cast<off_t>(offset), byte](fuse_session* session) mutable {
-    fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
-    fuse_lowlevel_notify_store(session, node, offset, &data, {});
-    fuse_lowlevel_notify_inval_inode(session, node, offset, 1);
-  });
 }
 
 Task<> FuseSession::RaiseCachedSize(fuse_ino_t node, uint64_t size) {

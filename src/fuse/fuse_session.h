@@ -53,7 +53,7 @@ class FuseSession {
   void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
 
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
-  void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, const fuse_entry_param* entry = nullptr);
+  void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages, const fuse_entry_param* entry);
 
   // These drop their timeout, which is below a second, if the reply is not written before `deadline`.
   void ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry);
@@ -65,8 +65,6 @@ class FuseSession {
   Task<> InvalidateEntry(fuse_ino_t directory, std::string name);
   // It first writes back the dirty pages. An empty `range` extends to the end of the file.
   Task<> InvalidateContent(fuse_ino_t node, ByteRange range = {});
-  // Makes the kernel's size include `byte`, which is the file's content at `offset`. It leaves no page behind.
-  Task<> ExtendCachedSize(fuse_ino_t node, uint64_t offset, char byte);
   // Raises the kernel's file size to at least `size`. Unlike a reply with attributes, it zeroes no part of any page.
   Task<> RaiseCachedSize(fuse_ino_t node, uint64_t size);
   // The same without a worker thread, for a file of which no page can be locked or dirty.

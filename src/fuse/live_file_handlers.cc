@@ -1,21 +1,16 @@
-// The handlers of LiveFileSystem that open files or act on open ones. The kernel sends RELEASE only after all other
+// The handlers of LiveFileSystem that open, close and lock files. The kernel sends RELEASE only after all other
 // requests on a handle have ended, so FindOpenFile finds the file of any request that names a handle.
-#include <linux/falloc.h>
 #include <sys/file.h>
 
 #include "fuse/caller.h"
 #include "fuse/live_file_system.h"
-#include "fuse/masked_write.h"
 #include "fuse/replies.h"
-#include "fuse/shared_mappings.h"
 
 namespace rowan {
 namespace {
 
 // Each further attempt needs another host to have created and removed the name in between.
 constexpr int kMaxCreateAttemptCount = 64;
-// The reply to COPY_FILE_RANGE has a 32-bit size.
-constexpr uint64_t kMaxCopyBytes = kGiB;
 constexpr Duration kShutdownTimeout = 5s;
 
 bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -58,11 +53,13 @@ class LiveFileSystem::PendingHandle {
 
   OpenFile& file() const { return *file_; }
 
-  // The reply to CREATE has `entry_attributes`, and the reply to OPEN does not.
-  Status Reply(fuse_req_t request, const std::optional<Attributes>& entry_attributes) {
-    const fuse_entry_param entry = MakeEntry(entry_attributes.value_or(Attributes{}), inode_.value(), 0);
-    owner_.session().ReplyWithDirectHandle(request, std::exchange(handle_, 0), entry_attributes ? &entry : nullptr);
-    return {};
+  // Replies to CREATE if `has_entry`, and otherwise to OPEN.
+  Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
+    const bool keeps_pages = co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags);
+    const fuse_entry_param entry = MakeEntry(attributes, inode_.value(), 0);
+    owner_.session().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
+                                           has_entry ? &entry : nullptr);
+    co_return Status{};
   }
 
  private:
@@ -81,10 +78,6 @@ Task<> LiveFileSystem::DrainWrites(fuse_ino_t node) {
   if (const auto file = FindOpenFile(node)) co_await file->DrainWrites();
 }
 
-Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
-  return baselines_.RecordExtension(InodeId(node), std::bind_front(&FuseSession::CountCachedBytes, &session(), node));
-}
-
 Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
                                     fuse_file_info file) {
   CreateInode creation = MakeCreation(request, directory, name, mode);
@@ -94,7 +87,8 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
-      co_return handle.Reply(request, *created);
+      privileges_.RecordCreation(*created);
+      co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
     }
     if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
 
@@ -102,151 +96,39 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     const auto existing = co_await client_.reader().Ask(LookupQuery{InodeId(directory), name});
     if (existing.code() == ErrorCode::kNotFound) continue;
     ROWAN_CO_RETURN_IF_ERROR(existing);
-    // The kernel checks no permissions after CREATE. After ESTALE it repeats the path walk, with all its checks.
-    if (!S_ISREG(existing->mode) || !IsOpenAllowedByMode(request, *existing, file.flags)) break;
-    co_return co_await OpenExisting(request, existing->inode, file.flags, *existing);
+    // After ESTALE the kernel repeats the path walk.
+    if (!S_ISREG(existing->mode)) break;
+    Caller caller = GetCaller(request);
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await permissions_.CheckOpenInsteadOfCreation(caller, creation.directory, *existing, file.flags));
+    co_return co_await OpenExisting(request, *existing, file.flags, /*has_entry=*/true);
   }
   co_return MakeError(ErrorCode::kStale);
 }
 
-// The kernel has just fetched the attributes for its permission check, so a plain open needs no round trip.
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
-  return OpenExisting(request, InodeId(node), file.flags, std::nullopt);
+  Caller caller = GetCaller(request);
+  recent_lookups_.ForgetThread(caller.thread_id());
+  // A truncation makes the old size irrelevant.
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await AskAboutInode(node, GetAttributesQuery{.is_for_traversal = (file.flags & O_TRUNC) != 0}));
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, attributes, file.flags));
+  co_return co_await OpenExisting(request, attributes, file.flags, /*has_entry=*/false);
 }
 
-Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, InodeId inode, int flags,
-                                          std::optional<Attributes> entry_attributes) {
-  if (IsSquashedRoot(request)) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(inode.value(), GetRequiredBits(flags)));
-  }
-  PendingHandle handle(*this, inode, flags);
+Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
+  PendingHandle handle(*this, attributes.inode, flags);
   if ((flags & O_TRUNC) != 0) {
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await handle.file().Truncate(fuse_req_ctx(request)->pid, IsWritable(flags), !IsCallerPrivileged(request)));
-    if (entry_attributes) entry_attributes->size = 0;
+    Caller caller = GetCaller(request);
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, attributes));
+    ROWAN_CO_ASSIGN_OR_RETURN(
+        const MutationResult result,
+        co_await handle.file().Truncate(caller.thread_id(), IsWritable(flags), clears_privilege_bits));
+    attributes = result.attributes.value_or(attributes);
+    page_cache_.RecordExactSize(attributes);
   }
-  co_return handle.Reply(request, entry_attributes);
-}
-
-Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
-  // Only a direct read has a lock owner.
-  if (file.lock_owner != 0) return FileSystem::Read(request, node, size, offset, file);
-  if (const auto open_file = FindOpenFile(node)) open_file->RecordPageFault(fuse_req_ctx(request)->pid, file.fh);
-  return ReadPages(request, node, size, offset);
-}
-
-Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset) {
-  const InodeId inode(node);
-  const ByteRange range{static_cast<uint64_t>(offset), size};
-  const auto open_file = FindOpenFile(node);
-  if (open_file) {
-    open_file->MarkPageCached();
-    if (open_file->needs_mapping_lock() &&
-        co_await MayHaveSharedWritableMapping(session().runtime(), fuse_req_ctx(request)->pid, inode)) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
-    }
-    if (open_file->has_writable_handles()) {
-      co_await baselines_.PrepareRead(inode, range);
-    }
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, size, offset));
-  // Each open empties the page cache, so no page that precedes the first writable handle can become dirty.
-  if (open_file && open_file->has_writable_handles()) {
-    baselines_.RecordRead(inode, range, data);
-  }
-  co_return ReplyData(request, data);
-}
-
-Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
-  const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
-  co_await file.BeginChange(/*thread_id=*/0);
-  Status status = co_await file.Flush();
-  if (status.ok()) {
-    status = co_await WriteMaskedBytes(client_, write, data, mask);
-  }
-  if (status.ok()) {
-    baselines_.RecordWrite(write.inode, write.offset, data.view());
-  } else {
-    baselines_.RecordFailedWrite(write.inode, write.offset, mask);
-    file.RecordFailure(UnfinishedCause::kWriteFailed);
-  }
-  co_return status;
-}
-
-Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
-                                   fuse_file_info file) {
-  const size_t size = data.size();
-  // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
-  const WriteData write{.inode = InodeId(node),
-                        .offset = static_cast<uint64_t>(offset),
-                        .is_append = !file.writepage && (file.flags & O_APPEND) != 0,
-                        .clears_privilege_bits = !IsCallerPrivileged(request)};
-  const bool is_deferred = uses_write_back_ && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
-  const auto open_file = FindOpenFile(node);
-  if (file.writepage) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
-  } else {
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await open_file->Write(fuse_req_ctx(request)->pid, write, std::move(data), is_deferred));
-  }
-  fuse_reply_write(request, size);
-  co_return Status{};
-}
-
-Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
-                                      fuse_file_info) {
-  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
-  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(ErrorCode::kNotSupported);
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) co_await RecordExtension(node);
-  const auto open_file = FindOpenFile(node);
-  co_await open_file->DrainWrites();
-  co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
-  const AllocateRange allocation{.inode = InodeId(node),
-                                 .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
-                                 .punches_hole = (mode & kZeroingModes) != 0,
-                                 .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0,
-                                 .clears_privilege_bits = !IsCallerPrivileged(request)};
-  ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
-  // The kernel would zero a part of a page in place, which would then differ from its baseline.
-  if (allocation.punches_hole && open_file->is_page_cached()) {
-    co_await session().InvalidateContent(node, allocation.range);
-  }
-  co_return ReplySuccess(request);
-}
-
-Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info,
-                                           fuse_ino_t target, off_t target_offset, fuse_file_info, size_t length,
-                                           int /*flags*/) {
-  const auto target_file = FindOpenFile(target);
-  co_await DrainWrites(source);
-  co_await target_file->DrainWrites();
-  co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
-  const CopyRange copy{.source_inode = InodeId(source),
-                       .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
-                       .target_inode = InodeId(target),
-                       .target_offset = static_cast<uint64_t>(target_offset),
-                       .clears_privilege_bits = !IsCallerPrivileged(request)};
-  Result<MutationResult> copied = co_await client_.Mutate(copy);
-  // After EINVAL, programs copy with read and write.
-  if (!copied.ok() && copied.code() != ErrorCode::kInvalidArgument)
-    target_file->RecordFailure(UnfinishedCause::kWriteFailed);
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
-  if (result.range.length == length) std::ignore = co_await RefreshCachedSize(source, source_offset + length);
-  fuse_reply_write(request, result.range.length);
-  co_return Status{};
-}
-
-// The kernel ends a copy at the size that it last saw, without a request. Only storing data raises that size, which
-// must not race with a mapping's changes.
-Task<Status> LiveFileSystem::RefreshCachedSize(fuse_ino_t node, uint64_t known_size) {
-  const InodeId inode(node);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await client_.reader().Ask(GetAttributesQuery{inode}));
-  if (attributes.size <= known_size) co_return Status{};
-  const uint64_t offset = attributes.size - 1;
-  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList last_byte, co_await client_.reader().Read(inode, {offset, 1}));
-  if (last_byte.empty() || FindOpenFile(node)->is_page_cached()) co_return Status{};
-  co_await session().ExtendCachedSize(node, offset, last_byte.Flatten().view().front());
-  co_return Status{};
+  co_return co_await handle.Reply(request, attributes, flags, has_entry);
 }
 
 // FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
@@ -270,6 +152,7 @@ Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_f
 
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindOpenFile(inode.value());
+  page_cache_.RemoveHandle(inode, handle);
   co_await file->RemoveHandle(handle);
   if (!file->has_writable_handles()) {
     baselines_.ForgetFile(inode);

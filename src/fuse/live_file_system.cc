@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 
-#include "fuse/caller.h"
+#include "base/log.h"
+#include "fuse/busy_entries.h"
 #include "fuse/replies.h"
 
 namespace rowan {
@@ -29,7 +31,11 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
       kernel_cache_(session, client.reader(), options.uses_kernel_cache),
       baselines_(
           session.runtime(), getpagesize(), options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
-          [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }) {
+          [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
+      page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
+      permissions_(session.runtime(), client.reader(), recent_lookups_, session.options().kernel_checks_permissions),
+      privileges_(client) {
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.reader().EnableWriterLeases();
 }
@@ -45,6 +51,8 @@ fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
   operations.lookup = kCallback<&Self::Lookup>;
   operations.getattr = kCallback<&Self::GetAttributes>;
   operations.setattr = kCallback<&Self::ChangeAttributes, kMutation>;
+  operations.access = kCallback<&Self::CheckAccess>;
+  operations.opendir = kCallback<&Self::OpenDirectory>;
   operations.readdir = kCallback<&Self::ReadDirectory>;
   operations.mknod = kCallback<&Self::MakeNode, kMutation>;
   operations.mkdir = kCallback<&Self::MakeDirectory, kMutation>;
@@ -91,21 +99,19 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
   return inodes;
 }
 
-bool LiveFileSystem::IsSquashedRoot(fuse_req_t request) const {
-  return client_.volume().is_root_squashed && IsCallerPrivileged(request);
-}
-
-Task<Status> LiveFileSystem::CheckNobodyAccess(fuse_ino_t node, uint32_t bits) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                            co_await AskAboutInode(node, GetAttributesQuery{.is_for_traversal = true}));
-  if (MayAccess(Privilege::kNobody, attributes, bits)) co_return Status{};
-  co_return MakeSquashError(ErrorCode::kPermissionDenied, attributes.inode);
+Task<Result<Attributes>> LiveFileSystem::RefreshPageCache(InodeId inode) {
+  const Result<Attributes> attributes = co_await FetchAttributes(inode);
+  if (attributes.ok()) co_await page_cache_.PrepareReply(*attributes);
+  co_return attributes;
 }
 
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
-  rename_races_.RecordMutation(fuse_req_ctx(request)->pid);
-  return IsSquashedRoot(request) ? client_.MutateAsNobody(std::move(operation)) : client_.Mutate(std::move(operation));
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckMutation(caller, operation));
+  recent_lookups_.ForgetThread(caller.thread_id());
+  co_return co_await (caller.is_squashed() ? client_.MutateAsNobody(std::move(operation))
+                                           : client_.Mutate(std::move(operation)));
 }
 
 Task<Result<Attributes>> LiveFileSystem::MutateInode(fuse_req_t request, Operation operation) {
@@ -123,37 +129,91 @@ Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operat
 
 Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
+  co_await page_cache_.PrepareReply(attributes);
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
+}
+
+Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
+  if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
+  const Result<Attributes> found = co_await client_.reader().Ask(lookup);
+  if (recent_lookups_.RecordLookup(caller.thread_id(), lookup, found) &&
+      co_await recent_lookups_.IsRenameRace(caller.thread_id())) {
+    kernel_cache_.Bypass(lookup.directory);
+    co_return MakeError(ErrorCode::kStale);
+  }
+  if (found.ok()) ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckFoundEntry(caller, lookup.directory, *found));
+  co_return found;
 }
 
 // The attributes have a zero timeout, so the kernel asks again before it shows a directory's times.
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   kernel_cache_.RecordRequest(request);
-  if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  if (IsSquashedRoot(request)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(directory, S_IXOTH));
+  Caller caller = GetCaller(request);
   const LookupQuery lookup{InodeId(directory), std::move(name), /*is_for_traversal=*/true};
-  Result<Attributes> found = co_await client_.reader().Ask(lookup);
-  if (rename_races_.RecordLookup(fuse_req_ctx(request)->pid, lookup, found)) {
-    kernel_cache_.Bypass(lookup.directory);
-    co_return MakeError(ErrorCode::kStale);
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
+  Result<Attributes> found = co_await FindEntry(caller, lookup);
+  // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
+  if (found.ok() && uses_write_back_ && FindOpenFile(found->inode.value()))
+    found = co_await FetchAttributes(found->inode);
+  if (found.code() == ErrorCode::kNotFound) co_return found.status();
+  if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   // With a cached name, a squashed root would pass the directory unchecked.
-  if (S_ISDIR(attributes.mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
+  if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
   }
-  // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
-  if (uses_write_back_ && FindOpenFile(attributes.inode.value())) {
-    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await AskAboutInode(attributes.inode.value(), GetAttributesQuery{}));
+  if (S_ISREG(found->mode)) co_await page_cache_.PrepareReply(*found);
+  co_return ReplyEntry(request, MakeEntry(*found, found->inode.value(), 0));
+}
+
+// Neither an outage nor one caller's lack of permission may make the kernel take a busy name for removed.
+Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error) {
+  InodeId inode;
+  if (error.code == ErrorCode::kPermissionDenied) {
+    const Result<Attributes> child = co_await client_.reader().Ask(lookup);
+    if (!child.ok()) co_return error;
+    if (S_ISDIR(child->mode)) inode = child->inode;
+  } else if (ConvertToErrno(error.code) != EIO) {
+    co_return error;
   }
-  co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
+  if (!co_await IsEntryBusy(session().runtime(), lookup.name, inode)) co_return error;
+  if (error.code != ErrorCode::kPermissionDenied)
+    LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
+  fuse_reply_err(request, ENOMEM);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t node, int mask) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccessRequest(caller, InodeId(node), mask));
+  co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
+  fuse_reply_open(request, &file);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadSymlink(caller, InodeId(node)));
+  co_return co_await FileSystem::ReadSymlink(request, node);
+}
+
+Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
+  co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
 }
 
 Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info) {
   kernel_cache_.RecordRequest(request);
-  rename_races_.RecordGetAttributes(fuse_req_ctx(request)->pid);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
+  recent_lookups_.ForgetThread(fuse_req_ctx(request)->pid);
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await RefreshPageCache(InodeId(node)));
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
+  // Programs take a file without blocks for one hole.
+  if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
@@ -163,9 +223,9 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   SetAttributes change{.inode = InodeId(node),
                        .sets_access_time_to_now = has(FUSE_SET_ATTR_ATIME_NOW),
                        .sets_modification_time_to_now = has(FUSE_SET_ATTR_MTIME_NOW),
-                       .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0,
-                       .clears_privilege_bits = !IsCallerPrivileged(request)};
-  if (has(FUSE_SET_ATTR_MODE)) change.mode = values.st_mode & ALLPERMS;
+                       .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0};
+  // A kernel that checks permissions adds a mode to a truncation, but leaves the setgid bit in it too often.
+  if (has(FUSE_SET_ATTR_MODE) && !has(FUSE_SET_ATTR_SIZE)) change.mode = values.st_mode & ALLPERMS;
   if (has(FUSE_SET_ATTR_UID)) change.user_id = values.st_uid;
   if (has(FUSE_SET_ATTR_GID)) change.group_id = values.st_gid;
   if (has(FUSE_SET_ATTR_SIZE)) change.size = values.st_size;
@@ -175,20 +235,28 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
+  if (change.size) {
+    Caller caller = GetCaller(request);
+    if (!change.is_open_for_writing)
+      ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, change.inode, S_IWOTH));
+    ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
+    co_await RecordExtension(node);
+    co_await page_cache_.PrepareTruncation(change.inode, *change.size);
+  }
   const auto open_file = FindOpenFile(node);
   if (open_file) {
-    if (change.size) co_await RecordExtension(node);
     co_await open_file->DrainWrites();
     if (change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
   if (open_file && change.size == 0) open_file->ClearFailure();
+  if (!change.size) co_await page_cache_.PrepareReply(attributes);
+  page_cache_.RecordExactSize(attributes);
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 
 Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
                                            fuse_file_info) {
-  if (IsSquashedRoot(request)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNobodyAccess(node, S_IROTH));
   DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
   const ReadDirectoryQuery query{InodeId(node), reply.GetStartCookie(), reply.GetMaxEntryCount()};
   ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().Ask(query));
@@ -255,12 +323,7 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
   const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;
-  SetXattr change{InodeId(node), std::move(name), std::move(value), mode};
-  if (change.name == kAccessAclName && !IsCallerPrivileged(request)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
-    change.clears_setgid = !IsCallerInGroup(request, attributes.group_id);
-  }
-  co_return co_await MutateAndReply(request, std::move(change));
+  return MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode});
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {

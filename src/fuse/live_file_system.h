@@ -1,5 +1,5 @@
 // A live volume. A FUSE node id is the inode id. Every answer is a fresh read (I5), and the kernel caches only what
-// KernelCache allows. Only mmap and splice go through the page cache, which each open and each lock operation empties.
+// KernelCache allows. Only mmap and splice go through the page cache, which PageCache keeps consistent.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,7 +9,11 @@
 #include "fuse/live_mount.h"
 #include "fuse/open_file.h"
 #include "fuse/page_baselines.h"
-#include "fuse/rename_race_detector.h"
+#include "fuse/page_cache.h"
+#include "fuse/permissions.h"
+#include "fuse/privilege_remover.h"
+#include "fuse/split_reads.h"
+#include "fuse/split_writes.h"
 
 namespace rowan {
 
@@ -22,6 +26,8 @@ class LiveFileSystem final : public FileSystem {
   ~LiveFileSystem() override;
 
   fuse_lowlevel_ops GetOperations() const override;
+  // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
+  void JoinSplitCalls(size_t request_page_count);
   // Commits the queued writes after the session has ended. Files that were still open stay unfinished.
   Task<Status> Shutdown();
 
@@ -35,10 +41,11 @@ class LiveFileSystem final : public FileSystem {
   Task<> DrainWrites(fuse_ino_t node);
   // Fails if the file lacks writes that were acknowledged, so that it does not replace a good one.
   Task<Status> FlushBeforeNewName(InodeId directory, std::string name);
-  Task<> RecordExtension(fuse_ino_t node);
-  // The kernel lets root do anything, so the mount itself checks a squashed root's permissions.
-  bool IsSquashedRoot(fuse_req_t request) const;
-  Task<Status> CheckNobodyAccess(fuse_ino_t node, uint32_t bits);
+  Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
+  Task<Result<Attributes>> FetchAttributes(InodeId inode) { return AskAboutInode(inode.value(), GetAttributesQuery{}); }
+  // Returns fresh attributes, for which the kernel's size and pages have been prepared.
+  Task<Result<Attributes>> RefreshPageCache(InodeId inode);
+  // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
   Task<Status> MutateAndReply(fuse_req_t request, Operation operation);
@@ -46,6 +53,12 @@ class LiveFileSystem final : public FileSystem {
 
   // Names and attributes: live_file_system.cc.
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Result<Attributes>> FindEntry(Caller& caller, LookupQuery lookup);
+  Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
+  Task<Status> CheckAccess(fuse_req_t request, fuse_ino_t node, int mask);
+  Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
+  Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask, fuse_file_info file);
   Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
@@ -63,16 +76,7 @@ class LiveFileSystem final : public FileSystem {
   // Open files: live_file_handlers.cc.
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<Status> OpenExisting(fuse_req_t request, InodeId inode, int flags, std::optional<Attributes> entry_attributes);
-  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
-  Task<Status> ReadPages(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset);
-  Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
-  Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
-  Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
-  Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
-                             fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
-                             int flags);
-  Task<Status> RefreshCachedSize(fuse_ino_t node, uint64_t known_size);
+  Task<Status> OpenExisting(fuse_req_t request, Attributes attributes, int flags, bool has_entry);
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
   Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
@@ -82,12 +86,35 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation);
   Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
 
+  // Data: live_data_handlers.cc.
+  Task<> RecordExtension(fuse_ino_t node);
+  bool MayHaveDirtyPages(fuse_ino_t node) const;
+  // As PrivilegeRemover::PrepareChange.
+  Task<Result<bool>> RemovePrivileges(fuse_req_t request, InodeId inode);
+  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
+  Task<Status> ReadDirectly(fuse_req_t request, CallPart part);
+  Task<Status> ReadPages(fuse_req_t request, CallPart part);
+  Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) override;
+  Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
+  Task<Status> WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
+  Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
+  Task<Status> CheckQuota(InodeId inode, uint64_t length);
+  Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
+  Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
+                             fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
+                             int flags);
+
   VolumeClient& client_;
   bool uses_write_back_;
   Semaphore write_back_memory_;
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
-  RenameRaceDetector rename_races_;
+  PageCache page_cache_;
+  RecentLookups recent_lookups_;
+  PermissionChecker permissions_;
+  PrivilegeRemover privileges_;
+  std::optional<SplitReads> split_reads_;
+  std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
   uint64_t last_handle_ = 0;
   TaskGroup handle_removals_;

@@ -1,5 +1,8 @@
 #include "fuse/live_mount.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <fstream>
 
 #include "base/log.h"
@@ -10,26 +13,27 @@ namespace rowan {
 namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+constexpr unsigned kFixedPageLimit = 256;
 // With less, the pages of one read could be evicted before their first use.
 constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
 
-// Below this limit the kernel splits a 1 MiB call whose buffers are unaligned, which breaks I2 and I6.
-Status RaisePageLimit() {
+// Returns the limit on the pages of one request. It is fixed before Linux 6.13, and only root can raise it.
+unsigned RaisePageLimit() {
   unsigned limit = 0;
-  if (!(std::ifstream(kPageLimitPath) >> limit)) {
-    return MakeError(ErrorCode::kNotSupported,
-                     "this kernel splits unaligned 1 MiB reads and writes, which are then not atomic: use Linux 6.13 "
-                     "or later, or pass --allow-split-io");
-  }
-  if (limit >= kMaxRequestPages) return {};
-  if (!(std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush)) {
-    return MakeError(ErrorCode::kNotPermitted,
-                     "fs.fuse.max_pages_limit is {}, so unaligned 1 MiB reads and writes would not be atomic: run "
-                     "`sysctl fs.fuse.max_pages_limit={}` as root, or pass --allow-split-io",
-                     limit, kMaxRequestPages);
-  }
+  if (!(std::ifstream(kPageLimitPath) >> limit)) return kFixedPageLimit;
+  if (limit >= kMaxRequestPages || !(std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush)) return limit;
   LogInfo("raised fs.fuse.max_pages_limit from {} to {}", limit, kMaxRequestPages);
-  return {};
+  return kMaxRequestPages;
+}
+
+void AdaptToKernel(LiveFileSystem& file_system, const KernelFeatures& features, unsigned page_limit) {
+  if (const unsigned page_count = features.GetRequestPageCount(page_limit); page_count < kMaxRequestPages) {
+    LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
+    file_system.JoinSplitCalls(page_count);
+  }
+  if (!features.AllowsSharedMappings()) {
+    LogWarning("mmap with MAP_SHARED fails with ENODEV on this live mount: it needs Linux 6.6 or later");
+  }
 }
 
 Task<Status> ServeSnapshot(PosixRuntime& runtime, ViewReader& reader, FuseOptions options,
@@ -54,18 +58,23 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
     co_return MakeError(ErrorCode::kInvalidArgument, "--mapping-memory of {} bytes is below the minimum of {} MiB",
                         *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
   }
-  const FuseOptions fuse_options{.mount_point = options.mount_point,
-                                 .source_name = options.source_name,
-                                 .allows_other_users = options.allows_other_users,
-                                 .is_read_only = options.is_read_only,
-                                 .capabilities = LiveFileSystem::kCapabilities};
+  FuseOptions fuse_options{.mount_point = options.mount_point,
+                           .source_name = options.source_name,
+                           .allows_other_users = options.allows_other_users,
+                           .is_read_only = options.is_read_only,
+                           .capabilities = LiveFileSystem::kCapabilities};
   if (client.reader().view().snapshot) {
     co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, std::move(on_ready));
   }
-  if (const Status status = RaisePageLimit(); !status.ok() && !options.allows_split_io) co_return status;
+  const unsigned page_limit = RaisePageLimit();
+  // The kernel would send the parts of an asynchronous call all at once.
+  if (page_limit < kMaxRequestPages) fuse_options.excluded_capabilities = FUSE_CAP_ASYNC_DIO;
   FuseSession session(runtime, fuse_options);
   LiveFileSystem file_system(session, client, options);
-  ROWAN_CO_RETURN_IF_ERROR(co_await session.Serve(file_system, std::move(on_ready)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await session.Serve(file_system, [&] {
+    AdaptToKernel(file_system, session.kernel_features(), page_limit);
+    on_ready();
+  }));
   co_return co_await file_system.Shutdown();
 }
 

@@ -108,21 +108,23 @@ Task<Status> OpenFile::Finish() {
 Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back) {
   co_await BeginChange(thread_id);
   absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
+  Status status;
   if (uses_write_back) {
     ROWAN_CO_RETURN_IF_ERROR(co_await write_back_.Add(std::move(write), std::move(data)));
   } else {
     ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
-    ROWAN_CO_RETURN_IF_ERROR(co_await Commit(std::move(write), std::move(data)));
+    status = co_await Commit(std::move(write), std::move(data));
   }
-  std::move(on_failure).Cancel();
-  co_return Status{};
+  // The caller repeats a conditional write.
+  if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
+  co_return status;
 }
 
 Task<Status> OpenFile::Commit(WriteData write, BufferList data) {
   co_return (co_await client_.Write(std::move(write), std::move(data))).status();
 }
 
-Task<Status> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits) {
+Task<Result<MutationResult>> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits) {
   co_await DrainWrites();
   if (is_writable) co_await BeginChange(thread_id);
   const SetAttributes change{.inode = inode_,
@@ -130,9 +132,9 @@ Task<Status> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_p
                              .sets_modification_time_to_now = true,
                              .is_open_for_writing = is_writable,
                              .clears_privilege_bits = clears_privilege_bits};
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_.Mutate(change));
-  ClearFailure();
-  co_return Status{};
+  Result<MutationResult> result = co_await client_.Mutate(change);
+  if (result.ok()) ClearFailure();
+  co_return result;
 }
 
 Task<Status> OpenFile::FlushBeforeNewName() {

@@ -38,7 +38,7 @@ class OpenFile {
   Task<Status> Finish();
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back);
-  Task<Status> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
+  Task<Result<MutationResult>> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
   // As Flush, but it also fails for acknowledged writes that were lost before the file was last closed.
   Task<Status> FlushBeforeNewName();
   Task<> DrainWrites() { return write_back_.Drain(); }

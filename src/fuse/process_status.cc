@@ -9,17 +9,39 @@
 namespace rowan {
 namespace {
 
-// The kernel escapes newlines in the process name, so a name cannot imitate a field.
 std::optional<uint64_t> ParseField(std::string_view text, std::string_view name, int base) {
-  const std::string prefix = fmt::format("\n{}:\t", name);
-  const size_t index = text.find(prefix);
-  if (index == std::string_view::npos) return std::nullopt;
-  uint64_t value = 0;
-  const auto parsed = std::from_chars(text.data() + index + prefix.size(), text.data() + text.size(), value, base);
-  return parsed.ec == std::errc() ? std::optional(value) : std::nullopt;
+  const std::vector<uint64_t> numbers = ParseStatusField(text, name, base);
+  return numbers.empty() ? std::nullopt : std::optional(numbers.front());
 }
 
 }  // namespace
+
+std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  return text;
+}
+
+std::vector<uint64_t> ParseNumbers(std::string_view text, int base) {
+  std::vector<uint64_t> numbers;
+  while (true) {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t\n"), text.size()));
+    uint64_t number = 0;
+    const auto parsed = std::from_chars(text.data(), text.data() + text.size(), number, base);
+    if (parsed.ec != std::errc()) return numbers;
+    numbers.push_back(number);
+    text.remove_prefix(parsed.ptr - text.data());
+  }
+}
+
+// The kernel escapes newlines in the process name, so a name cannot imitate a field.
+std::vector<uint64_t> ParseStatusField(std::string_view text, std::string_view name, int base) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  const size_t index = text.find(prefix);
+  if (index == std::string_view::npos) return {};
+  text.remove_prefix(index + prefix.size());
+  return ParseNumbers(text.substr(0, text.find('\n')), base);
+}
 
 std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
   const auto parent_id = ParseField(text, "PPid", 10);
@@ -33,10 +55,7 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
 }
 
 std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id) {
-  std::ifstream file(fmt::format("/proc/{}/status", thread_id));
-  std::string text;
-  std::getline(file, text, '\0');
-  return ParseProcessStatus(text);
+  return ParseProcessStatus(ReadProcessFile(thread_id, "status"));
 }
 
 }  // namespace rowan

@@ -5,7 +5,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace rowan {
 
@@ -16,6 +18,12 @@ struct ProcessStatus {
   uint64_t deliverable_signals = 0;
 };
 
+// The text of /proc/THREAD_ID/NAME; empty if it cannot be read.
+std::string ReadProcessFile(pid_t thread_id, std::string_view name);
+// The leading numbers of `text`, which whitespace separates.
+std::vector<uint64_t> ParseNumbers(std::string_view text, int base);
+// The numbers in the line `name` of the text of /proc/PID/status.
+std::vector<uint64_t> ParseStatusField(std::string_view text, std::string_view name, int base);
 // Parses the text of /proc/PID/status.
 std::optional<ProcessStatus> ParseProcessStatus(std::string_view text);
 // Empty if the thread has exited or is not visible. Unlike /proc/PID/stat, this takes no lock that a thread can hold

@@ -1,0 +1,291 @@
+#include "fuse/permissions.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "fuse/system_call.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxThreadCount = 64 * 1024;
+constexpr uint32_t kReadWriteBits = S_IROTH | S_IWOTH;
+constexpr uint32_t kChangeEntryBits = S_IWOTH | S_IXOTH;
+constexpr uint32_t kAllExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
+
+bool HasAllBits(uint32_t mode, uint32_t bits) { return (mode & bits) == bits; }
+
+// The strictest level if the setting cannot be read.
+int ReadProtectionLevel(std::string_view subject) {
+  int level = 0;
+  return std::ifstream(fmt::format("/proc/sys/fs/protected_{}", subject)) >> level ? level : 2;
+}
+
+// Whether fs.protected_symlinks forbids following `child`, or protected_regular or protected_fifos forbids O_CREAT.
+bool IsProtected(const Caller& caller, const Attributes& directory, const Attributes& child) {
+  if ((directory.mode & S_ISVTX) == 0 || child.user_id == caller.user_id() || child.user_id == directory.user_id) {
+    return false;
+  }
+  const bool is_public = (directory.mode & S_IWOTH) != 0;
+  if (S_ISLNK(child.mode)) return is_public && ReadProtectionLevel("symlinks") > 0;
+  if (!S_ISREG(child.mode) && !S_ISFIFO(child.mode)) return false;
+  return (is_public || (directory.mode & S_IWGRP) != 0) &&
+         ReadProtectionLevel(S_ISREG(child.mode) ? "regular" : "fifos") >= (is_public ? 1 : 2);
+}
+
+// `acl` is an access ACL as the volume stores it, in canonical order. The caller is not the owner.
+bool IsGrantedByAcl(Caller& caller, const Attributes& inode, std::string_view acl, uint32_t bits) {
+  bool matches_group = false;
+  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(posix_acl_xattr_entry) <= acl.size();
+       offset += sizeof(posix_acl_xattr_entry)) {
+    posix_acl_xattr_entry entry{};
+    std::memcpy(&entry, acl.data() + offset, sizeof(entry));
+    const bool is_granted = HasAllBits(entry.e_perm, bits);
+    const bool is_granted_under_mask = is_granted && HasAllBits(inode.mode >> 3, bits);
+    if (entry.e_tag == ACL_USER && entry.e_id == caller.user_id()) return is_granted_under_mask;
+    if (entry.e_tag == ACL_OTHER) return is_granted && !matches_group && caller.HasKnownGroups();
+    if ((entry.e_tag == ACL_GROUP_OBJ && caller.IsInGroup(inode.group_id)) ||
+        (entry.e_tag == ACL_GROUP && caller.IsInGroup(entry.e_id))) {
+      if (is_granted) return is_granted_under_mask;
+      matches_group = true;
+    }
+  }
+  return false;
+}
+
+bool IsGrantedByCapability(Caller& caller, const Attributes& inode, uint32_t bits) {
+  const bool is_directory = S_ISDIR(inode.mode);
+  const bool can_override = is_directory || (bits & S_IXOTH) == 0 || (inode.mode & kAllExecuteBits) != 0;
+  const bool is_read_or_search = is_directory ? (bits & S_IWOTH) == 0 : bits == S_IROTH;
+  return (can_override && caller.HasCapability(CAP_DAC_OVERRIDE, inode)) ||
+         (is_read_or_search && caller.HasCapability(CAP_DAC_READ_SEARCH, inode));
+}
+
+bool MayChangeOwner(Caller& caller, const Attributes& inode, const SetAttributes& change) {
+  const uint32_t group_id = change.group_id.value_or(inode.group_id);
+  return (inode.user_id == caller.user_id() && change.user_id.value_or(inode.user_id) == inode.user_id &&
+          (group_id == inode.group_id || caller.IsInGroup(group_id))) ||
+         caller.HasCapability(CAP_CHOWN, inode);
+}
+
+// The kernel decides alone who may use the others.
+bool IsGovernedByMode(std::string_view xattr_name) {
+  return !xattr_name.starts_with("security.") && !xattr_name.starts_with("trusted.") &&
+         !xattr_name.starts_with("system.");
+}
+
+Status RequirePrivilege(bool is_permitted) { return is_permitted ? Status{} : MakeError(ErrorCode::kNotPermitted); }
+Status RequireAccess(bool is_granted) { return is_granted ? Status{} : MakeError(ErrorCode::kPermissionDenied); }
+
+}  // namespace
+
+PermissionChecker::PermissionChecker(PosixRuntime& runtime, ViewReader& reader, RecentLookups& recent_lookups,
+                                     bool kernel_checks_permissions)
+    : runtime_(runtime),
+      reader_(reader),
+      recent_lookups_(recent_lookups),
+      kernel_checks_permissions_(kernel_checks_permissions),
+      protected_inodes_(kMaxThreadCount) {}
+
+Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
+  return reader_.Ask(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+}
+
+Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode, uint32_t bits) {
+  if (inode.user_id == caller.user_id()) co_return HasAllBits(inode.mode >> 6, bits);
+  // As Linux does, this ignores an ACL whose mask is empty.
+  if (inode.has_xattrs && (inode.mode & S_IRWXG) != 0) {
+    const Result<std::string> acl = co_await reader_.Ask(GetXattrQuery{inode.inode, std::string(kAccessAclName)});
+    if (acl.ok()) co_return IsGrantedByAcl(caller, inode, *acl, bits);
+    if (acl.code() != ErrorCode::kNoAttribute) co_return acl.status();
+  }
+  const bool grants_group = HasAllBits(inode.mode >> 3, bits);
+  const bool grants_others = HasAllBits(inode.mode, bits);
+  if (grants_group == grants_others || caller.IsInGroup(inode.group_id)) co_return grants_group;
+  co_return grants_others&& caller.HasKnownGroups();
+}
+
+Task<Status> PermissionChecker::CheckBits(Caller& caller, Attributes inode, uint32_t bits) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, inode, bits));
+  co_return RequireAccess(is_granted || IsGrantedByCapability(caller, inode, bits));
+}
+
+Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint32_t bits) {
+  if (!IsChecked(caller)) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
+  co_return co_await CheckBits(caller, attributes, bits);
+}
+
+Task<Status> PermissionChecker::CheckAccessRequest(Caller& caller, InodeId inode, uint32_t bits) {
+  if (bits == 0) co_return Status{};
+  caller.AllowRealIds();
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, attributes, bits));
+  if (is_granted || !IsGrantedByCapability(caller, attributes, bits)) co_return RequireAccess(is_granted);
+  // Unlike chdir and AT_EACCESS, access(2) drops the capabilities of a user other than root.
+  co_return RequireAccess(caller.user_id() == 0 ||
+                          (co_await FindSystemCall(runtime_, caller.thread_id())).kind == CallKind::kOtherPathCall);
+}
+
+Task<Status> PermissionChecker::CheckFoundEntry(Caller& caller, InodeId directory, Attributes child) {
+  if (kernel_checks_permissions_ || S_ISDIR(child.mode)) co_return Status{};
+  bool is_protected = false;
+  if (child.user_id != caller.user_id()) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
+    is_protected = IsProtected(caller, parent, child);
+  }
+  protected_inodes_.Erase(caller.thread_id());
+  if (is_protected) protected_inodes_.Insert(caller.thread_id(), child.inode);
+  if (!S_ISFIFO(child.mode) && !S_ISSOCK(child.mode)) co_return Status{};
+  co_return co_await CheckSpecialFile(caller, child, is_protected);
+}
+
+// The kernel opens a FIFO and connects to a socket without a request, so the lookup is the last chance to refuse.
+Task<Status> PermissionChecker::CheckSpecialFile(Caller& caller, Attributes file, bool is_protected) {
+  const Status full_access = co_await CheckBits(caller, file, kReadWriteBits);
+  if (full_access.ok() && !is_protected) co_return full_access;
+  const SystemCall call = co_await FindSystemCall(runtime_, caller.thread_id());
+  const bool is_open = call.kind == CallKind::kOpen;
+  if (call.IsUnableToOpen()) co_return Status{};
+  if (is_protected && (!is_open || (call.flags & O_CREAT) != 0)) co_return RequireAccess(false);
+  // Any descriptor can be reopened in another mode through /proc/self/fd, which only the owner may be trusted with.
+  if (file.user_id != caller.user_id()) co_return full_access;
+  if (is_open && (call.flags & O_PATH) != 0) co_return Status{};
+  co_return co_await CheckBits(caller, file,
+                               is_open               ? GetRequiredBits(call.flags)
+                               : S_ISSOCK(file.mode) ? S_IWOTH
+                                                     : kReadWriteBits);
+}
+
+Task<Status> PermissionChecker::CheckOpen(Caller& caller, Attributes file, int flags) {
+  if (!IsChecked(caller)) co_return Status{};
+  // The kernel removes O_CREAT from the request's flags.
+  if (const InodeId* inode = protected_inodes_.Find(caller.thread_id()); inode && *inode == file.inode) {
+    const SystemCall call = co_await FindSystemCall(runtime_, caller.thread_id());
+    const bool may_create =
+        call.kind == CallKind::kOpen ? (call.flags & O_CREAT) != 0 : GetRequiredBits(flags) != S_IXOTH;
+    ROWAN_CO_RETURN_IF_ERROR(RequireAccess(!may_create));
+  }
+  co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
+}
+
+Task<Status> PermissionChecker::CheckOpenInsteadOfCreation(Caller& caller, InodeId directory, Attributes file,
+                                                           int flags) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
+  ROWAN_CO_RETURN_IF_ERROR(RequireAccess(!IsProtected(caller, parent, file)));
+  co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
+}
+
+// The kernel sends the same request to follow a link as for readlink.
+Task<Status> PermissionChecker::CheckReadSymlink(Caller& caller, InodeId symlink) {
+  const InodeId* inode = protected_inodes_.Find(caller.thread_id());
+  if (inode == nullptr || *inode != symlink) co_return Status{};
+  co_return RequireAccess((co_await FindSystemCall(runtime_, caller.thread_id())).kind == CallKind::kReadLink);
+}
+
+Task<Status> PermissionChecker::CheckReadXattr(Caller& caller, InodeId inode, std::string name) {
+  if (!IsGovernedByMode(name)) co_return Status{};
+  co_return co_await CheckAccess(caller, inode, S_IROTH);
+}
+
+Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation) {
+  // The kernel leaves the setgid bit of these two to the file system, also if it checks permissions.
+  if (auto* change = std::get_if<SetXattr>(&operation)) co_return co_await CheckXattrChange(caller, *change);
+  if (auto* change = std::get_if<SetAttributes>(&operation)) co_return co_await CheckAttributeChange(caller, *change);
+  if (!IsChecked(caller)) co_return Status{};
+  if (auto* creation = std::get_if<CreateInode>(&operation)) co_return co_await CheckCreation(caller, *creation);
+  if (const auto* link = std::get_if<CreateLink>(&operation)) co_return co_await CheckLink(caller, *link);
+  if (const auto* removal = std::get_if<RemoveEntry>(&operation)) {
+    co_return co_await CheckEntryChange(caller, removal->directory, removal->name, /*is_moved=*/false);
+  }
+  const auto* rename = std::get_if<RenameEntry>(&operation);
+  if (rename == nullptr) co_return Status{};
+  const bool is_moved = rename->source_directory != rename->target_directory;
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckEntryChange(caller, rename->source_directory, rename->source_name, is_moved));
+  co_return co_await CheckEntryChange(caller, rename->target_directory, rename->target_name,
+                                      is_moved && rename->mode == RenameMode::kExchange);
+}
+
+Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name, bool is_moved) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
+  const bool is_restricted = (parent.mode & S_ISVTX) != 0 && parent.user_id != caller.user_id();
+  if (!is_restricted && !is_moved) co_return Status{};
+  const LookupQuery lookup{directory, std::move(name), /*is_for_traversal=*/true};
+  // The kernel has looked the name up in this same call.
+  const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup);
+  const Result<Attributes> child = recent != nullptr ? *recent : co_await reader_.Ask(lookup);
+  if (child.code() == ErrorCode::kNotFound) co_return Status{};
+  ROWAN_CO_RETURN_IF_ERROR(child);
+  if (is_restricted) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(*child)));
+  if (!is_moved || !S_ISDIR(child->mode)) co_return Status{};
+  co_return co_await CheckBits(caller, *child, S_IWOTH);  // Its entry ".." changes.
+}
+
+Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creation) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(creation.directory));
+  if (!S_ISDIR(creation.mode) && HasAllBits(creation.mode, S_ISGID | S_IXGRP) && (parent.mode & S_ISGID) != 0 &&
+      !caller.MayKeepSetgid(parent)) {
+    creation.mode &= ~S_ISGID;
+  }
+  co_return co_await CheckBits(caller, parent, kChangeEntryBits);
+}
+
+// The kernel still makes the parts of fs.protected_hardlinks that concern the type and the setuid and setgid bits.
+Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetPermissions(link.inode));
+  if (!caller.MayActAsOwner(source) && ReadProtectionLevel("hardlinks") > 0) {
+    const Status status = co_await CheckBits(caller, source, kReadWriteBits);
+    ROWAN_CO_RETURN_IF_ERROR(status.code == ErrorCode::kPermissionDenied ? RequirePrivilege(false) : status);
+  }
+  co_return co_await CheckAccess(caller, link.directory, kChangeEntryBits);
+}
+
+Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change) {
+  const bool changes_owner = change.user_id || change.group_id;
+  if (!IsChecked(caller) && !changes_owner) co_return Status{};
+  // A write clears the setuid bit without ending the lease on permissions.
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await reader_.Ask(GetAttributesQuery{
+                                                        change.inode, /*is_for_traversal=*/!changes_owner}));
+  if (changes_owner && !S_ISDIR(inode.mode)) {
+    if (const uint32_t bits = GetRemovedPrivilegeBits(caller, inode)) {
+      change.mode = change.mode.value_or(inode.mode & ALLPERMS) & ~bits;
+    }
+  }
+  if (!IsChecked(caller)) co_return Status{};
+
+  if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
+  if (change.mode) {
+    ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));
+    Attributes changed = inode;
+    changed.group_id = change.group_id.value_or(inode.group_id);
+    if ((*change.mode & S_ISGID) != 0 && !caller.MayKeepSetgid(changed)) *change.mode &= ~S_ISGID;
+  }
+  const bool sets_now = change.sets_access_time_to_now || (change.sets_modification_time_to_now && !change.size);
+  if ((!sets_now && !change.access_time && !change.modification_time) || caller.MayActAsOwner(inode)) {
+    co_return Status{};
+  }
+  ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(change.sets_access_time_to_now && change.sets_modification_time_to_now));
+  co_return co_await CheckBits(caller, inode, S_IWOTH);
+}
+
+Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change) {
+  const bool sets_access_acl = change.name == kAccessAclName && change.mode != XattrMode::kRemove;
+  if (!IsChecked(caller) && !sets_access_acl) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await GetPermissions(change.inode));
+  change.clears_setgid = sets_access_acl && !caller.MayKeepSetgid(inode);
+  if (!IsChecked(caller)) co_return Status{};
+  const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
+  if (change.name.starts_with("system.") || (change.name.starts_with("user.") && is_sticky_directory)) {
+    ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));
+  }
+  if (!IsGovernedByMode(change.name)) co_return Status{};
+  co_return co_await CheckBits(caller, inode, S_IWOTH);
+}
+
+}  // namespace rowan

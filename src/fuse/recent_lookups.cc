@@ -1,0 +1,59 @@
+#include "fuse/recent_lookups.h"
+
+#include "fuse/system_call.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxThreadCount = 4096;
+
+bool HasSameName(const LookupQuery& left, const LookupQuery& right) {
+  return left.directory == right.directory && left.name == right.name;
+}
+
+bool HasSameInode(const Result<Attributes>& left, const Result<Attributes>& right) {
+  return left.ok() && right.ok() && left->inode == right->inode;
+}
+
+}  // namespace
+
+RecentLookups::RecentLookups(PosixRuntime& runtime, ViewReader& reader, bool kernel_checks_permissions)
+    : runtime_(runtime),
+      reader_(reader),
+      kernel_checks_permissions_(kernel_checks_permissions),
+      threads_(kMaxThreadCount) {}
+
+bool RecentLookups::RecordLookup(pid_t thread_id, const LookupQuery& lookup, const Result<Attributes>& result) {
+  if (thread_id == 0) return false;  // Any thread outside this process's namespace.
+  ThreadLookups* lookups = threads_.Find(thread_id);
+  if (lookups == nullptr) lookups = &threads_.Insert(thread_id, {});
+  if (!HasSameName(lookups->last.query, lookup)) {
+    lookups->previous = lookups->is_last_refused ? Lookup{} : std::move(lookups->last);
+    lookups->refusal_count = 0;
+  }
+  lookups->last = {lookup, result};
+  lookups->is_last_refused = false;
+  return HasSameInode(lookups->previous.result, result);
+}
+
+Task<bool> RecentLookups::IsRenameRace(pid_t thread_id) {
+  const Lookup source = threads_.Find(thread_id)->previous;
+  if (HasSameInode(source.result, co_await reader_.Ask(source.query))) co_return false;  // Two hard links.
+  const CallKind kind = (co_await FindSystemCall(runtime_, thread_id)).kind;
+  // If the kernel has an old entry for the name, it ignores the first error and looks the name up again. Otherwise it
+  // repeats the call, which may be an innocent stat: only a GETATTR for a permission check tells the two cases apart.
+  const int max_refusal_count = kind == CallKind::kRename || kernel_checks_permissions_ ? 2 : 1;
+  ThreadLookups* lookups = threads_.Find(thread_id);
+  if (lookups == nullptr || (kind != CallKind::kRename && kind != CallKind::kUnknown)) co_return false;
+  lookups->is_last_refused = lookups->refusal_count++ < max_refusal_count;
+  co_return lookups->is_last_refused;
+}
+
+const Result<Attributes>* RecentLookups::Find(pid_t thread_id, const LookupQuery& lookup) {
+  const ThreadLookups* lookups = threads_.Find(thread_id);
+  if (lookups == nullptr) return nullptr;
+  if (HasSameName(lookups->last.query, lookup)) return &lookups->last.result;
+  return HasSameName(lookups->previous.query, lookup) ? &lookups->previous.result : nullptr;
+}
+
+}  // namespace rowan

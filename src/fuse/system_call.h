@@ -1,0 +1,69 @@
+// The system call in which a thread waits for a FUSE reply, from /proc/TID/syscall. A request itself does not say
+// whether it is a whole call or a part, or which call has caused a lookup.
+//
+// The file needs the right to trace the thread, and shows nothing of AIO or io_uring. So every user of it has a safe
+// behavior for an unknown call.
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+enum class CallKind : uint8_t {
+  kUnknown,
+  kRead,
+  kWrite,
+  kSplice,  // Also sendfile and copy_file_range.
+  kOpen,
+  kRename,
+  kReadLink,
+  kAccessWithRealIds,
+  kOtherPathCall,  // Such as stat, unlink and chmod.
+};
+
+struct SystemCall {
+  CallKind kind = CallKind::kUnknown;
+  int flags = 0;  // O_* for kOpen, RWF_* for kRead and kWrite.
+  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count.
+  bool is_vectored = false;
+  uint64_t address = 0;
+  uint64_t count = 0;
+  std::optional<uint64_t> offset;  // Empty if the call uses the file position.
+
+  // True if the call is known not to open the inode that its path leads to, nor to keep a reference to it.
+  bool IsUnableToOpen() const;
+  bool operator==(const SystemCall&) const = default;
+};
+
+SystemCall ParseSystemCall(std::string_view text);
+
+// These three take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+SystemCall ReadSystemCall(pid_t thread_id);
+// The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
+std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
+std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
+
+// Runs `function` on a worker thread. Returns false after a timeout, while it may still be running.
+Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function);
+
+// Returns the result of `inspect`, which owns what it uses, or T() after a timeout.
+template <typename Function, typename T = std::invoke_result_t<Function>>
+Task<T> InspectCaller(PosixRuntime& runtime, Function inspect) {
+  const auto result = std::make_shared<T>();
+  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); });
+  co_return is_complete ? std::move(*result) : T();
+}
+
+Task<SystemCall> FindSystemCall(PosixRuntime& runtime, pid_t thread_id);
+
+}  // namespace rowan

@@ -1,0 +1,70 @@
+#include "runtime/hypervisor_clock.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <memory>
+
+#include "base/log.h"
+#include "base/status.h"
+#include "base/timespec.h"
+#include "runtime/file_descriptor.h"
+
+namespace rowan {
+namespace {
+
+std::string ReadFirstLine(const std::filesystem::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// Both drivers ask the host at each reading. That of Hyper-V extrapolates from a counter of the guest.
+std::optional<std::string> FindClockDevice() {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/class/ptp", error)) {
+    const std::string name = ReadFirstLine(entry.path() / "clock_name");
+    if (name == "KVM virtual PTP" || name == "ptp_vmw") return "/dev" / entry.path().filename();
+  }
+  return std::nullopt;
+}
+
+// Most distributions load neither driver by themselves.
+void LoadClockDriver() {
+  const std::string sources = ReadFirstLine("/sys/devices/system/clocksource/clocksource0/available_clocksource");
+  const bool is_kvm = sources.find("kvm-clock") != std::string::npos;
+  if (!is_kvm && !ReadFirstLine("/sys/class/dmi/id/sys_vendor").starts_with("VMware")) return;
+  const std::array<const char*, 4> arguments{"/sbin/modprobe", "--quiet", is_kvm ? "ptp_kvm" : "ptp_vmw", nullptr};
+  pid_t child = 0;
+  if (posix_spawn(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) == 0) {
+    waitpid(child, nullptr, 0);
+  }
+}
+
+std::optional<WallTime> ReadClockDevice(int descriptor) {
+  const auto clock_id = static_cast<clockid_t>(~static_cast<unsigned>(descriptor) << 3 | 3);  // FD_TO_CLOCKID.
+  timespec time{};
+  return clock_gettime(clock_id, &time) == 0 ? std::optional(ConvertToWallTime(time)) : std::nullopt;
+}
+
+}  // namespace
+
+HypervisorClock OpenHypervisorClock() {
+  if (geteuid() == 0 && !FindClockDevice()) LoadClockDriver();
+  const std::optional<std::string> path = FindClockDevice();
+  if (!path) return nullptr;
+  const auto device = std::make_shared<FileDescriptor>(open(path->c_str(), O_RDONLY | O_CLOEXEC));
+  if (!device->is_valid() || !ReadClockDevice(device->get())) {
+    LogWarning("{}; if this virtual machine may be paused, make that device readable or pass --no-leases",
+               MakeSystemError(errno, fmt::format("cannot read the hypervisor's clock {}", *path)));
+    return nullptr;
+  }
+  return [device] { return ReadClockDevice(device->get()); };
+}
+
+}  // namespace rowan

@@ -1,0 +1,18 @@
+// The wall clock of a virtual machine's host. Unlike the guest's own clocks, it runs while the guest is paused, saved
+// or migrated. It may be stepped, and differs between hosts, so it can only add to a check against a monotonic clock.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/units.h"
+
+namespace rowan {
+
+// Returns nothing if the clock cannot be read at the moment.
+using HypervisorClock = std::function<std::optional<WallTime>()>;
+
+// Null unless KVM or VMware offers its clock as a PTP device that this process may read. As root, it loads the driver.
+HypervisorClock OpenHypervisorClock();
+
+}  // namespace rowan

@@ -1,0 +1,182 @@
+"""Calls that use the kernel's cached pages or size of a live file return only bytes that the file has had."""
+
+import ctypes
+import errno
+import mmap
+import os
+
+import pytest
+
+from harness import wait_until
+from mount_support import MIB, expect_errno, start_python
+
+PAGE = mmap.PAGESIZE
+RWF_NOAPPEND = 0x20
+
+# Prints the number of copies that had a zero byte, and the number of distinct sizes that it saw.
+COPIER_SCRIPT = """
+import mmap, os, select, sys
+path, method = sys.argv[1:]
+output, (pipe_output, pipe_input) = os.memfd_create("copy"), os.pipe()
+
+def copy_with_sendfile(file):
+    os.lseek(output, 0, os.SEEK_SET)
+    return os.pread(output, os.sendfile(output, file, 0, 1 << 20), 0)
+
+def copy_with_splice(file):
+    return os.read(pipe_output, os.splice(file, pipe_input, 1 << 16, 0))
+
+def copy_with_mmap(file):
+    with mmap.mmap(file, os.fstat(file).st_size, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+        return mapping[:]
+
+wrong_count, sizes = 0, set()
+print("ready", flush=True)
+while not select.select([sys.stdin], [], [], 0)[0]:
+    file = os.open(path, os.O_RDONLY)
+    data = globals()["copy_with_" + method](file)
+    os.close(file)
+    wrong_count += 0 in data
+    sizes.add(len(data))
+print(wrong_count, len(sizes))
+"""
+
+
+def count_wrong_copies(path, method, write_function):
+    copiers = [start_python(COPIER_SCRIPT, path, method) for _ in range(2)]
+    for copier in copiers:
+        assert copier.stdout.readline() == "ready\n"
+    write_function()
+    results = [[int(word) for word in copier.communicate("")[0].split()] for copier in copiers]
+    assert all(size_count > 1 for _, size_count in results)
+    return sum(wrong_count for wrong_count, _ in results)
+
+
+def read_with_sendfile(file):
+    with open(os.memfd_create("copy"), "rb", 0) as output:
+        return os.pread(output.fileno(), os.sendfile(output.fileno(), file.fileno(), 0, MIB), 0)
+
+
+def append_bytes(path, data):
+    with open(path, "ab") as file:
+        file.write(data)
+
+
+def count_resident_pages(mapping):
+    states = (ctypes.c_ubyte * (len(mapping) // PAGE))()
+    address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
+    assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), states) == 0
+    return sum(state & 1 for state in states)
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["same-host", "other-host"])
+def test_copies_of_a_growing_file_have_no_zeros(mounts, writer_index):
+    for method in ("sendfile", "splice", "mmap"):
+        with open(mounts[writer_index] / method, "ab", 0) as log:
+            log.write(b"first line\n")
+            wrong_count = count_wrong_copies(mounts[0] / method, method,
+                                             lambda: [log.write(b"line %d\n" % index) for index in range(600)])
+        assert wrong_count == 0, method
+
+
+def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts):
+    def rewrite_file():
+        for index in range(300):
+            (mounts[1] / "file").write_bytes(b"x" * (1 + index * 997 % 20000))
+
+    (mounts[1] / "file").write_bytes(b"x")
+    assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file) == 0
+
+
+def test_extension_does_not_expose_the_padding_of_a_cached_page(mounts):
+    extensions = {"write": lambda descriptor: os.pwrite(descriptor, b"z", 2 * PAGE),
+                  "allocate": lambda descriptor: os.posix_fallocate(descriptor, 2 * PAGE, 1),
+                  "copy": lambda descriptor: os.copy_file_range(descriptor, descriptor, 1, 0, 2 * PAGE),
+                  "truncate": lambda descriptor: os.ftruncate(descriptor, 2 * PAGE + 1)}
+    for name, extend_file in extensions.items():
+        (mounts[0] / name).write_bytes(b"x" * 100)
+        with open(mounts[0] / name, "r+b", 0) as file:
+            assert read_with_sendfile(file) == b"x" * 100
+            append_bytes(mounts[1] / name, b"y" * (2 * PAGE - 100))
+            extend_file(file.fileno())
+            assert read_with_sendfile(file).count(b"y") == 2 * PAGE - 100, name
+
+
+def test_calls_end_no_earlier_than_a_previous_read(mounts):
+    (mounts[1] / "log").write_bytes(b"old")
+    with open(mounts[0] / "log", "rb", 0) as file, open(mounts[0] / "copy", "wb", 0) as copy:
+        append_bytes(mounts[1] / "log", b"new")
+        assert file.read(100) == b"oldnew"
+        assert os.copy_file_range(file.fileno(), copy.fileno(), 100, 3) == 3
+        assert read_with_sendfile(file) == b"oldnew"
+
+
+def test_sendfile_follows_a_truncation_by_another_host(mounts):
+    for old_size in (200, 10 * PAGE):
+        (mounts[1] / "file").write_bytes(b"x" * old_size)
+        with open(mounts[0] / "file", "rb", 0) as file:
+            os.truncate(mounts[1] / "file", 100)
+            assert read_with_sendfile(file) == b"x" * 100
+
+
+def test_mapping_follows_another_host_without_any_call(mounts):
+    (mounts[1] / "file").write_bytes(b"old")
+    with open(mounts[0] / "file", "rb") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == b"old"
+        with open(mounts[1] / "file", "r+b") as other_file:
+            other_file.write(b"new")
+        wait_until(lambda: mapping[:] == b"new", "the mapping shows the new content")
+
+
+def test_open_keeps_mapped_pages_only_if_the_file_is_unchanged(mounts):
+    path = mounts[0] / "file"
+    path.write_bytes(b"x" * MIB)
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == b"x" * MIB
+        for mode in ("rb", "r+b"):
+            open(path, mode).close()
+            assert count_resident_pages(mapping) == MIB // PAGE
+        status = path.stat()
+        with open(mounts[1] / "file", "r+b", 0) as other_file:
+            other_file.write(b"y")
+            os.utime(other_file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+        open(path, "rb").close()
+        assert mapping[:2] == b"yx"
+
+
+def test_dirty_pages_of_a_mapping_are_no_hole(mounts):
+    with open(mounts[0] / "file", "w+b", 0) as file:
+        file.truncate(16 * PAGE)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[8 * PAGE] = 1
+            assert os.fstat(file.fileno()).st_blocks > 0
+            assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 8 * PAGE
+
+
+def test_append_flag_of_one_call_overwrites_nothing(mounts):
+    with open(mounts[0] / "log", "wb", 0) as first, open(mounts[1] / "log", "r+b", 0) as second:
+        for index in range(6):
+            os.pwritev((first, second)[index % 2].fileno(), [b"%d" % index], 0, os.RWF_APPEND)
+    assert (mounts[0] / "log").read_bytes() == b"012345"
+
+
+def test_call_can_turn_off_the_append_flag_of_its_file(mounts):
+    with open(mounts[0] / "log", "ab", 0) as file:
+        file.write(b"old-tail")
+        try:
+            os.pwritev(file.fileno(), [b"new"], 0, RWF_NOAPPEND)
+            expected_content = b"new-tail"
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP  # Before Linux 6.9.
+            expected_content = b"old-tail"
+    assert (mounts[1] / "log").read_bytes() == expected_content
+
+
+def test_allocation_beyond_the_quota_fails(shots_cluster):
+    shots_cluster.run("volume", "create", "small", "--quota", "4M")
+    with open(shots_cluster.mount("small").path / "file", "wb", 0) as file:
+        file.write(b"x" * MIB)
+        with expect_errno(errno.EDQUOT):
+            os.posix_fallocate(file.fileno(), 0, 5 * MIB)
+        os.posix_fallocate(file.fileno(), 0, 4 * MIB)
+        assert os.fstat(file.fileno()).st_size == 4 * MIB
