@@ -1,6 +1,7 @@
 #include "client/release_client.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 
 #include "base/log.h"
@@ -12,7 +13,6 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kOpenTimeout = 10s;
 constexpr Duration kCloseTimeout = 2s;
 constexpr Duration kUnboundedTimeout = std::chrono::hours(24 * 365);
 
@@ -35,7 +35,7 @@ BatcherOptions MakeResolutionOptions(const ServerPoolOptions& pool_options) {
   return {.timeout = pool_options.io_timeout == Duration::zero() ? kUnboundedTimeout : pool_options.io_timeout};
 }
 
-class SiteReleaseClient final : public ReleaseClient {
+class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
  public:
   SiteReleaseClient(ServerPool& pool, ReleaseClientOptions options)
       : pool_(pool),
@@ -43,11 +43,21 @@ class SiteReleaseClient final : public ReleaseClient {
         floor_key_{options_.cluster_id, options_.channel},
         session_(pool.runtime().GetRandom() | 1),
         resolutions_(pool.runtime(), MakeResolutionOptions(pool.options()),
-                     [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {}
+                     [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {
+    leases_.SetExternalCache(this);
+  }
 
   Task<Status> Start() {
     co_await LoadFloor();
-    const Status status = co_await RunWithTimeout(pool_.runtime(), kOpenTimeout, SendReport(/*is_closing=*/false));
+    if (const auto inherited_session = session_record_.Inherit<SessionId>()) {
+      // The first report waits for the lister, because it would otherwise give up the predecessor's releases.
+      session_ = *inherited_session;
+      is_report_due_ = true;
+      co_return {};
+    }
+    session_record_.Store(session_);
+    co_await floor_file_.Save(record_);  // Reserves its disk space.
+    const Status status = co_await SendReport(/*is_closing=*/false);
     if (!status.ok()) co_return MakeError(status.code, "cannot read channel {:?}: {}", options_.channel, status);
     if (!state_.current) co_return MakeNoReleaseError();
     tasks_.Spawn(RunReports());
@@ -55,8 +65,16 @@ class SiteReleaseClient final : public ReleaseClient {
   }
 
   Task<Result<ReleaseNumber>> ResolveCurrent() override {
-    if (leased_release_ == floor_ && leases_.CanAnswer(leases_.BeginRead(), ticket_)) co_return floor_;
-    co_return co_await resolutions_.Submit({});
+    if (leased_release_ != floor_ || !leases_.CanAnswer(leases_.BeginRead(), ticket_)) {
+      co_return co_await resolutions_.Submit({});
+    }
+    shared_release_ = floor_.value();
+    shared_expiry_time_ = leases_.term_end_time();
+    co_return floor_;
+  }
+
+  ReleaseNumber FindLeasedCurrent() const override {
+    return ReleaseNumber(pool_.runtime().Now() < shared_expiry_time_.load() ? shared_release_.load() : 0);
   }
 
   Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) override {
@@ -81,6 +99,7 @@ class SiteReleaseClient final : public ReleaseClient {
   void SetUsedReleaseLister(
       std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister) override {
     lister_ = std::move(lister);
+    if (tasks_.size() == 0) tasks_.Spawn(RunReports());
   }
 
   Task<Status> Close() override {
@@ -90,6 +109,15 @@ class SiteReleaseClient final : public ReleaseClient {
   }
 
  private:
+  bool TryDrop(LeaseKey /*key*/) override {
+    shared_expiry_time_ = TimePoint::min();
+    return true;
+  }
+  Task<> Drop(std::vector<LeaseKey> /*keys*/) override {
+    TryDrop(kAllLeaseKeys);
+    co_return;
+  }
+
   Status MakeNoReleaseError() const {
     return MakeError(ErrorCode::kNotFound, "channel {:?} has no release", options_.channel);
   }
@@ -99,11 +127,9 @@ class SiteReleaseClient final : public ReleaseClient {
     return ContainsRelease(state_.active_releases, number) && !ContainsRelease(state_.retiring_releases, number);
   }
 
-  // Saving it at once reserves its disk space.
   Task<> LoadFloor() {
     record_ = co_await floor_file_.Load<FloorRecord>();
     floor_ = record_.floors[floor_key_];
-    co_await floor_file_.Save(record_);
   }
 
   Task<> RaiseFloor(ReleaseNumber number) {
@@ -184,16 +210,21 @@ class SiteReleaseClient final : public ReleaseClient {
   ServerPool& pool_;
   const ReleaseClientOptions options_;
   const FloorKey floor_key_;
-  const SessionId session_;
+  SessionId session_;
+  RetainedRecord session_record_{pool_.options().retained_memory, RecordKind::kReleaseClient};
 
   FloorRecord record_;
   ReleaseNumber floor_;  // Saved in `floor_file_`.
-  StateFile floor_file_{pool_.runtime(), options_.state_path};
+  StateFile floor_file_{
+      pool_.runtime(), options_.state_path, {pool_.options().retained_memory, RecordKind::kReleaseFloor}};
 
   ClientLeases leases_{pool_, VolumeId()};
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.
   ReleaseNumber leased_release_;
   LeaseTicket ticket_;
+  // Their copy for other threads. The release only grows, and is written before the time and read after it.
+  std::atomic<uint64_t> shared_release_ = 0;
+  std::atomic<TimePoint> shared_expiry_time_ = TimePoint::min();
 
   ChannelState state_;                        // The newest seen.
   std::vector<ReleaseNumber> used_releases_;  // As of the last report.
