@@ -30,6 +30,11 @@ bool StagingController::IsStaged(NodeId site, const ReleaseKey& release) const {
   return found != reports_.end() && found->second.staged_releases.contains(release);
 }
 
+bool StagingController::IsBlockedByDisk(NodeId site) const {
+  const auto found = reports_.find(site);
+  return found != reports_.end() && found->second.is_disk_unwritable;
+}
+
 std::set<NodeId> StagingController::FindStagedSites(const std::vector<NodeId>& sites, const ReleaseKey& release) const {
   std::set<NodeId> staged_sites;
   for (const NodeId site : sites) {
@@ -59,8 +64,12 @@ Task<Result<SitePlan>> StagingController::HandleSyncSite(const PeerIdentity&, Sy
   if (const auto node = nodes.find(request.site); node == nodes.end() || node->second.kind != NodeKind::kSite) {
     co_return MakeError(ErrorCode::kNotFound, "the cluster has no site with the id {}", request.site);
   }
-  SiteReport report{{request.staged_releases.begin(), request.staged_releases.end()}, std::move(request.progress)};
-  if (report.staged_releases != reports_[request.site].staged_releases) replica_.changed().NotifyAll();
+  SiteReport report{{request.staged_releases.begin(), request.staged_releases.end()},
+                    std::move(request.progress),
+                    request.is_disk_unwritable};
+  if (report.staged_releases != reports_[request.site].staged_releases || report.is_disk_unwritable) {
+    replica_.changed().NotifyAll();
+  }
   reports_[request.site] = std::move(report);
 
   const TimePoint deadline = replica_.GetLongPollDeadline(request.max_wait);
@@ -97,6 +106,8 @@ TimePoint StagingController::UpdateActivationTime(const ReleaseKey& release) {
     majority_times_.erase(release);
     return TimePoint::max();
   }
+  const auto is_awaited = [&](NodeId site) { return !IsStaged(site, release) && !IsBlockedByDisk(site); };
+  if (std::ranges::none_of(live_sites, is_awaited)) return now;
   return majority_times_.try_emplace(release, now).first->second + replica_.options().straggler_timeout;
 }
 

@@ -27,10 +27,12 @@ class StagingController {
   struct SiteReport {
     std::set<ReleaseKey> staged_releases;
     std::vector<StagingProgress> progress;
+    bool is_disk_unwritable = false;
   };
 
   std::vector<NodeId> ListSites(bool includes_dead) const;
   bool IsStaged(NodeId site, const ReleaseKey& release) const;
+  bool IsBlockedByDisk(NodeId site) const;
   std::set<NodeId> FindStagedSites(const std::vector<NodeId>& sites, const ReleaseKey& release) const;
   SitePlan BuildPlan(NodeId site) const;
   // When `release` is to be activated unless something changes; TimePoint::max() if it lacks a majority.

@@ -84,7 +84,7 @@ struct ClusterView::State : ReplicatedState {
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
-  std::optional<NodeChecker> checker;  // From Start on.
+  std::unique_ptr<NodeChecker> checker;  // From Start on.
   Address http_address;
   LoadMeter load_meter{runtime};
   bool is_heartbeat_requested = false;
@@ -345,7 +345,8 @@ Task<Status> ClusterView::Start() {
   ROWAN_CO_ASSIGN_OR_RETURN(state_->witness_record, co_await state_->witness_saver.Load<WitnessRecord>());
   state_->IndexTopology();
   state_->RegisterHandlers();
-  state_->checker.emplace(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
+  state_->checker =
+      std::make_unique<NodeChecker>(NodeContext{state_->runtime, state_->rpc_client, state_->rpc_server, *this});
   state_->tasks.Spawn(state_->RunHeartbeats());
   co_return Status();
 }
@@ -379,9 +380,11 @@ void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {
 }
 
 void ClusterView::SetReportRefresher(std::function<Task<>()> refresher) {
-  ROWAN_CHECK(state_->checker.has_value());
   state_->checker->SetRoleRefresher(std::move(refresher));
 }
+
+std::optional<Problem> ClusterView::FindDiskProblem() const { return state_->checker->FindDiskProblem(); }
+Task<> ClusterView::RefreshDiskProblem() { return state_->checker->RefreshDiskProblem(); }
 
 const VolumeInfo* ClusterView::FindCachedVolume(VolumeId volume) { return state_->volumes.FindCachedVolume(volume); }
 Task<Result<VolumeInfo>> ClusterView::FindVolume(VolumeId volume) { return state_->volumes.FindVolume(volume); }

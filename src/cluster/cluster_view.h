@@ -58,6 +58,9 @@ class ClusterView {
   void SetReportFiller(std::function<void(NodeReport&)> filler);
   // `refresher` runs before the report that answers a CheckNodeRequest, and completes within kNodeCheckDuration.
   void SetReportRefresher(std::function<Task<>()> refresher);
+  // Whether the last probe found the disk full, failing or stalled. RefreshDiskProblem probes it now.
+  std::optional<Problem> FindDiskProblem() const;
+  Task<> RefreshDiskProblem();
   // What the next heartbeat would say.
   NodeReport CreateReport() const;
   // Sets NodeReport::http_address.

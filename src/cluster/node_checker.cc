@@ -8,6 +8,7 @@ namespace {
 
 constexpr char kProbePath[] = "disk_probe";
 constexpr Duration kDiskCheckInterval = 10s;
+constexpr Duration kStallThreshold = 1500ms;
 // The probe overwrites its file, which succeeds on a full disk.
 constexpr uint64_t kMinAvailableBytes = 64 * kKiB;
 
@@ -30,8 +31,7 @@ NodeChecker::NodeChecker(NodeContext context)
 
 std::optional<Problem> NodeChecker::FindDiskProblem() const {
   std::string description;
-  // Less than kNodeCheckDuration, so that a probe that began just after a request is reported in its response.
-  if (const Duration duration = disk_check_.GetRunDuration(); duration >= kNodeCheckDuration * 3 / 4) {
+  if (const Duration duration = disk_check_.GetRunDuration(); duration >= kStallThreshold) {
     description =
         fmt::format("its disk has not completed a write for {:.0f} s; check the device, or thaw the file system",
                     ConvertToSeconds(duration));
@@ -45,12 +45,15 @@ std::optional<Problem> NodeChecker::FindDiskProblem() const {
   return Problem{Severity::kDegraded, std::move(description)};
 }
 
+// The margin lets a probe that begins just after this call reach the threshold.
+Task<> NodeChecker::RefreshDiskProblem() { return disk_check_.Refresh(kStallThreshold + 100ms); }
+
 Task<> NodeChecker::CheckDisk() { disk_status_ = co_await ProbeDisk(context_.runtime.disk()); }
 
 Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, CheckNodeRequest /*request*/) {
   NodeCheck check;
   TaskGroup probes;
-  probes.Spawn(disk_check_.Refresh(kNodeCheckDuration));
+  probes.Spawn(RefreshDiskProblem());
   if (refresh_role_) probes.Spawn(refresh_role_());
   const auto serves_clients = [](NodeKind kind) { return kind == NodeKind::kGateway || kind == NodeKind::kSite; };
   for (const auto& [id, node] : context_.cluster.topology().nodes) {
@@ -59,6 +62,9 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   }
   co_await probes.Join();
   check.report = context_.cluster.CreateReport();
+  // Without a topology, a store cannot tell what it lacks.
+  if (!context_.cluster.is_topology_confirmed())
+    check.report.AddProblem(Severity::kDegraded, "has not reached the catalog yet");
   co_return check;
 }
 

@@ -18,6 +18,8 @@ class NodeChecker {
 
   // As ClusterView::SetReportRefresher.
   void SetRoleRefresher(std::function<Task<>()> refresher) { refresh_role_ = std::move(refresher); }
+  // Both as in ClusterView.
+  Task<> RefreshDiskProblem();
   std::optional<Problem> FindDiskProblem() const;
 
  private:

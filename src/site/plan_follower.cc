@@ -39,6 +39,7 @@ Task<> PlanFollower::Run() {
     SyncSiteRequest request{
         .site = context_.cluster.self().id, .known_digest = is_refresh ? 0 : digest_, .max_wait = report_interval_};
     fill_report_(request);
+    request.is_disk_unwritable = context_.cluster.FindDiskProblem().has_value();
     is_report_due_ = false;
     is_call_running_ = true;
     TaskGroup call;

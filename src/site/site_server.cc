@@ -69,6 +69,12 @@ struct SiteServer::State {
     return channels.leases().HandleSync(request.sync);
   }
 
+  // A peer should not wait for what this site cannot write.
+  Status CheckCanStage() const {
+    const std::optional<Problem> problem = context.cluster.FindDiskProblem();
+    return problem ? Status{ErrorCode::kUnavailable, problem->description} : Status();
+  }
+
   Task<Result<WaitForMapResponse>> HandleWaitForMap(const PeerIdentity&, WaitForMapRequest request) {
     const TimePoint deadline = context.runtime.GetDeadline(std::min(request.max_wait, kMaxPeerWait));
     for (bool has_time = true;; has_time = co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
@@ -77,6 +83,7 @@ struct SiteServer::State {
       if (state == MapState::kComplete || (state == MapState::kStreaming && request.accepts_streaming) || !has_time) {
         co_return WaitForMapResponse{state, maps->replica_id()};
       }
+      ROWAN_CO_RETURN_IF_ERROR(CheckCanStage());
     }
   }
 
@@ -88,6 +95,7 @@ struct SiteServer::State {
       if (request.replica_id != maps->replica_id()) co_return MakeError(ErrorCode::kStale, "it has reopened its maps");
       if (has_time && storage.GetMapState(target) == MapState::kStreaming &&
           !maps->replica().HasFirstRecords(target, request.difference.cursor)) {
+        ROWAN_CO_RETURN_IF_ERROR(CheckCanStage());
         continue;
       }
       Result<DifferencePage> page = maps->replica().ReadDifference(request.difference);
@@ -106,6 +114,7 @@ struct SiteServer::State {
     while (!storage.payload().HasPrefix(request.object, blocks)) {
       ROWAN_CO_ASSIGN_OR_RETURN(MapStore * maps, storage.GetMaps());
       if (!maps->IsObjectPending(request.object)) break;
+      ROWAN_CO_RETURN_IF_ERROR(CheckCanStage());
       const TimePoint deadline = std::min(context.runtime.GetDeadline(request.max_wait), final_deadline);
       if (!co_await WaitUntil(context.runtime, storage.transfer_advanced(), deadline)) {
         co_return MakeError(ErrorCode::kUnavailable, "it has yet to stage object {}", request.object);

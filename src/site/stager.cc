@@ -7,6 +7,8 @@
 namespace rowan {
 namespace {
 
+constexpr Duration kMinDiskCheckInterval = 100ms;
+constexpr Duration kMaxDiskCheckInterval = 1s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr size_t kDeletionPageSize = 1024;
@@ -94,10 +96,25 @@ void Stager::StartJobs() {
   }
 }
 
+Task<> Stager::WatchDisk(Job& job) {
+  ClusterView& cluster = context_.node.cluster;
+  for (Backoff backoff(context_.node.runtime, kMinDiskCheckInterval, kMaxDiskCheckInterval);;) {
+    co_await backoff.Wait();
+    co_await cluster.RefreshDiskProblem();
+    const std::optional<Problem> problem = cluster.FindDiskProblem();
+    if (!problem) continue;
+    job.progress.problem = problem->description;
+    context_.follower.RequestReport();
+    context_.transfer_advanced.NotifyAll();
+  }
+}
+
 Task<> Stager::RunJob(Job& job, Release release) {
   Runtime& runtime = context_.node.runtime;
   const TimePoint start_time = runtime.Now();
   Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);
+  TaskGroup disk_watch;
+  disk_watch.Spawn(WatchDisk(job));
   for (Status previous_error;;) {
     const Status status = co_await StageRelease(job, release);
     if (status.ok()) break;

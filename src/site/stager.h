@@ -30,6 +30,8 @@ class Stager {
   void DropRetiredReleases();
   void DropRetiredSnapshots(VolumeId volume);
   void StartJobs();
+  // Tells the catalog and the peers at once if the disk keeps `job` from finishing, so that neither waits for it.
+  Task<> WatchDisk(Job& job);
   Task<> RunJob(Job& job, Release release);
   Task<Status> StageRelease(Job& job, const Release& release);
 

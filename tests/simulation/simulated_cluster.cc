@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/log.h"
+#include "rpc/peer_directory.h"
 #include "rpc/schema/catalog.h"
 #include "simulation/tunables.h"
 
@@ -55,6 +56,10 @@ void SimulatedCluster::AddNodeHost(const NodeInfo& node) {
   simulator_.AddHost(node.name);
   StartNode(node.name);
   for (auto& [group, client] : group_clients_) client.SetMembers(ListMetaAddresses());
+  // Otherwise a connection that the administrator opens to a misrouted address would stay in use for ever.
+  auto peers = std::make_shared<PeerDirectory>();
+  for (const auto& [name, info] : nodes_) peers->names_by_address[info.address] = name;
+  rpc_client_.SetPeerDirectory(std::move(peers));
 }
 
 SimulatedHost& SimulatedCluster::AddClientHost(const std::string& name) {

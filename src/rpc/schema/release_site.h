@@ -52,6 +52,9 @@ struct SyncSiteRequest {
   std::vector<ReleaseKey> staged_releases;  // Complete and flushed.
   std::vector<StagingProgress> progress;
 
+  static constexpr size_t kBaseFieldCount = 5;
+  bool is_disk_unwritable = false;  // Activation then does not wait for this site.
+
   NodeId GetSender() const { return site; }
 };
 
