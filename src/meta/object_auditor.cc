@@ -70,7 +70,7 @@ Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
   }
   co_return co_await shard_.ReadFresh([&](ShardState& state) {
     std::erase_if(sample, [&](const Inspection& suspect) {
-      return state.GetObjectState(suspect.usage.object) != ObjectState::kReferenced;
+      return state.garbage().GetObjectState(suspect.usage.object) != ObjectState::kReferenced;
     });
     return Status();
   });
