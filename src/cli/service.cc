@@ -1,6 +1,8 @@
 #include "cli/service.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -9,15 +11,20 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "cli/output.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
 namespace {
 
 constexpr int kReportDescriptor = STDERR_FILENO + 1;
+constexpr Duration kProgressDelay = 2s;
 
-[[noreturn]] void RunChild(const Service& service, int null_device, int log_file, int report_pipe) {
+[[noreturn]] void RunChild(const Service& service, int null_device, int log_file, int report_pipe, pid_t parent_id) {
   setsid();
+  // A start can wait for the cluster indefinitely. If the command is interrupted meanwhile, it must not succeed later.
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (getppid() != parent_id) std::exit(EXIT_FAILURE);
   std::signal(SIGPIPE, SIG_IGN);
   dup2(null_device, STDIN_FILENO);
   dup2(log_file, STDOUT_FILENO);
@@ -30,6 +37,7 @@ constexpr int kReportDescriptor = STDERR_FILENO + 1;
   FileDescriptor report_descriptor(kReportDescriptor);
   const auto report = [&](const Result<pid_t>& result) {
     if (!report_descriptor.is_valid()) return;
+    prctl(PR_SET_PDEATHSIG, 0);
     const std::string encoded = EncodeToString(result);
     std::ignore = write(report_descriptor.get(), encoded.data(), encoded.size());
     report_descriptor = FileDescriptor();
@@ -53,11 +61,16 @@ Result<pid_t> StartDetachedService(const Service& service, const std::string& lo
   const FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
 
+  const pid_t parent_id = getpid();
   const pid_t child = fork();
   if (child < 0) return MakeSystemError(errno, "cannot start a background process");
-  if (child == 0) RunChild(service, null_device.get(), log_file.get(), write_end.get());
+  if (child == 0) RunChild(service, null_device.get(), log_file.get(), write_end.get(), parent_id);
   write_end = FileDescriptor();
 
+  ProgressLine progress;
+  if (pollfd request{.fd = read_end.get(), .events = POLLIN}; poll(&request, 1, kProgressDelay / 1ms) == 0) {
+    progress.Update("Waiting for the cluster, until --io-timeout");
+  }
   std::string encoded;
   for (char byte = 0; read(read_end.get(), &byte, 1) == 1;) encoded.push_back(byte);
   Result<pid_t> report;

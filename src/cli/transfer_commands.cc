@@ -79,8 +79,7 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
                          runtime.Run(VolumeClient::Open(*pool, {.volume_name = reference.volume_name,
                                                                 .snapshot_name = reference.snapshot_name,
                                                                 .host_name = GetHostName(),
-                                                                .is_writer = is_import,
-                                                                .open_timeout = std::nullopt})));
+                                                                .is_writer = is_import})));
   CopyProgress progress;
   const TimePoint start_time = runtime.Now();
   TaskGroup progress_task;

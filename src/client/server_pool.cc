@@ -9,8 +9,10 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kConnectTimeout = 3s;
+// An overloaded server is healthy, and leaving it would overload the next one. One that stays so may be stuck.
+constexpr Duration kOverloadTimeout = 2s;
 constexpr Duration kListTimeout = 1s;
+// Connect tries this many servers even if io_timeout has passed, or if one has refused this client for good.
 constexpr size_t kMinConnectAttempts = 4;
 // A server that answers pings may still be cut off or fenced, and each return to it then costs a stall. So the interval
 // doubles while the client keeps having to leave.
@@ -47,8 +49,9 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t server_index)
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
-  // Every server would give these answers.
-  if (error.code != ErrorCode::kRecallNeeded && error.code != ErrorCode::kVolumeHeld) {
+  const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
+  const bool is_briefly_overloaded = error.code == ErrorCode::kOverloaded && GetElapsedTime() < kOverloadTimeout;
+  if (!is_same_on_every_server && !is_briefly_overloaded) {
     pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= pool_.options_.silence_timeout);
   }
   const Duration io_timeout = pool_.options_.io_timeout;
@@ -71,13 +74,15 @@ Task<Status> ServerPool::Connect() {
       InheritServers() && (options_.preferred_server.empty() || find_preferred() != servers_.end());
   size_t index = find_preferred() != servers_.end() ? find_preferred() - servers_.begin()
                                                     : runtime().GetRandomBelow(servers_.size());
-  const TimePoint deadline = runtime().Now() + kConnectTimeout;
+  const TimePoint deadline =
+      options_.io_timeout == Duration::zero() ? TimePoint::max() : runtime().GetDeadline(options_.io_timeout);
   Backoff backoff(runtime(), 1ms, 100ms);
   for (size_t attempt = 1; !knows_servers; ++attempt) {
     preferred_address_ = servers_[index++ % servers_.size()].address;
     const Status status = co_await RefreshServers(preferred_address_);
     if (status.ok()) break;
-    if (runtime().Now() >= deadline && attempt >= std::min(servers_.size(), kMinConnectAttempts)) {
+    const bool is_final = runtime().Now() >= deadline || !IsRetryable(status.code);
+    if (is_final && attempt >= std::min(servers_.size(), kMinConnectAttempts)) {
       co_return MakeError(ErrorCode::kUnavailable, "no {} answers: {}", kind_name, status);
     }
     co_await backoff.Wait();

@@ -64,7 +64,7 @@ class ServerPool {
 
   ServerPool(RpcClient& rpc_client, ServerPoolOptions options);
 
-  // Learns the cluster's servers. Fails within a few seconds, with one clear line, if none answers or if
+  // Learns the cluster's servers. Fails if none answers within io_timeout, or if
   // `preferred_server` does not exist.
   Task<Status> Connect();
   // Moves to the gateway that suits `volume`, and later follows the gateways' advice for the volume of the last call.

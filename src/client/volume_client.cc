@@ -307,9 +307,7 @@ Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, c
 
 Task<Result<std::unique_ptr<VolumeClient>>> VolumeClient::Open(ServerPool& pool, VolumeClientOptions options) {
   const std::string name = options.volume_name;
-  const std::optional<Duration> timeout = options.open_timeout;
-  auto opening = OpenClient(pool, std::move(options));
-  auto client = co_await (timeout ? RunWithTimeout(pool.runtime(), *timeout, std::move(opening)) : std::move(opening));
+  auto client = co_await OpenClient(pool, std::move(options));
   if (!IsRetryable(client.code())) co_return client;
   co_return MakeError(ErrorCode::kUnavailable, "cannot open volume {:?}: {}", name, client.status());
 }

@@ -32,8 +32,6 @@ struct VolumeClientOptions {
   // empty, nothing is saved.
   std::string state_path;
   Duration renewal_interval = 5s;
-  // A mount reports an unavailable volume quickly. If absent, only the pool's io_timeout limits Open.
-  std::optional<Duration> open_timeout = 10s;
 };
 
 class VolumeClient {

@@ -106,7 +106,7 @@ def test_cluster_is_down(cluster, command):
     cluster.stop()
     arguments = command.split()
     if "mount" in arguments or "nbd" in arguments:
-        arguments += [cluster.root / "target", "--state-directory", cluster.root / "state"]
+        arguments += [cluster.root / "target", "--state-directory", cluster.root / "state", "--io-timeout", 1]
     assert_one_line_error(cluster.run(*arguments, check=False), "127.0.0.1")
 
 

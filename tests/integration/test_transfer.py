@@ -309,7 +309,7 @@ def test_export_that_starts_without_a_quorum_waits_for_its_io_timeout(create_clu
     export = cluster.spawn("export", "assets", cluster.root / "output")
     result = cluster.run("export", "assets", cluster.root / "output", "--io-timeout", 1, check=False)
     assert result.returncode == 1 and "cannot open volume" in result.stderr
-    time.sleep(11)  # Longer than the timeout with which a mount opens its volume.
+    time.sleep(11)  # Longer than one attempt of a request.
     for name in cluster.list_nodes("meta"):
         cluster.resume_node(name)
     assert export.communicate(timeout=120)[1] == b"" and export.returncode == 0
