@@ -23,17 +23,18 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, Reque
   using Self = FaultInjector;
   const double enabled_fraction = random_.DrawReal(0.2, 0.8);
   for (const auto& [fault, weight] :
-       std::initializer_list<std::pair<Fault, size_t>>{{&Self::CrashHost, 8},      {&Self::CutPowerOfManyNodes, 1},
-                                                       {&Self::PauseHost, 6},      {&Self::ChangeClockRate, 2},
-                                                       {&Self::PartitionHosts, 4}, {&Self::IsolateFrozenServers, 2},
-                                                       {&Self::BlockLinks, 4},     {&Self::DelayNetwork, 1},
-                                                       {&Self::DelayDisk, 2},      {&Self::FailDisk, 2},
-                                                       {&Self::FillDisk, 2},       {&Self::WipeDisk, 2},
-                                                       {&Self::RollBackDisk, 3},   {&Self::CorruptDisk, 3},
-                                                       {&Self::FenceGateway, 2},   {&Self::ReplaceNode, 2},
-                                                       {&Self::CollectGarbage, 2}, {&Self::DuplicateRequests, 4},
-                                                       {&Self::MoveVolume, 4},     {&Self::RollBackMetaServer, 1},
-                                                       {&Self::MisrouteAddress, 3}}) {
+       std::initializer_list<std::pair<Fault, size_t>>{{&Self::CrashHost, 8},       {&Self::CutPowerOfManyNodes, 1},
+                                                       {&Self::PauseHost, 6},       {&Self::ChangeClockRate, 2},
+                                                       {&Self::PartitionHosts, 4},  {&Self::IsolateFrozenServers, 2},
+                                                       {&Self::BlockLinks, 4},      {&Self::DelayNetwork, 1},
+                                                       {&Self::DelayDisk, 2},       {&Self::FailDisk, 2},
+                                                       {&Self::FillDisk, 2},        {&Self::WipeDisk, 2},
+                                                       {&Self::RollBackDisk, 3},    {&Self::CorruptDisk, 3},
+                                                       {&Self::FenceGateway, 2},    {&Self::ReplaceNode, 2},
+                                                       {&Self::CollectGarbage, 2},  {&Self::DuplicateRequests, 4},
+                                                       {&Self::MoveVolume, 4},      {&Self::RollBackMetaServer, 1},
+                                                       {&Self::MisrouteAddress, 3}, {&Self::CutLinksOfMetaServer, 4},
+                                                       {&Self::SlowDownServer, 2},  {&Self::StallDisk, 2}}) {
     if (random_.DrawBoolean(enabled_fraction) || faults_.empty()) faults_.insert(faults_.end(), weight, fault);
   }
   std::map<uint32_t, std::vector<std::string>> cells;
@@ -230,6 +231,45 @@ Task<> FaultInjector::MisrouteAddress() {
   co_await WaitForFaultDuration();
   LogInfo("fault: the address of {} is correct", name);
   cluster_.simulator().SetMisroute(name, name);
+}
+
+// Either one link, or those to all gateways and sites. Its groups keep their quorums, so calls are relayed.
+Task<> FaultInjector::CutLinksOfMetaServer() {
+  const std::string name = random_.Choose(cluster_.ListNodes(NodeKind::kMeta));
+  std::vector<std::string> peers{random_.Choose(ListHosts(/*includes_clients=*/false))};
+  if (random_.DrawBoolean() || peers.front() == name) {
+    peers = cluster_.ListNodes(NodeKind::kGateway);
+    std::ranges::copy(cluster_.ListNodes(NodeKind::kSite), std::back_inserter(peers));
+  }
+  LogInfo("fault: cut the links between {} and {}", name, peers);
+  for (const std::string& peer : peers) cluster_.SetLinkCut(name, peer, true);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: restore the links of {}", name);
+  for (const std::string& peer : peers) cluster_.SetLinkCut(name, peer, false);
+}
+
+Task<> FaultInjector::SlowDownServer() {
+  const std::string name = ChooseIdleHost(ListHosts(/*includes_clients=*/false));
+  if (name.empty()) co_return;
+  const Duration pause_duration = random_.DrawDuration(50ms, 450ms);
+  LogInfo("fault: {} runs for 20 ms between pauses of {} s", name, ConvertToSeconds(pause_duration));
+  paused_hosts_.insert(name);
+  TaskGroup timer;
+  for (timer.Spawn(WaitForFaultDuration()); timer.size() > 0; co_await cluster_.runtime().Sleep(20ms)) {
+    cluster_.GetHost(name).Pause(/*freezes_clock=*/false);
+    co_await cluster_.runtime().Sleep(pause_duration);
+    cluster_.GetHost(name).Resume();
+  }
+  paused_hosts_.erase(name);
+}
+
+Task<> FaultInjector::StallDisk() {
+  SimulatedHost& host = cluster_.GetHost(random_.Choose(ListHosts(/*includes_clients=*/false)));
+  LogInfo("fault: stall the disk of {}", host.name());
+  host.SetDiskStalled(true);
+  co_await WaitForFaultDuration();
+  LogInfo("fault: the disk of {} continues", host.name());
+  host.SetDiskStalled(false);
 }
 
 Task<> FaultInjector::DelayNetwork() {

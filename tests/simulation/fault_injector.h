@@ -30,6 +30,9 @@ class FaultInjector {
   Task<> IsolateFrozenServers();
   Task<> BlockLinks();
   Task<> MisrouteAddress();
+  Task<> CutLinksOfMetaServer();
+  Task<> SlowDownServer();
+  Task<> StallDisk();
   Task<> DelayNetwork();
   Task<> DelayDisk();
   Task<> FailDisk();
