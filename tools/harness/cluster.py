@@ -50,13 +50,30 @@ class Client:
     def get_pid(self) -> int:
         return int(self.pid_file.read_text())
 
+    def find_supervisor_pid(self) -> int | None:
+        """Returns the parent of a mount's serving process, which has the same command line."""
+        with contextlib.suppress(OSError):
+            directory = Path(f"/proc/{find_pid_file_owner(self.pid_file)}")
+            parent_pid = int((directory / "stat").read_text().rpartition(")")[2].split()[1])
+            if Path(f"/proc/{parent_pid}/cmdline").read_bytes() == (directory / "cmdline").read_bytes():
+                return parent_pid
+        return None
+
+    def kill_server(self, signal_number: int = signal.SIGKILL) -> None:
+        """Ends only a mount's serving process, and waits until its supervisor has started another."""
+        pid = self.get_pid()
+        os.kill(pid, signal_number)
+        wait_until(lambda: find_pid_file_owner(self.pid_file) not in (None, pid), "the mount has a new process")
+
     def start(self) -> None:
+        """Takes a running mount over."""
         run_rowan(*self.arguments, "--state-directory", self.state_directory, "--pid-file", self.pid_file,
                   config=self.config, command_prefix=self.command_prefix)
 
     def stop(self, signal_number: int = signal.SIGTERM) -> None:
-        """Ends the process and detaches its mount. `start` restarts it with the same state directory."""
-        if pid := find_pid_file_owner(self.pid_file):
+        """Ends the processes and detaches their mount. `start` restarts it with the same state directory."""
+        pids = [find_pid_file_owner(self.pid_file), self.find_supervisor_pid()]
+        for pid in filter(None, reversed(pids) if signal_number == signal.SIGKILL else pids):
             stop_process(pid, signal_number)
         if self.is_mount:
             subprocess.run(["fusermount3", "-uzq", self.path], check=False, stderr=subprocess.DEVNULL)
