@@ -4,6 +4,7 @@ namespace rowan {
 namespace {
 
 bool IsServiceFailure(ErrorCode code) {
+  if (code == ErrorCode::kRecallNeeded) return false;
   return IsRetryable(code) || code == ErrorCode::kCorrupt || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
 }
 

@@ -43,7 +43,8 @@ Status CheckMutationSize(const MutateRequest& request) {
 GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
     : validator(worker.context_, group, worker.shared_.options.validation),
       attachment(worker.context_, group, worker.shared_.options.attachment),
-      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing) {}
+      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing),
+      recalls(worker.context_, group) {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared)
     : context_(context),
@@ -60,6 +61,8 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared)
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleMutate);
   server.Register(this, &GatewayWorker::HandleRenewSession);
   server.Register(this, &GatewayWorker::HandleSyncLeases);
+  server.Register(this, &GatewayWorker::HandleWatchRecalls);
+  server.Register(this, &GatewayWorker::HandleRecall);
 }
 
 Task<> GatewayWorker::ReturnLeases() {
@@ -137,6 +140,20 @@ Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer
 Task<Result<LeaseUpdate>> GatewayWorker::HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
   co_return co_await route.link->validator.leases().HandleSync(request.sync);
+}
+
+Task<Result<RecallNotice>> GatewayWorker::HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request) {
+  request.principal = GetPrincipal(peer);
+  const VolumeId volume = request.volume;
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
+  Result<RecallNotice> notice = co_await route.link->recalls.ForwardWatch(std::move(request));
+  if (notice.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
+  co_return notice;
+}
+
+Task<Result<RecallState>> GatewayWorker::HandleRecall(const PeerIdentity& peer, RecallRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
+  co_return co_await route.link->recalls.ForwardRecall(request);
 }
 
 Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "gateway/gateway_options.h"
+#include "gateway/recall_relay.h"
 #include "gateway/write_pipeline.h"
 #include "reader/file_reader.h"
 
@@ -34,6 +35,7 @@ class GatewayWorker {
     Validator validator;
     Attachment attachment;
     WritePipeline writes;
+    RecallRelay recalls;
   };
 
   struct VolumeRoute {
@@ -48,6 +50,8 @@ class GatewayWorker {
   Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request);
   Task<Result<Version>> HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request);
+  Task<Result<RecallNotice>> HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request);
+  Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallRequest request);
 
   // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);

@@ -123,11 +123,13 @@ Status FileReader::AcceptMap(LeaseRelay* leases, const ReadRequest& request, Att
     ++unchanged_map_count_;
     FileMap& cached = *attempt.map;
     if (std::min(extents->file_size, GetEndOffset(range)) == std::min(cached.extents.file_size, GetEndOffset(range))) {
+      if (response->version >= cached.version) cached.extents.write_lease_holder = extents->write_lease_holder;
       cached.version = std::max(cached.version, response->version);
       cached.ticket = ticket;
       return {};
     }
-    *extents = {.file_size = extents->file_size, .extents = cached.extents.extents};
+    extents->is_unchanged = false;
+    extents->extents = cached.extents.extents;
   }
   attempt.speculation.Cancel();
   attempt.speculative_data.reset();
@@ -143,7 +145,7 @@ ReadResponse FileReader::CreateResponse(LeaseRelay* leases, const ReadRequest& r
   read_bytes_ += data.size();
   // A queried map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
   return {std::max(map.version, request.floor), std::move(data),
-          leases != nullptr ? leases->PassOn(request.claim, map.ticket) : std::nullopt};
+          leases != nullptr ? leases->PassOn(request.claim, map.ticket) : std::nullopt, map.extents.write_lease_holder};
 }
 
 Task<> FileReader::ReadSpeculatively(Attempt& attempt, ByteRange range) {

@@ -32,6 +32,8 @@ Task<Result<ReadResponse>> FragmentedReader::Read(MapSource& source, ReadRequest
     };
     if (!std::ranges::all_of(responses, has_first_version)) continue;
 
+    ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap* const first_map, GetExtentMap(responses.front(), true));
+    const SessionId write_lease_holder = first_map->write_lease_holder;
     BufferList data;
     for (size_t index = 0; index < pages.size(); ++index) {
       ROWAN_CO_RETURN_IF_ERROR(co_await UpdatePage(request, pages[index], std::move(responses[index])));
@@ -39,7 +41,8 @@ Task<Result<ReadResponse>> FragmentedReader::Read(MapSource& source, ReadRequest
     }
     const Page& first = pages.front();
     const uint64_t length = std::min(range.length, first.file_size - std::min(first.file_size, range.offset));
-    co_return ReadResponse{first.version, data.Slice(range.offset - first.offset, length)};
+    co_return ReadResponse{first.version, data.Slice(range.offset - first.offset, length), std::nullopt,
+                           write_lease_holder};
   }
   co_return MakeError(ErrorCode::kUnavailable, "inode {} kept changing while its extents at offset {} were listed",
                       request.inode, range.offset);
