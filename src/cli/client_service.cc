@@ -78,6 +78,8 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
   const std::string pid_path = arguments.pid_file.empty() ? "" : MakeAbsolutePath(arguments.pid_file);
 
   const Service serve = [&](const std::function<void()>& on_ready) -> Status {
+    SetLogLevel(LogLevel::kWarning);
+    const HypervisorClock hypervisor_clock = arguments.refuses_leases ? nullptr : OpenHypervisorClock();
     SetLogLevel(LogLevel::kOff);  // A failed start prints one line: its error.
     ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(pid_path); }));
     ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config, state_directory, service.target_path));
@@ -86,8 +88,10 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
                                                                      .allows_failover = !arguments.refuses_failover,
                                                                      .io_timeout = arguments.io_timeout,
                                                                      .uses_leases = !arguments.refuses_leases,
-                                                                     .cache_bytes = arguments.cache_size.bytes}));
+                                                                     .cache_bytes = arguments.cache_size.bytes,
+                                                                     .hypervisor_clock = hypervisor_clock}));
     SetLogLevel(LogLevel::kInfo);
+    if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");
     return connection->runtime->Run(service.serve(*connection, *pool, on_ready));
   };
   const auto announce = [&](pid_t process_id) {

@@ -26,8 +26,22 @@ Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
   return external_cache_ != nullptr ? external_cache_->Drop(std::move(keys)) : DoNothing();
 }
 
+WallTime ClientLeases::ReadHypervisorClock() const {
+  const HypervisorClock& clock = pool_.options().hypervisor_clock;
+  return clock ? clock().value_or(WallTime()) : WallTime();
+}
+
+// A clock that has gone back or become unreadable may belong to another host, to which this machine has migrated.
+bool ClientLeases::HasExpiredByHypervisorClock(WallTime renewal_time) const {
+  if (renewal_time == WallTime()) return false;
+  const WallTime now = ReadHypervisorClock();
+  return now < renewal_time || now >= renewal_time + kUsableLeaseTerm;
+}
+
 LeaseClaim ClientLeases::BeginRead() const {
-  return {holder_.id(), pool_.runtime().Now() < term_end_time_, pool_.options().cache_bytes > 0};
+  return {holder_.id(),
+          pool_.runtime().Now() < term_end_time_ && !HasExpiredByHypervisorClock(hypervisor_renewal_time_),
+          pool_.options().cache_bytes > 0};
 }
 
 std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>& grant) {
@@ -68,10 +82,14 @@ Task<> ClientLeases::RunRenewals() {
   Runtime& runtime = pool_.runtime();
   for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
     const TimePoint send_time = runtime.Now();
+    const WallTime hypervisor_send_time = ReadHypervisorClock();
     if (std::exchange(was_used_, false)) use_time = send_time;
     const Address previous_address = grantor_address_;
     const LeaseHolderId previous_id = holder_.id();
-    if ((co_await holder_.Renew()).ok()) term_end_time_ = send_time + kUsableLeaseTerm;
+    if ((co_await holder_.Renew()).ok()) {
+      term_end_time_ = send_time + kUsableLeaseTerm;
+      hypervisor_renewal_time_ = hypervisor_send_time;
+    }
     // The previous server's leases have been dropped. Its revocations would otherwise wait for the end of their term.
     if (previous_id && holder_.id() != previous_id && grantor_address_ != previous_address) {
       co_await DropFromExternalCache({kAllLeaseKeys});

@@ -26,6 +26,10 @@ class ClientLeases {
   // Replacing `cache` cancels its tasks, and their revocations then last until the term ends.
   void SetExternalCache(ExternalCache* cache);
   TimePoint term_end_time() const { return term_end_time_; }
+  // The hypervisor's time when the last successful renewal was sent; zero without such a clock.
+  WallTime hypervisor_renewal_time() const { return hypervisor_renewal_time_; }
+  // True after a pause of this virtual machine, which its own clock does not show. Any thread may call it.
+  bool HasExpiredByHypervisorClock(WallTime renewal_time) const;
 
   // Call it when a read begins, before any cache is consulted.
   LeaseClaim BeginRead() const;
@@ -42,6 +46,7 @@ class ClientLeases {
 
  private:
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
+  WallTime ReadHypervisorClock() const;
   Task<> RunRenewals();
   Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
 
@@ -50,6 +55,7 @@ class ClientLeases {
   // The server that the holder's id belongs to.
   Address grantor_address_;
   TimePoint term_end_time_ = TimePoint::min();
+  WallTime hypervisor_renewal_time_{};
   bool was_used_ = false;
   ExternalCache* external_cache_ = nullptr;
   LeaseHolder holder_;

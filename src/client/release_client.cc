@@ -70,11 +70,14 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     }
     shared_release_ = floor_.value();
     shared_expiry_time_ = leases_.term_end_time();
+    shared_hypervisor_time_ = leases_.hypervisor_renewal_time();
     co_return floor_;
   }
 
   ReleaseNumber FindLeasedCurrent() const override {
-    return ReleaseNumber(pool_.runtime().Now() < shared_expiry_time_.load() ? shared_release_.load() : 0);
+    const bool is_leased = pool_.runtime().Now() < shared_expiry_time_.load() &&
+                           !leases_.HasExpiredByHypervisorClock(shared_hypervisor_time_);
+    return ReleaseNumber(is_leased ? shared_release_.load() : 0);
   }
 
   Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) override {
@@ -222,8 +225,9 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.
   ReleaseNumber leased_release_;
   LeaseTicket ticket_;
-  // Their copy for other threads. The release only grows, and is written before the time and read after it.
+  // Their copy for other threads. The release only grows, and is written before the times and read after them.
   std::atomic<uint64_t> shared_release_ = 0;
+  std::atomic<WallTime> shared_hypervisor_time_{};
   std::atomic<TimePoint> shared_expiry_time_ = TimePoint::min();
 
   ChannelState state_;                        // The newest seen.

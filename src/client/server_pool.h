@@ -9,6 +9,7 @@
 #include "client/retained_memory.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/gateway.h"
+#include "runtime/hypervisor_clock.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -24,13 +25,15 @@ struct ServerPoolOptions {
   Duration io_timeout = 60s;
   // A server that sends nothing for this long, not even a reply to a ping, is passed over.
   Duration silence_timeout = 700ms;
-  // Leases rely on the rate of this host's clock. Turn them off on a virtual machine whose clock stands still while it
-  // is paused; every read then costs a quorum round (journal/leases.md).
+  // Leases rely on the rate of this host's clock. Turn them off on a virtual machine that may be paused and has no
+  // `hypervisor_clock`; every read then costs a quorum round (journal/leases.md).
   bool uses_leases = true;
   // Of each live volume. With 0, leases only spare the gateway its validation.
   uint64_t cache_bytes = 256 * kMiB;
   // If set, the pool and its one client keep their state there, and resume a predecessor's without any server.
   RetainedMemory* retained_memory = nullptr;
+  // If set, a lease also ends when its duration has passed on this clock.
+  HypervisorClock hypervisor_clock;
 };
 
 class ServerPool {

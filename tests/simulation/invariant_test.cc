@@ -215,6 +215,18 @@ TEST_F(InvariantTest, I5WriteRevokesTheLeasesOfRunningPausedAndIsolatedHolders) 
   EXPECT_FALSE(Read(reader, file).ok());
 }
 
+TEST_F(InvariantTest, I5LeaseEndsWhileTheClockOfAPausedClientStandsStill) {
+  StartCluster();
+  SimulatedClient& writer = MountThrough("gateway-0");
+  SimulatedClient& reader = MountThrough("gateway-1");
+  const InodeId file = CreateWrittenFile(writer, "texture");
+  AcquireLease(reader, file);
+  reader.host().Pause(/*freezes_clock=*/true);
+  ASSERT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
+  reader.host().Resume();
+  EXPECT_THAT(Read(reader, file), IsOkAndHolds(2));
+}
+
 TEST_F(InvariantTest, I5NewLeaderWaitsOutTheLeasesOfItsPredecessor) {
   StartCluster({.configure = [](NodeConfig& config) {
     config.meta.raft.heartbeat_interval = 20ms;
