@@ -66,6 +66,9 @@ Task<Status> Node::Start() {
   ROWAN_CO_RETURN_IF_ERROR(
       rpc_server_.Listen(config_.listen_address.empty() ? config_.self.address : config_.listen_address));
   ROWAN_CO_RETURN_IF_ERROR(co_await cluster_view_.Start());
+  // Each role replaces this once it has started.
+  cluster_view_.SetReportFiller(
+      [](NodeReport& report) { report.AddProblem(Severity::kDegraded, "is recovering its data"); });
   tasks_.Spawn(FollowFeatureVersion());
   switch (config_.self.kind) {
     case NodeKind::kMeta:
