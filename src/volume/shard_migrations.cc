@@ -20,6 +20,10 @@ bool ShardMigrations::IsMovePending(VolumeId id, LogIndex move_id) {
   return shard_.header.frozen_volumes.contains(id) && shard_.ReadVolumeHeader(id).last_move_id < move_id;
 }
 
+void ShardMigrations::BeginExport(VolumeId id) { shard_.exporter.emplace(shard_.store, id); }
+
+void ShardMigrations::EndExport() { shard_.exporter.reset(); }
+
 ExportPage ShardMigrations::ReadExportPage() {
   ROWAN_CHECK(shard_.exporter.has_value());
   if (!shard_.exporter->is_scanning() && shard_.exporter->GetBacklogCount() == 0) shard_.FlushCaches();
