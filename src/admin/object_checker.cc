@@ -27,10 +27,11 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
     if (page.empty() || suspects.size() >= kMaxSuspectCount) {
       ROWAN_RETURN_IF_ERROR(ConfirmSuspects(volume.group, std::exchange(suspects, {}), report));
     }
-    if (page.empty()) return report;
+    if (page.empty()) break;
     request.after = page.back().object;
     std::vector<Inspection> inspections;
     for (const ObjectUsage& usage : page) {
+      if (usage.forward) continue;
       inspections.push_back({usage});
       ++report.object_count;
       report.object_bytes += usage.size;
@@ -41,6 +42,20 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
     suspects.insert(suspects.end(), inspections.begin(), inspections.end());
     on_progress(report);
   }
+  if (!report.lost_objects.empty()) ROWAN_RETURN_IF_ERROR(AddForwardedObjects(volume, report.lost_objects));
+  return report;
+}
+
+Status ObjectChecker::AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects) {
+  for (ListVolumeObjectsRequest request{volume.group, volume.id}; objects.size() < kMaxListedObjects;) {
+    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, session_.CallShard(request));
+    if (page.empty()) break;
+    request.after = page.back().object;
+    for (const ObjectUsage& usage : page) {
+      if (usage.forward && objects.contains(usage.forward->object)) objects.insert(usage.object);
+    }
+  }
+  return {};
 }
 
 void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, VolumeCheckReport& report) {

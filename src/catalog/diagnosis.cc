@@ -175,7 +175,7 @@ class Diagnosis {
       degraded_count += down_count == 1;
       critical_count += down_count == 2;
       unreadable_count += down_count > 2;
-      is_any_writable |= std::ranges::count_if(group.stores, is_unwritable) <= 1;
+      is_any_writable |= !group.is_closed && std::ranges::count_if(group.stores, is_unwritable) <= 1;
     }
     const size_t group_count = status_.placement_group_count;
     if (unreadable_count > 0) {

@@ -71,11 +71,7 @@ Status CheckRemainingFailureDomains(const Topology& topology, const NodeInfo& le
     }
   }
   const size_t count = CountFailureDomains(remaining, leaving.kind);
-  size_t max_member_count = kCopyCount;
-  for (const PlacementGroup& group : topology.placement_groups) {
-    max_member_count = std::max(max_member_count, group.stores.size());
-  }
-  const size_t required_count = is_meta ? kMinCellFailureDomains : max_member_count;
+  const size_t required_count = is_meta ? kMinCellFailureDomains : kCopyCount;
   if (count >= required_count) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "without {}, the {} would span {} failure domains instead of {}; add its replacement first",

@@ -58,12 +58,16 @@ class ChangePlanner {
     ReplaceMembers(/*min_dead_count=*/1, [&](NodeId store) { return IsLost(store); });
     ReplaceMembers(/*min_dead_count=*/0, [&](NodeId store) { return GetNode(store).state == NodeState::kDraining; });
     // Balancing would compete with repair, and its loads would be wrong once a store returns or is replaced.
-    if (observations_.are_stores_stable &&
-        std::ranges::all_of(CountPlacementGroups(topology_), [&](auto& entry) { return IsSettled(entry.first); })) {
-      for (const auto& [data_fragment_count, groups] : layouts_) BalanceLayout(groups);
-      AddGroups(/*data_fragment_count=*/1);
-      if (const uint32_t count = ChooseLayout(); count > 1) AddGroups(count);
+    const std::map<NodeId, uint32_t> holders = CountPlacementGroups(topology_);
+    const bool is_settled = observations_.are_stores_stable &&
+                            std::ranges::all_of(holders, [&](auto& entry) { return IsSettled(entry.first); });
+    const bool is_closing = CloseWideGroups();
+    for (auto& [data_fragment_count, groups] : layouts_) {
+      std::erase_if(groups, [&](PlacementGroupId id) { return GetGroup(id).is_closed; });
+      if (is_settled) BalanceLayout(groups);
     }
+    if (is_settled) AddGroups(/*data_fragment_count=*/1);
+    if (const uint32_t count = is_settled || is_closing ? ChooseLayout() : 1; count > 1) AddGroups(count);
     return std::move(changes_);
   }
 
@@ -86,25 +90,30 @@ class ChangePlanner {
            (!IsLive(store) && observations_.failed_stores.contains(store));
   }
 
-  bool IsChangeComplete(PlacementGroupId id) const {
-    const auto filled = observations_.filled_stores.find(id);
-    if (filled == observations_.filled_stores.end()) return false;
-    size_t filled_count = 0;
+  // True if enough members are among the group's `reporters`, and all others are lost.
+  bool HaveMembersReported(PlacementGroupId id, const std::map<PlacementGroupId, std::set<NodeId>>& reporters) const {
+    const auto found = reporters.find(id);
+    if (found == reporters.end()) return false;
+    size_t report_count = 0;
     for (const NodeId store : GetGroup(id).stores) {
-      if (filled->second.contains(store) && IsLive(store)) {
-        ++filled_count;
+      if (found->second.contains(store) && IsLive(store)) {
+        ++report_count;
       } else if (!IsLost(store)) {
         return false;
       }
     }
-    return filled_count >= GetMinSourceCount(GetGroup(id));
+    return report_count >= GetMinSourceCount(GetGroup(id));
   }
 
   // Also counts the groups that each store is still being filled with.
   void FinishChanges() {
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
-      if (group->previous_stores.empty()) continue;
-      if (IsChangeComplete(id)) {
+      if (group->previous_stores.empty()) {
+        if (group->is_closed && HaveMembersReported(id, observations_.emptied_stores))
+          (changes_[id] = *group).stores.clear();
+        continue;
+      }
+      if (HaveMembersReported(id, observations_.filled_stores)) {
         (changes_[id] = *group).previous_stores.clear();
         continue;
       }
@@ -112,6 +121,23 @@ class ChangePlanner {
         if (!ContainsStore(group->previous_stores, store)) ++selector_.GetStore(store).incoming_count;
       }
     }
+  }
+
+  // Closes the groups that need more failure domains than remain. Returns true while a closed group has members.
+  bool CloseWideGroups() {
+    std::set<std::string_view> domains;
+    for (const auto& [id, node] : topology_.nodes) {
+      if (node.kind == NodeKind::kStore && node.state == NodeState::kActive) domains.insert(node.failure_domain);
+    }
+    bool is_closing = false;
+    for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
+      is_closing |= group->is_closed && !group->stores.empty();
+      if (!group->is_coded() || group->is_closed || group->stores.size() <= domains.size() || !CanChange(id)) continue;
+      PlacementGroup& closed = changes_[id] = *group;
+      is_closing = closed.is_closed = true;
+      ++closed.epoch;
+    }
+    return is_closing;
   }
 
   void CountLoads(std::span<const PlacementGroupId> groups) {

@@ -25,6 +25,8 @@ struct StoreObservations {
   std::set<NodeId> full_stores;    // Not to be given more groups.
   // The stores that report a changing group's current epoch as filled.
   std::map<PlacementGroupId, std::set<NodeId>> filled_stores;
+  // The stores that report a closed group as emptied.
+  std::map<PlacementGroupId, std::set<NodeId>> emptied_stores;
   // NodeReport::nominal_capacity_bytes of the stores that have reported one.
   std::map<NodeId, uint64_t> capacities;
   // False while stores are still joining or have yet to report, so the number of groups and their balance should wait.
@@ -45,7 +47,7 @@ PlacementChanges PlanInitialPlacement(const std::vector<NodeInfo>& nodes, uint32
                                       FeatureVersion feature_version, uint64_t seed);
 
 // Finishes the changes that are complete, then starts repairs, drains and balancing moves, in that order of priority,
-// and adds the groups that the stores call for.
+// and adds or closes groups as the stores call for.
 PlacementChanges PlanPlacementChanges(const Topology& topology, const StoreObservations& observations,
                                       const PlacementLimits& limits);
 

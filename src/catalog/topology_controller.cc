@@ -87,6 +87,7 @@ StoreObservations ObserveStores(const CatalogReplica& replica, const NodeMonitor
     const bool is_opening_log = report.nominal_capacity_bytes == 0 && report.capacity_bytes == 0;
     observations.are_stores_stable &= !is_opening_log;
     if (report.used_bytes > report.capacity_bytes / 100 * kFullStorePercent) observations.full_stores.insert(id);
+    for (const PlacementGroupId group : report.emptied_groups) observations.emptied_stores[group].insert(id);
     for (const FilledEpoch& filled : report.filled_epochs) {
       const uint64_t index = filled.placement_group.value() - 1;
       if (index < topology.placement_groups.size() && topology.placement_groups[index].epoch == filled.epoch) {

@@ -6,19 +6,36 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxRoundDuration = 2s;
-// The payload in memory. Nobody waits for a periodic pass, and its bursts, in three copies, would delay the leader's
-// answers in the network.
+// The payload in flight. Nobody waits for a periodic pass, so its bursts are kept short.
 constexpr size_t kMaxBufferBytes = 4 * kMaxObjectBytes;
-constexpr size_t kMaxPeriodicBufferBytes = 512 * kKiB;
+constexpr size_t kMaxPeriodicBufferBytes = 2 * kMiB;
+constexpr size_t kMaxPackedBytes = kMiB;
+
+uint32_t SumLengths(const CompactionCandidate& candidate) {
+  uint32_t length = 0;
+  for (const Extent& extent : candidate.extents) length += extent.source.length;
+  return length;
+}
+
+// Each result is for one new object.
+std::vector<std::vector<CompactionCandidate>> PackCandidates(std::vector<CompactionCandidate> candidates) {
+  std::vector<std::vector<CompactionCandidate>> batches;
+  size_t batch_bytes = 0;
+  for (CompactionCandidate& candidate : candidates) {
+    batch_bytes += SumLengths(candidate);
+    if (batches.empty() || batch_bytes > kMaxPackedBytes) {
+      batches.emplace_back();
+      batch_bytes = SumLengths(candidate);
+    }
+    batches.back().push_back(std::move(candidate));
+  }
+  return batches;
+}
 
 }  // namespace
 
-Compactor::Compactor(NodeContext context, Shard& shard, PayloadClient& payload, ShardOptions options)
-    : context_(context),
-      shard_(shard),
-      payload_(payload),
-      options_(options),
-      attachment_(context, shard.group().id(), {}) {
+Compactor::Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, ShardOptions options)
+    : context_(context), shard_(shard), rewriter_(rewriter), options_(options) {
   tasks_.Spawn(Run());
 }
 
@@ -35,7 +52,6 @@ Task<> Compactor::Run() {
 
 Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
-  const PackingOptions packing{.max_cached_write_bytes = 0, .puts = {.uses_reserve = mode == CompactionMode::kUrgent}};
   Semaphore buffer_space(mode == CompactionMode::kPeriodic ? kMaxPeriodicBufferBytes : kMaxBufferBytes);
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
@@ -47,14 +63,9 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
       report.has_more_work = false;
       break;
     }
-    if (!candidates->empty()) ROWAN_CO_RETURN_IF_ERROR(co_await attachment_.GetGeneration());
-    std::map<VolumeId, ObjectPacker> packers;
     std::vector<Task<Result<uint64_t>>> relocations;
-    for (CompactionCandidate& candidate : *candidates) {
-      const VolumeId volume = candidate.extents.front().source.object.volume;
-      ObjectPacker& packer =
-          packers.try_emplace(volume, context_.runtime, payload_, attachment_, volume, packing).first->second;
-      relocations.push_back(Relocate(std::move(candidate), packer, buffer_space));
+    for (std::vector<CompactionCandidate>& batch : PackCandidates(*std::move(candidates))) {
+      relocations.push_back(Relocate(std::move(batch), mode, buffer_space));
     }
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
@@ -68,21 +79,37 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   co_return report;
 }
 
-Task<Result<uint64_t>> Compactor::Relocate(CompactionCandidate candidate, ObjectPacker& packer,
+Task<Result<uint64_t>> Compactor::Relocate(std::vector<CompactionCandidate> candidates, CompactionMode mode,
                                            Semaphore& buffer_space) {
-  // Mapping the extents back to back makes their concatenation an ordinary read.
-  ExtentMap concatenation;
-  for (const Extent& extent : candidate.extents) {
-    concatenation.extents.push_back({concatenation.file_size, extent.source});
-    concatenation.file_size += extent.source.length;
+  std::vector<ObjectRange> sources;
+  for (const CompactionCandidate& candidate : candidates) {
+    for (const Extent& extent : candidate.extents) sources.push_back(extent.source);
   }
-  const Semaphore::Permit space = co_await buffer_space.Acquire(concatenation.file_size);
-  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data,
-                            co_await ReadFileRange(payload_, concatenation, {0, concatenation.file_size}));
-  ROWAN_CO_ASSIGN_OR_RETURN(const PackedData packed, co_await packer.Store(std::move(data)));
-  ROWAN_CO_RETURN_IF_ERROR(
-      co_await attachment_.Relocate({candidate.inode, std::move(candidate.extents), packed.payload}));
-  co_return concatenation.file_size;
+  const auto object_size = static_cast<uint32_t>(SumLengths(sources));
+  const Semaphore::Permit space = co_await buffer_space.Acquire(object_size);
+  // Without the catalog the new object is copied, and recoded later. Full stores cannot wait for all members of a
+  // group.
+  const bool is_urgent = mode == CompactionMode::kUrgent;
+  const Result<VolumeInfo> volume = co_await context_.cluster.FindVolume(sources.front().object.volume);
+  Coding coding = is_urgent ? Coding::kWithQuorum : Coding::kWithAllFragments;
+  if (!volume.ok() || volume->redundancy == Redundancy::kCopies) coding = Coding::kNever;
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, rewriter_.payload().ChoosePlacement(object_size, coding));
+  const PutOptions put_options{.needs_all_fragments = !is_urgent, .uses_reserve = is_urgent};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation object,
+                            co_await rewriter_.Rewrite(std::move(sources), choice, put_options));
+
+  std::vector<Task<Status>> commits;
+  for (uint32_t offset = 0; const CompactionCandidate& candidate : candidates) {
+    const StoredRange payload{{*object, offset, SumLengths(candidate)}, object_size};
+    commits.push_back(rewriter_.attachment().Relocate({candidate.inode, candidate.extents, payload}));
+    offset += payload.range.length;
+  }
+  uint64_t relocated_bytes = 0;
+  for (auto candidate = candidates.begin(); const Status& status : co_await RunAll(std::move(commits))) {
+    relocated_bytes += status.ok() ? SumLengths(*candidate) : 0;
+    ++candidate;
+  }
+  co_return relocated_bytes;
 }
 
 }  // namespace rowan

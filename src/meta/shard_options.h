@@ -14,8 +14,11 @@ struct ShardOptions {
   // Lets reads that have resolved a map finish before its dead objects are deleted, instead of restarting.
   Duration deletion_grace_period = 5s;
   Duration collection_interval = 1s;
-  // The pause between two passes of the compactor.
+  // The pause between two passes of the compactor, and between two rounds of the recoder.
   Duration compaction_interval = 10s;
+  // An object is recoded once its volume has not changed for the first time, or once it is older than the second.
+  Duration recoding_quiet_period = 20s;
+  Duration recoding_age = 30min;
   // Validations and commits per second, above which a leader has the gateways send fewer and larger batches.
   uint32_t max_batch_rate = 20'000;
   LeaseOptions leases;

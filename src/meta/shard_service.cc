@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kMaxHoldWait = 500ms;
 // Even at their longest encoding, they fit into one message.
 constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
-// Compaction reads each range once, so a cache only has to serve neighbouring extents.
-constexpr size_t kCompactionCacheBytes = 4 * kMiB;
 
 bool IsAnyVolumeHeld(ShardState& state, const std::vector<Mutation>& mutations) {
   VolumeId checked_volume;
@@ -66,13 +64,17 @@ Task<Status> RecallWriteLeases(std::shared_ptr<RecallManager> recalls, VolumeId 
   co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
 }
 
-Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor,
+Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
                                               GarbageCollector& collector) {
   ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact(CompactionMode::kBackground));
+  // Recoding would copy the garbage that compaction is about to drop.
+  const bool is_compacting = compaction.has_more_work || compaction.relocated_bytes > 0;
+  GarbageReport recoding;
+  if (!is_compacting) recoding = co_await recoder.RecodeNow();
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
-  report.relocated_bytes = compaction.relocated_bytes;
-  report.has_more_work |= compaction.has_more_work || compaction.relocated_bytes > 0;
+  report.relocated_bytes = compaction.relocated_bytes + recoding.relocated_bytes;
+  report.has_more_work |= is_compacting || recoding.has_more_work;
   co_return report;
 }
 
@@ -101,8 +103,10 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
-      compactor(context, shard, payload, options),
-      space_reclaimer(context.runtime, compactor, garbage_collector),
+      rewriter(context, shard.group().id(), payload),
+      compactor(context, shard, rewriter, options),
+      recoder(context, shard, rewriter, options),
+      space_reclaimer(context.runtime, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases) {}
 
 ShardService::Leadership::~Leadership() {
@@ -111,7 +115,7 @@ ShardService::Leadership::~Leadership() {
 }
 
 ShardService::ShardService(NodeContext context, ShardOptions options)
-    : context_(context), options_(options), payload_(context, {.cache_bytes = kCompactionCacheBytes}) {
+    : context_(context), options_(options), payload_(context, kRewritePayloadOptions) {
   RpcServer& server = context_.rpc_server;
   server.Register(this, &ShardService::HandleCommit);
   server.Register(this, &ShardService::HandleValidate);
@@ -124,6 +128,7 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleReadDifference);
   server.Register(this, &ShardService::HandleCheckObjects);
   server.Register(this, &ShardService::HandleListObjects);
+  server.Register(this, &ShardService::HandleFindForwards);
   server.Register(this, &ShardService::HandleCollectGarbage);
   server.Register(this, &ShardService::HandleReclaimSpace);
   server.Register(this, &ShardService::HandleProposal<AttachRequest>);
@@ -329,6 +334,12 @@ Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const Pee
   co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.garbage().ListObjects(request); });
 }
 
+Task<Result<std::vector<ObjectForward>>> ShardService::HandleFindForwards(const PeerIdentity& /*peer*/,
+                                                                          FindForwardsRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.garbage().FindForwards(request); });
+}
+
 Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,
                                                                CollectGarbageRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
@@ -337,8 +348,8 @@ Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentit
   if (leadership.tasks.size() == 0) {
     leadership.requested_collection = {};
     leadership.tasks.Spawn(
-        Fulfill(leadership.requested_collection,
-                CompactAndCollect(leadership.expiry_monitor, leadership.compactor, leadership.garbage_collector)));
+        Fulfill(leadership.requested_collection, CompactAndCollect(leadership.expiry_monitor, leadership.compactor,
+                                                                   leadership.recoder, leadership.garbage_collector)));
   }
   co_return co_await leadership.requested_collection.Get();
 }

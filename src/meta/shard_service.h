@@ -6,6 +6,7 @@
 
 #include "meta/batch_pacer.h"
 #include "meta/recall_manager.h"
+#include "meta/recoder.h"
 #include "meta/space_reclaimer.h"
 #include "meta/volume_mover.h"
 
@@ -32,7 +33,9 @@ class ShardService {
     BatchPacer pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
+    ObjectRewriter rewriter;
     Compactor compactor;
+    Recoder recoder;
     SpaceReclaimer space_reclaimer;
     VolumeMover volume_mover;
     Future<Result<GarbageReport>> requested_collection;
@@ -66,6 +69,7 @@ class ShardService {
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);
   Task<Result<std::vector<ObjectState>>> HandleCheckObjects(const PeerIdentity& peer, CheckObjectsRequest request);
   Task<Result<std::vector<ObjectUsage>>> HandleListObjects(const PeerIdentity& peer, ListVolumeObjectsRequest request);
+  Task<Result<std::vector<ObjectForward>>> HandleFindForwards(const PeerIdentity& peer, FindForwardsRequest request);
   Task<Result<GarbageReport>> HandleCollectGarbage(const PeerIdentity& peer, CollectGarbageRequest request);
   Task<Result<bool>> HandleReclaimSpace(const PeerIdentity& peer, ReclaimSpaceRequest request);
 

@@ -29,7 +29,10 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
 
   for (const TimePoint deadline = runtime_.Now() + kCompactionDuration; runtime_.Now() < deadline;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor_.Compact(CompactionMode::kUrgent));
-    if (compaction.relocated_bytes == 0 && !compaction.has_more_work) {
+    // Small overwrites of coded data are copied, and so take more space than what they replace.
+    const GarbageReport recoding = co_await recoder_.RecodeNow();
+    if (compaction.relocated_bytes + recoding.relocated_bytes == 0 && !compaction.has_more_work &&
+        !recoding.has_more_work) {
       co_return collector_.HasDeletedSince(runtime_.Now() - kRecentDeletionPeriod);
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await collector_.Collect(Duration::zero()));

@@ -4,13 +4,14 @@
 
 #include "meta/compactor.h"
 #include "meta/garbage_collector.h"
+#include "meta/recoder.h"
 
 namespace rowan {
 
 class SpaceReclaimer {
  public:
-  SpaceReclaimer(Runtime& runtime, Compactor& compactor, GarbageCollector& collector)
-      : runtime_(runtime), compactor_(compactor), collector_(collector) {}
+  SpaceReclaimer(Runtime& runtime, Compactor& compactor, Recoder& recoder, GarbageCollector& collector)
+      : runtime_(runtime), compactor_(compactor), recoder_(recoder), collector_(collector) {}
   ~SpaceReclaimer() { outcome_.Set(MakeError(ErrorCode::kNotLeader)); }
 
   // As ReclaimSpaceRequest. Concurrent calls share one round, and the task may outlive this object.
@@ -22,6 +23,7 @@ class SpaceReclaimer {
 
   Runtime& runtime_;
   Compactor& compactor_;
+  Recoder& recoder_;
   GarbageCollector& collector_;
   Future<Result<bool>> outcome_;
   TaskGroup tasks_;

@@ -88,6 +88,8 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
     table.Fail(fmt::format("gateway.max_requests {} is not between 1 and {}", node.gateway.max_request_count,
                            kMaxGatewayRequestCount));
   }
+  table.ReadSize("gateway.min_coded_size", node.gateway.payload.min_coded_object_bytes);
+  table.Read("meta.recoding_age", node.meta.shard.recoding_age);
   table.ReadSize("store.capacity", node.store.capacity_bytes);
   if (const uint64_t bytes = node.store.capacity_bytes; bytes > 0 && bytes < kMiB) {
     table.Fail(fmt::format("store.capacity is only {} bytes; give it a unit, as in \"{}G\"", bytes, bytes));

@@ -7,6 +7,7 @@ namespace rowan {
 namespace {
 
 // Of the writable bytes. The rest is the garbage that keeps the cost of compaction bounded in a full log.
+constexpr double kConversionFraction = 0.8;
 constexpr double kNewObjectFraction = 0.93;
 constexpr double kRepairFraction = 0.95;
 constexpr double kRelocationFraction = 0.98;
@@ -64,6 +65,7 @@ uint64_t LogCompactor::GetWritableBytes() const {
 }
 
 uint64_t LogCompactor::GetLiveBytesLimit(PutKind kind) const {
+  if (kind == PutKind::kConversion) return ScaleBytes(GetWritableBytes(), kConversionFraction);
   if (kind == PutKind::kRelocation) return ScaleBytes(GetWritableBytes(), kRelocationFraction);
   return ScaleBytes(GetWritableBytes(), kind == PutKind::kRepair ? kRepairFraction : kNewObjectFraction);
 }

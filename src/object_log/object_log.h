@@ -51,7 +51,8 @@ struct StoredObject {
 // A repair may use part of the space that is kept from new objects. A standby copy is a new one that is read only if
 // another store fails.
 // A relocation, which frees more than it takes, may use a further part that repairs cannot exhaust.
-enum class PutKind : uint8_t { kNew, kStandby, kRepair, kRelocation };
+// A conversion, which takes more than it frees, leaves space for new objects.
+enum class PutKind : uint8_t { kNew, kStandby, kRepair, kRelocation, kConversion };
 
 class ObjectLog : public RangeReader {
  public:

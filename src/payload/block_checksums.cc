@@ -39,9 +39,9 @@ Status ValidateObjectRange(const ObjectRange& range) {
                    range.offset, range.length, kMaxObjectBytes);
 }
 
-Buffer EncodeBlocks(const ObjectId& object, const BufferList& data) {
+Buffer EncodeBlocks(const ObjectId& object, const BufferList& data, size_t first_block) {
   Buffer encoded = Buffer::Allocate(GetEncodedSize(data.size()));
-  uint64_t seed = GetChecksumSeed(object);
+  uint64_t seed = GetChecksumSeed(object) + first_block;
   auto next_source = data.buffers().begin();
   std::string_view source;
   for (size_t offset = 0; offset < encoded.size(); offset += kEncodedBlockBytes) {

@@ -24,8 +24,8 @@ uint64_t HashObjectId(const ObjectId& object);
 // Returns kInvalidArgument unless `range` is within kMaxObjectBytes.
 Status ValidateObjectRange(const ObjectRange& range);
 
-// `data` is the whole object.
-Buffer EncodeBlocks(const ObjectId& object, const BufferList& data);
+// `data` starts at block `first_block` of the object, and ends with a block or with the object.
+Buffer EncodeBlocks(const ObjectId& object, const BufferList& data, size_t first_block = 0);
 // Fills in the checksums of `blocks`, which are the whole object in its encoded layout.
 void WriteChecksums(const ObjectId& object, std::span<char> blocks);
 // Returns kCorrupt unless `blocks` is one or more intact blocks, starting with index `first_block`.

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 
 #include "payload/block_checksums.h"
@@ -66,11 +67,18 @@ inline ObjectId GetWholeId(ObjectId stored) {
   return stored;
 }
 
-// The data fragment count for new coded objects, which is that of the newest coded group; 1 if there is none.
+// The data fragment count for new coded objects, which is that of the newest open coded group; 1 if there is none.
 inline uint32_t GetCurrentDataFragmentCount(const Topology& topology) {
   const auto& groups = topology.placement_groups;
-  const auto newest = std::find_if(groups.rbegin(), groups.rend(), [](const auto& group) { return group.is_coded(); });
+  const auto newest = std::find_if(groups.rbegin(), groups.rend(),
+                                   [](const auto& group) { return group.is_coded() && !group.is_closed; });
   return newest == groups.rend() ? 1 : newest->data_fragment_count;
+}
+
+// Without coded groups, no object has been or needs to be recoded.
+inline bool HasCodedGroups(const Topology& topology) {
+  return std::any_of(topology.placement_groups.rbegin(), topology.placement_groups.rend(),
+                     std::mem_fn(&PlacementGroup::is_coded));
 }
 
 // The index of the store that all clients read the copied `object` from, so that it takes only one page cache.

@@ -23,7 +23,7 @@ void MergeStatus(Status& result, Status status) {
 }  // namespace
 
 ObjectRepairer::ObjectRepairer(const StoreContext& context)
-    : context_(context), copy_permits_(context.options.max_concurrent_repairs) {
+    : context_(context), throttle_(context.options.max_concurrent_repairs) {
   tasks_.Spawn(RepairCorruptObjects());
 }
 
@@ -78,7 +78,7 @@ Task<Status> ObjectRepairer::PullObjects(NodeId source, std::vector<ObjectId> ob
   Status result;
   TaskGroup pulls;
   for (const ObjectId& object : verdicts.not_proven_dead) {
-    Semaphore::Permit permit = co_await copy_permits_.Acquire();
+    Semaphore::Permit permit = co_await throttle_.Acquire();
     if (!CanContinue(result)) break;
     pulls.Spawn(PullObject({source, object}, verdicts.referenced.contains(object), std::move(permit), result));
   }
@@ -101,7 +101,9 @@ Task<> ObjectRepairer::PullObject(ObjectSource source, bool is_referenced, [[may
 }
 
 Task<Status> ObjectRepairer::StoreBlocks(ObjectId target, Buffer blocks) {
+  const TimePoint start_time = context_.runtime.Now();
   ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(target, std::move(blocks), PutKind::kRepair));
+  throttle_.RecordWrite(context_.runtime.Now() - start_time);
   ++context_.runtime.metrics().GetValue("store_repaired_objects_total");
   co_return Status();
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/object_fetcher.h"
+#include "store/repair_throttle.h"
 
 namespace rowan {
 
@@ -34,7 +35,7 @@ class ObjectRepairer {
 
   const StoreContext& context_;
   uint64_t& found_corruption_count_ = context_.runtime.metrics().GetValue("store_corrupt_objects_total");
-  Semaphore copy_permits_;
+  RepairThrottle throttle_;
   // Several peers usually offer the same objects, so a group is pulled from one at a time.
   std::set<PlacementGroupId> busy_groups_;
   WaitQueue group_released_;

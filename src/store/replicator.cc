@@ -273,6 +273,12 @@ void GroupReplicator::FillReport(NodeReport& report) {
   for (const auto& [id, epoch] : filled_epochs_) {
     if (epoch == context_.FindGroup(id)->epoch) report.filled_epochs.push_back({id, epoch});
   }
+  for (PlacementGroupId id(1); const PlacementGroup* group = context_.FindGroup(id); ++id) {
+    if (group->is_closed && group->previous_stores.empty() && context_.HoldsGroup(id) && catch_up_.IsComplete(id) &&
+        GetLocalDigest(id).object_count == 0) {
+      report.emptied_groups.push_back(id);
+    }
+  }
   if (const size_t count = catch_up_.incomplete_groups().size(); count > 0) {
     report.AddProblem(Severity::kDegraded,
                       fmt::format("is still refilling {} placement groups; wait before you stop another store", count));

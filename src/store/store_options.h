@@ -12,13 +12,15 @@ struct StoreOptions {
   // Between comparisons of digests with a peer: while anything changes, and while nothing does.
   Duration anti_entropy_interval = 1s;
   Duration idle_anti_entropy_interval = 30s;
+  // Fewer run while the disk is slow to write them.
   size_t max_concurrent_repairs = 32;
 
   // Between two orphan sweeps, and between two pages of one.
   Duration sweep_interval = 5min;
   Duration sweep_page_interval = 500ms;
   Duration scrub_interval = 1h;
-  uint64_t scrub_bytes_per_second = 16 * kMiB;
+  // 0 derives it from the stored bytes and the speed of the disk.
+  uint64_t scrub_bytes_per_second = 0;
 };
 
 }  // namespace rowan

@@ -4,6 +4,7 @@
 #include "store/garbage_sweeper.h"
 #include "store/replicator.h"
 #include "store/scrubber.h"
+#include "store_client/range_rewrite.h"
 
 namespace rowan {
 namespace {
@@ -31,7 +32,7 @@ class StoreService {
     RegisterHandlers(&StoreService::PutObject, &StoreService::ReadBlocks, &StoreService::DeleteObjects,
                      &StoreService::InspectObjects, &StoreService::GetReplicaStates, &StoreService::ListBuckets,
                      &StoreService::ListBucketObjects, &StoreService::PullObjects, &StoreService::CollectGarbage,
-                     &StoreService::GetStoreStatus);
+                     &StoreService::GetStoreStatus, &StoreService::HandleRewrite);
     context_.cluster.SetReportFiller([this](NodeReport& report) { FillReport(report); });
     co_return Status();
   }
@@ -78,6 +79,7 @@ class StoreService {
     if (group == nullptr || group->epoch < request.epoch || !context_.cluster.is_topology_confirmed()) {
       return MakeError(ErrorCode::kWouldBlock);
     }
+    if (group->is_closed) return MakeError(ErrorCode::kReadOnly, "placement group {} is closed", id);
     if (ContainsStore(group->stores, context_.GetSelf()) && context_.HoldsPartition(request.object.placement))
       return {};
     return MakeError(ErrorCode::kInvalidArgument, "object {} does not belong on {}", request.object,
@@ -104,6 +106,7 @@ class StoreService {
     ROWAN_CO_RETURN_IF_ERROR(epoch_status);
     PutKind kind = IsReadFirst(request.object) ? PutKind::kNew : PutKind::kStandby;
     if (request.uses_reserve) kind = PutKind::kRelocation;
+    if (request.leaves_headroom) kind = PutKind::kConversion;
     ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind));
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
@@ -165,6 +168,12 @@ class StoreService {
     co_return Empty();
   }
 
+  Task<Result<Empty>> HandleRewrite(const PeerIdentity&, RewriteRangesRequest request) {
+    const Semaphore::Permit space = co_await rewrite_buffer_space_.Acquire(SumLengths(request.sources));
+    ROWAN_CO_RETURN_IF_ERROR(co_await RewriteRanges(payload_, std::move(request)));
+    co_return Empty();
+  }
+
   Task<Result<StoreGarbageReport>> CollectGarbage(const PeerIdentity&, CollectStoreGarbageRequest) {
     return sweeper_.CollectNow();
   }
@@ -186,6 +195,8 @@ class StoreService {
   ObjectRepairer repairer_{context_};
   GroupReplicator replicator_{context_, repairer_};
   GarbageSweeper sweeper_{context_};
+  PayloadClient payload_{context_, kRewritePayloadOptions};
+  Semaphore rewrite_buffer_space_{4 * kMaxObjectBytes};
   TaskGroup tasks_;
 };
 

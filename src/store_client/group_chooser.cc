@@ -15,15 +15,16 @@ constexpr Duration kSearchRetryDelay = 20ms;
 }  // namespace
 
 Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Coding coding) {
-  if (coding != Coding::kNever && object_bytes >= options_.min_coded_object_bytes) {
+  if (coding == Coding::kRequired || (coding != Coding::kNever && object_bytes >= options_.min_coded_object_bytes)) {
     UpdateCursor(coded_cursor_, /*is_coded=*/true);
-    if (coded_cursor_.rating >=
-        (coding == Coding::kWithAllFragments ? GroupRating::kHealthy : GroupRating::kDegraded)) {
+    if (coded_cursor_.rating >= (coding == Coding::kWithQuorum ? GroupRating::kDegraded : GroupRating::kHealthy)) {
       coded_cursor_.assigned_bytes += object_bytes;
       const PlacementGroup& group = *FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
       return PlacementChoice{MakeCodedPlacement(coded_cursor_.group, group.data_fragment_count, object_bytes)};
     }
   }
+  if (coding == Coding::kRequired)
+    return MakeError(ErrorCode::kUnavailable, "no coded group has all its stores available");
   if (object_bytes <= options_.max_home_object_bytes) {
     if (const std::optional<PlacementChoice> choice = ChooseHomePlacement()) return *choice;
   }
@@ -38,6 +39,7 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
 }
 
 GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
+  if (group.is_closed) return GroupRating::kAbsent;
   size_t full_count = 0;
   size_t ready_count = 0;
   for (const NodeId store : group.stores) {

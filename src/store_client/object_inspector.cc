@@ -17,7 +17,9 @@ Task<> ObjectInspector::InspectObjects(const Topology& topology, std::vector<Ins
   for (Inspection& inspection : inspections) {
     inspection = {inspection.usage};
     const PlacementGroup* group = FindPlacementGroup(topology, inspection.usage.object.placement.group());
-    if (group == nullptr) continue;
+    // A forwarded object needs nothing on the stores. Its target is inspected in its own right.
+    if (inspection.usage.forward) inspection.required_count = 0;
+    if (group == nullptr || inspection.usage.forward) continue;
     inspection.expected_count = group->stores.size();
     inspection.required_count = group->data_fragment_count;
     for (size_t holder_index = 0; const NodeId store : ListHolders(*group)) {

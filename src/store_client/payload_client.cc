@@ -56,6 +56,25 @@ Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data, PutOptio
   co_return co_await state_->writer.Put(object, std::move(member_blocks), options);
 }
 
+Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
+  const NodeContext& context = state_->context;
+  const std::vector<NodeId>& members =
+      FindPlacementGroup(context.cluster.topology(), request.target.placement.group())->stores;
+  StoreList stores;
+  std::ranges::copy_if(members, std::back_inserter(stores),
+                       [&](NodeId store) { return state_->health.IsUsable(store); });
+  if (stores.empty())
+    co_return MakeError(ErrorCode::kUnavailable, "no store of object {} is available", request.target);
+  const NodeId store = stores[request.target.sequence % stores.size()];
+  // The store queues the request, reads and puts.
+  const Result<Empty> result =
+      co_await context.rpc_client.Call(FindStore(context.cluster.topology(), store)->address, request,
+                                       3 * state_->options.timeout, state_->options.silence_timeout);
+  // Any other error may be that of a store which it has called.
+  if (result.code() == ErrorCode::kOutcomeUnknown) state_->health.RecordFailure(store, result.code());
+  co_return result.status();
+}
+
 void PayloadClient::CacheObject(const ObjectId& object, const BufferList& data) {
   state_->cached_reader.CacheObject(object, data);
 }

@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "payload/placement.h"
 #include "payload/range_reader.h"
+#include "rpc/schema/store.h"
 
 namespace rowan {
 
@@ -28,7 +29,9 @@ struct PayloadOptions {
   Duration group_rotation_interval = 250ms;
   // Larger objects are bound by bandwidth, not by messages, so they spread over all stores.
   size_t max_home_object_bytes = 128 * kKiB;
-  // Smaller objects are copied, because their cost is in messages and flushes (journal/erasure-coding.md).
+  // Smaller objects are copied, because their cost is in messages and flushes (journal/erasure-coding.md). Above
+  // kMaxObjectBytes, every object is copied first and recoded later. That saves a gateway the coding and half of its
+  // messages, but writes three times the bytes in all, so it suits only stores with few I/O operations per second.
   size_t min_coded_object_bytes = 128 * kKiB;
 };
 
@@ -37,13 +40,7 @@ enum class Coding : uint8_t {
   kNever,
   kWithQuorum,        // If a write quorum of some coded group is available.
   kWithAllFragments,  // If all members of some coded group are.
-};
-
-struct PutOptions {
-  // For data that has its full redundancy elsewhere, and must not be traded for less.
-  bool needs_all_fragments = false;
-  // As PutObjectRequest::uses_reserve.
-  bool uses_reserve = false;
+  kRequired,          // As that, but whatever its size, and with kUnavailable instead of copies.
 };
 
 class PayloadClient : public RangeReader {
@@ -59,10 +56,12 @@ class PayloadClient : public RangeReader {
   // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});
+  // Sends `request` to a member of its target's group.
+  Task<Status> RewriteOnStore(RewriteRangesRequest request);
   // Copies an object that has been put into the cache.
   void CacheObject(const ObjectId& object, const BufferList& data);
-  // Verifies checksums, hedges, and reports bad copies for repair (I9). kNotFound if every store lacks the object, and
-  // kUnavailable within 2 s if no good copy can be reached.
+  // Verifies checksums, hedges, and reports bad copies for repair (I9). It follows the forward of a recoded object.
+  // kNotFound if the object is gone, and kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
   // For objects that are proven dead (I13). Succeeds once the reachable stores have deleted them; a store that was
   // down finds them in its own sweep.

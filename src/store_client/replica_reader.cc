@@ -21,6 +21,8 @@ struct ReplicaReader::Read : Waiter {
   TimePoint start_time;
   NodeId first_store;  // NodeId() if no single store was asked for all the blocks.
   std::optional<InterruptibleTask<Result<Buffer>>> first_call;
+  bool has_missed = false;  // The first store lacks the object.
+  bool may_be_forwarded = false;
 };
 
 ReplicaReader::ReplicaReader(NodeContext context, const PayloadOptions& options, StoreHealth& health)
@@ -74,19 +76,73 @@ void ReplicaReader::PrepareFirstCall(Read& read) {
                                                    options_.timeout, options_.silence_timeout));
 }
 
-Task<Result<Buffer>> ReplicaReader::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  Read read{{}, {object, Epoch(), first_block, block_count}, context_.runtime.Now()};
+Task<Result<Buffer>> ReplicaReader::ReadObject(ReadBlocksRequest request, bool is_forward_target) {
+  if (forwards_.IsCached(request.object)) co_return co_await ReadForwarded(request);
+  Read read{{}, request, context_.runtime.Now()};
   hedges_.RecordRead();
   PrepareFirstCall(read);
   if (auto* first_call = read.first_call ? &*read.first_call : nullptr) {
     first_call_waiters_.push_back(read);
     first_call_started_.NotifyAll();
     Result<Buffer>* const blocks = co_await first_call->WaitForCompletion(/*interruption=*/read);
-    if (blocks != nullptr && blocks->ok() && VerifyBlocks(object, first_block, (*blocks)->view()).ok()) {
+    if (blocks != nullptr && blocks->ok() &&
+        VerifyBlocks(request.object, request.first_block, (*blocks)->view()).ok()) {
       co_return std::move(*blocks);
     }
+    read.has_missed = blocks != nullptr && blocks->code() == ErrorCode::kNotFound;
   }
-  co_return co_await ReadInAnyEpoch(read);
+  read.may_be_forwarded = !is_forward_target && HasCodedGroups(context_.cluster.topology());
+  co_return co_await (read.may_be_forwarded ? ReadStoredOrForwarded(read) : ReadInAnyEpoch(read));
+}
+
+Task<Result<Buffer>> ReplicaReader::ReadStoredOrForwarded(Read& read) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint deadline = read.start_time + options_.timeout;
+  if (read.has_missed) {
+    Result<Buffer> blocks = co_await ReadForwarded(read.request);
+    if (blocks.ok() || forwards_.IsCached(read.request.object)) co_return blocks;
+  }
+  Result<Buffer> stored = co_await ReadInAnyEpoch(read);
+  if (stored.ok() || stored.code() == ErrorCode::kOutOfRange) co_return stored;
+  Result<Buffer> forwarded = co_await RunWithTimeout(runtime, deadline - runtime.Now(), ReadForwarded(read.request));
+  if (forwarded.ok()) co_return forwarded;
+  // The object is gone only if both the stores and the shard say so.
+  if (stored.code() != ErrorCode::kNotFound || forwarded.code() == ErrorCode::kNotFound) co_return stored;
+  co_return Status{ErrorCode::kUnavailable, forwarded.status().ToString()};
+}
+
+Task<Result<Buffer>> ReplicaReader::ReadForwarded(ReadBlocksRequest request) {
+  // A target is deleted after its objects have been forwarded again, and then the shard knows the next one.
+  Status error;
+  for (ObjectId failed_target;; forwards_.Forget(request.object)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const ObjectRange target, co_await forwards_.FindTarget(request.object));
+    if (std::exchange(failed_target, target.object) == target.object) co_return error;
+    const uint64_t offset = uint64_t{request.first_block} * kChecksumBlockBytes;
+    if (offset >= target.length) {
+      co_return MakeError(ErrorCode::kOutOfRange, "object {} of {} bytes has no block {}", request.object,
+                          target.length, request.first_block);
+    }
+    const uint64_t length = std::min(uint64_t{request.block_count} * kChecksumBlockBytes, target.length - offset);
+    const auto first_block = static_cast<uint32_t>((target.offset + offset) / kChecksumBlockBytes);
+    const size_t skipped_size = (target.offset + offset) % kChecksumBlockBytes;
+    const auto block_count = static_cast<uint32_t>(CountBlocks(skipped_size + length));
+    const Result<Buffer> blocks =
+        co_await ReadObject({target.object, Epoch(), first_block, block_count}, /*is_forward_target=*/true);
+    error = blocks.status();
+    if (!blocks.ok()) continue;
+    const Buffer data = StripChecksums(blocks->view());
+    if (data.size() < skipped_size + length)
+      co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", target.object);
+    ++context_.runtime.metrics().GetValue("payload_forwarded_reads_total");
+    co_return EncodeBlocks(request.object, data.Slice(skipped_size, length), request.first_block);
+  }
+}
+
+Task<> ReplicaReader::ReadForwardedCopy(Attempt& attempt) {
+  Result<Buffer> blocks = co_await ReadForwarded(attempt.request);
+  if (!blocks.ok()) co_return;
+  attempt.result = std::move(blocks);
+  attempt.copy_completed.NotifyAll();
 }
 
 Task<> ReplicaReader::InterruptSlowFirstCalls() {
@@ -147,7 +203,11 @@ Task<Result<Buffer>> ReplicaReader::ReadCopies(Read& read, const PlacementGroup&
     if (index + 1 == stores.size()) break;
     co_await WaitForCopyOrHedge(attempt, stores[index], is_asked ? read.start_time : context_.runtime.Now());
   }
-  while (!attempt.result.ok() && attempt.pending_count > 0) co_await attempt.copy_completed.Wait();
+  for (bool should_ask_shard = read.may_be_forwarded; !attempt.result.ok() && attempt.pending_count > 0;) {
+    // The read of a recoded object must not wait for a silent store to say that it lacks it too.
+    if (attempt.missing_count > 0 && std::exchange(should_ask_shard, false)) copies.Spawn(ReadForwardedCopy(attempt));
+    co_await attempt.copy_completed.Wait();
+  }
 
   if (attempt.result.ok() || attempt.result.code() == ErrorCode::kOutOfRange) co_return std::move(attempt.result);
   if (attempt.is_epoch_stale) co_return MakeError(ErrorCode::kStaleEpoch);

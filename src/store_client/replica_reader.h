@@ -4,6 +4,7 @@
 
 #include "payload/placement.h"
 #include "rpc/schema/store.h"
+#include "store_client/forward_directory.h"
 #include "store_client/hedge_policy.h"
 
 namespace rowan {
@@ -14,12 +15,20 @@ class ReplicaReader {
 
   // Reads blocks with their checksums; fewer than `block_count` at the end of the object. Errors: kNotFound,
   // kOutOfRange, kUnavailable.
-  Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+  Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
+    return ReadObject({object, Epoch(), first_block, block_count}, /*is_forward_target=*/false);
+  }
 
  private:
   struct Attempt;
   struct Read;
 
+  Task<Result<Buffer>> ReadObject(ReadBlocksRequest request, bool is_forward_target);
+  // Asks the other stores, and the shard if the stores lack the object.
+  Task<Result<Buffer>> ReadStoredOrForwarded(Read& read);
+  // kNotFound if the object has no forward.
+  Task<Result<Buffer>> ReadForwarded(ReadBlocksRequest request);
+  Task<> ReadForwardedCopy(Attempt& attempt);
   StoreList OrderStores(const PlacementGroup& group, const ObjectId& object);
   // The store that can answer all of `request`, which this changes to name its fragment; NodeId() if there is none.
   NodeId PlanFirstCall(const PlacementGroup& group, ReadBlocksRequest& request);
@@ -39,6 +48,7 @@ class ReplicaReader {
   const PayloadOptions& options_;
   StoreHealth& health_;
   HedgePolicy hedges_;
+  ForwardDirectory forwards_{context_};
   // The reads that wait for their first call alone, oldest first.
   internal::IntrusiveList<Waiter> first_call_waiters_;
   WaitQueue first_call_started_;

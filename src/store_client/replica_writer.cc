@@ -36,9 +36,9 @@ Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_bloc
                             object, member_blocks.size(), group->stores.size());
       }
       for (size_t index = 0; index < member_blocks.size(); ++index) {
-        attempt->members.push_back(
-            {group->stores[index],
-             {GetStoredId(object, index), group->epoch, member_blocks[index], put_options.uses_reserve}});
+        attempt->members.push_back({group->stores[index],
+                                    {GetStoredId(object, index), group->epoch, member_blocks[index],
+                                     put_options.uses_reserve, put_options.leaves_headroom}});
       }
       const Status status = co_await PutInEpoch(attempt);
       if (status.code != ErrorCode::kStaleEpoch) co_return status;

@@ -30,6 +30,7 @@ enum class Table : char {
 enum class VolumeTable : char {
   kCreations = 'c',       // Creation stamp, RecordKey.
   kReplacements = 'd',    // End stamp, RecordKey.
+  kForwards = 'f',        // As kObjects.
   kHistory = 'h',         // RecordKey, end stamp.
   kLocks = 'k',           // Inode, session.
   kLocksBySession = 'l',  // Session, inode.

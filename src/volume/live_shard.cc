@@ -73,8 +73,8 @@ void LiveShard::DeleteVolumeRecords(VolumeId id) {
       ListStored(store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget);
   for (const StoredPair& pair : pairs) {
     if (is_deleted && pair.key.starts_with(object_prefix.view())) {
-      const ObjectUsage usage = DecodeObjectUsage(store, id, pair);
-      lifecycle.AddDeadObject(usage.object, usage.size);
+      const auto [object, record] = DecodeObjectRecord(store, id, pair);
+      lifecycle.AddDeadObject(object, record.size);
     }
     store.Delete(pair.key);
   }

@@ -51,6 +51,15 @@ struct ReclaimRecords {
   using Response = Empty;
 };
 
+// Forwards those of `objects` that are still referenced to `target`, a fresh object of the attachment of `node` that is
+// their concatenation. The response is the number of bytes forwarded.
+struct ForwardObjects {
+  using Response = uint64_t;
+  NodeId node;
+  ObjectId target;
+  std::vector<ObjectRange> objects;  // Each is a whole object.
+};
+
 // Drops dead objects that have been deleted from the stores.
 struct ForgetObjects {
   using Response = Empty;
@@ -74,7 +83,7 @@ using ShardOperation =
                  ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
                  DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
                  ForgetObjects, AdvanceMigration, ReceiveVolumeRequest, SetSnapshotDeletedRequest,
-                 PurgeDeletedSnapshots, AcceptUnfinishedRequest, BreakWriteLeaseCommand>;
+                 PurgeDeletedSnapshots, AcceptUnfinishedRequest, BreakWriteLeaseCommand, ForwardObjects>;
 
 struct ShardCommand {
   // The leader's wall clock, for timestamps.

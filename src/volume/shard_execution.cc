@@ -47,6 +47,7 @@ class CommandExecutor {
   Result<Empty> Execute(const FreeUnlinkedInodes& command);
   Empty Execute(const ReclaimRecords&);
   Empty Execute(const ForgetObjects& command);
+  Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
   Result<ArrivalState> Execute(const ReceiveVolumeRequest& request) { return ShardMigrations(shard_).Execute(request); }
 
@@ -248,6 +249,25 @@ Empty CommandExecutor::Execute(const ReclaimRecords&) {
     shard_.cache.Trim();
   }
   return {};
+}
+
+Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.target.volume));
+  ObjectLifecycle& lifecycle = shard_.lifecycle;
+  ROWAN_RETURN_IF_ERROR(lifecycle.CheckGeneration(command.node, command.target.generation));
+  ROWAN_RETURN_IF_ERROR(lifecycle.CheckCommittable(command.target.generation, command.target));
+  StoredRange target{{command.target}};
+  for (const ObjectRange& source : command.objects) target.object_size += source.length;
+  uint64_t forwarded_bytes = 0;
+  for (const auto& [object, offset, length] : command.objects) {
+    target.range.length = length;
+    // A later commit could name an unsealed object again, after its forward has gone with its last reference.
+    const bool is_sealed = lifecycle.IsSealed(object) || !lifecycle.IsOwnGeneration(object.generation);
+    if (is_sealed && volume->map.objects().Forward(object, target)) forwarded_bytes += length;
+    target.range.offset += length;
+    shard_.cache.Trim();
+  }
+  return forwarded_bytes;
 }
 
 Empty CommandExecutor::Execute(const ForgetObjects& command) {

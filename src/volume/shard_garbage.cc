@@ -3,10 +3,21 @@
 #include "volume/live_shard.h"
 #include "volume/reclamation.h"
 
+namespace rowan {
+
+uint64_t SealPoint::GetWatermark(Generation generation) const {
+  if (const auto found = watermarks.find(generation); found != watermarks.end()) return found->second;
+  return generation >= first_future_generation && generation < end_generation ? 0 : volume::kMaxInteger;
+}
+
+}  // namespace rowan
+
 namespace rowan::volume {
 namespace {
 
-constexpr size_t kMaxListedObjects = 4096;
+// Objects that were written one after the other are usually read together.
+constexpr size_t kMaxForwardsPerLookup = 128;
+constexpr size_t kMaxNeighboursPerResponse = 1024;
 
 }  // namespace
 
@@ -22,7 +33,10 @@ bool ShardGarbage::HasReclaimableRecords() {
 ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {
   shard_.cache.Trim();
   const Result<LiveVolume*> found = shard_.FindVolume(object.volume);
-  if (found.ok() && (*found)->map.objects().Load(object).exists()) return ObjectState::kReferenced;
+  if (found.ok()) {
+    const Cached<ObjectRecord>& record = (*found)->map.objects().Load(object);
+    if (record.exists() && record->role != ObjectRole::kForwarded) return ObjectState::kReferenced;
+  }
   const bool is_deleted = found.code() == ErrorCode::kStale;
   // A generation of the shard that a volume has left can commit nothing to it.
   const bool is_foreign =
@@ -33,9 +47,48 @@ ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {
   return is_dead && shard_.store.status().ok() ? ObjectState::kDead : ObjectState::kUndecided;
 }
 
-Result<std::vector<ObjectUsage>> ShardGarbage::ListObjects(const ListVolumeObjectsRequest& request) {
+Result<std::vector<ObjectUsage>> ShardGarbage::ListObjects(const ListVolumeObjectsRequest& request, size_t max_count) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
-  return volume->map.objects().List(request.after, kMaxListedObjects);
+  return volume->map.objects().List(request.after, max_count);
+}
+
+std::optional<ObjectUsage> ShardGarbage::FindObject(const ObjectId& object) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(object.volume);
+  return found.ok() ? (*found)->map.objects().Find(object) : std::nullopt;
+}
+
+Result<std::vector<ObjectForward>> ShardGarbage::FindForwards(const FindForwardsRequest& request) {
+  if (request.objects.size() > kMaxForwardLookups) {
+    return MakeError(ErrorCode::kTooLarge, "the request names {} objects; the limit is {}", request.objects.size(),
+                     kMaxForwardLookups);
+  }
+  shard_.cache.Trim();
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  std::vector<ObjectForward> forwards;
+  for (const ObjectId& object : std::set(request.objects.begin(), request.objects.end())) {
+    if (!forwards.empty() && object <= forwards.back().object) continue;
+    const size_t max_count = forwards.size() < kMaxNeighboursPerResponse ? kMaxForwardsPerLookup : 1;
+    std::ranges::copy(volume->map.objects().ListForwards(object, max_count), std::back_inserter(forwards));
+  }
+  return forwards;
+}
+
+ForwardTotals ShardGarbage::GetForwardTotals(VolumeId id) {
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  if (!found.ok()) return {};
+  const ObjectTotals& totals = (*found)->header.map.objects;
+  return {totals.target_bytes, totals.target_bytes - totals.forwarded_bytes};
+}
+
+SealPoint ShardGarbage::GetSealPoint() const {
+  const LifecycleState& state = shard_.header.lifecycle;
+  const Generation first_generation(shard_.group.value() << kShardCounterBits);
+  SealPoint point{std::max(first_generation, state.last_generation) + 1,
+                  first_generation + (uint64_t{1} << kShardCounterBits)};
+  for (const auto& [generation, attachment] : state.attachments)
+    point.watermarks[generation] = attachment.object_watermark;
+  return point;
 }
 
 std::vector<DeadObject> ShardGarbage::ListDeadObjects(size_t max_count) {

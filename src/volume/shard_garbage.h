@@ -1,9 +1,11 @@
 // Finds what a shard can reclaim or compact. It changes no replicated state: the leader proposes commands for that.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "rpc/schema/recoding.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -29,6 +31,23 @@ struct CompactionCandidate {
   std::vector<Extent> extents;
 };
 
+// The objects that no later commit could name at one time.
+struct SealPoint {
+  // The objects of `generation` with a lower sequence were sealed.
+  uint64_t GetWatermark(Generation generation) const;
+  bool IsSealed(const ObjectId& object) const { return object.sequence < GetWatermark(object.generation); }
+
+  // The generations that the shard had yet to issue.
+  Generation first_future_generation;
+  Generation end_generation;
+  std::map<Generation, uint64_t> watermarks;  // Of the attachments.
+};
+
+struct ForwardTotals {
+  uint64_t target_bytes = 0;
+  uint64_t garbage_bytes = 0;  // The part of the targets that no forward names.
+};
+
 namespace volume {
 
 struct LiveShard;
@@ -42,7 +61,12 @@ class ShardGarbage {
   // Returns true while a ReclaimRecords command would have work.
   bool HasReclaimableRecords();
   ObjectState GetObjectState(const ObjectId& object);
-  Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request);
+  Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request, size_t max_count = 4096);
+  // Nothing unless `object` is referenced.
+  std::optional<ObjectUsage> FindObject(const ObjectId& object);
+  Result<std::vector<ObjectForward>> FindForwards(const FindForwardsRequest& request);
+  ForwardTotals GetForwardTotals(VolumeId id);
+  SealPoint GetSealPoint() const;
   // Returns up to `max_count` objects that were referenced and are now dead, oldest first. ForgetObjects removes them.
   std::vector<DeadObject> ListDeadObjects(size_t max_count);
   // Returns live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the

@@ -11,10 +11,13 @@ Task<Result<std::vector<ObjectId>>> ListReferencedObjects(SimulatedCluster& clus
                                                           const std::vector<VolumeInfo>& volumes) {
   std::vector<ObjectId> objects;
   for (const VolumeInfo& volume : volumes) {
-    for (ListVolumeObjectsRequest request{volume.group, volume.id};; request.after = objects.back()) {
+    for (ListVolumeObjectsRequest request{volume.group, volume.id};;) {
       ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, co_await cluster.CallVolume(request));
       if (page.empty()) break;
-      for (const ObjectUsage& usage : page) objects.push_back(usage.object);
+      request.after = page.back().object;
+      for (const ObjectUsage& usage : page) {
+        if (!usage.forward) objects.push_back(usage.object);
+      }
     }
   }
   co_return objects;

@@ -36,6 +36,8 @@ void RandomizeMeta(MetaOptions& meta, RandomSource& random) {
   meta.shard.deletion_grace_period = random.DrawDuration(1ms, 2s);
   meta.shard.collection_interval = random.DrawDuration(50ms, 1s);
   meta.shard.compaction_interval = random.DrawDuration(300ms, 10s);
+  meta.shard.recoding_quiet_period = random.DrawDuration(500ms, 10s);
+  meta.shard.recoding_age = random.DrawDuration(300ms, 10s);
   meta.shard.leases.quiet_period = random.DrawDuration(10ms, 2s);
   meta.shard.leases.first_quiet_period = meta.shard.leases.quiet_period / 10;
 }
@@ -56,6 +58,7 @@ void RandomizePayload(PayloadOptions& payload, RandomSource& random) {
   payload.max_backlog_bytes = random.DrawLogUniform(4 * kKiB, 64 * kMiB);
   payload.group_rotation_bytes = random.DrawLogUniform(4 * kKiB, 8 * kMiB);
   payload.group_rotation_interval = random.DrawDuration(5ms, 1s);
+  payload.min_coded_object_bytes = random.DrawLogUniform(256, 256 * kKiB);
 }
 
 void RandomizeStore(StoreOptions& store, RandomSource& random) {

@@ -146,8 +146,8 @@ struct ReadDifferenceRequest {
 
 enum class ObjectState : uint8_t {
   kUndecided,   // A later commit may name it, or the volume is not on this shard.
-  kReferenced,  // Named by the live map, a snapshot or a pin.
-  kDead,        // Nothing names it and no later commit can (I13).
+  kReferenced,  // Named by the live map, a snapshot, a pin or a forward.
+  kDead,        // Nothing names it and no later commit can (I13), or it has been forwarded.
 };
 
 struct CheckObjectsRequest {
@@ -162,6 +162,10 @@ struct ObjectUsage {
   ObjectId object;
   uint32_t size = 0;
   uint64_t referenced_bytes = 0;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  std::optional<ObjectRange> forward;  // Where its bytes are, if it has been recoded (recoding.h).
+  bool is_forward_target = false;      // Only forwards reference it.
 };
 
 // Up to 4096 referenced objects of a volume that follow `after`; empty at the end.

@@ -1,6 +1,7 @@
 // What gateways, sites, other stores and administrators ask of a store. All of it is safe to retry.
 //
-// To a store, a fragment is an object of its own, so every object id below is a result of GetStoredId.
+// To a store, a fragment is an object of its own, so an object id below is a result of GetStoredId unless it says
+// otherwise.
 #pragma once
 
 #include <algorithm>
@@ -25,6 +26,29 @@ struct PutObjectRequest {
   Buffer blocks;  // As in payload/block_checksums.h.
   // May use the space that is kept from new data, because the put is part of freeing more.
   bool uses_reserve = false;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  // Fails well before the store is full, because the put only converts data that is safe already.
+  bool leaves_headroom = false;
+};
+
+struct PutOptions {
+  // For data that has its full redundancy elsewhere, and must not be traded for less.
+  bool needs_all_fragments = false;
+  // As in PutObjectRequest.
+  bool uses_reserve = false;
+  bool leaves_headroom = false;
+};
+
+// Has the store read `sources` from their stores, and put their concatenation as the whole object `target`. It keeps
+// the payload of compaction and recoding away from the shard's leader.
+struct RewriteRangesRequest {
+  static constexpr Method kMethod{410, "RewriteRanges", Role::kServer};
+  using Response = Empty;
+
+  std::vector<ObjectRange> sources;
+  ObjectId target;
+  PutOptions options;
 };
 
 // The blocks with their checksums; fewer at the end of the object. A store that lacks the object answers kStaleEpoch if

@@ -53,6 +53,9 @@ struct PlacementGroup {
   // How many members a reader needs. With 1, each has a copy. With more, the member at index N of either list has
   // fragment N. It never changes.
   uint32_t data_fragment_count = 1;
+  // Set, in a new epoch, when the cluster has fewer failure domains than the group needs. It then takes no puts, and
+  // the shards recode its objects. Once every member has reported it as emptied, the catalog clears `stores` for good.
+  bool is_closed = false;
 
   bool is_coded() const { return data_fragment_count > 1; }
   // The members that make an object durable (I2).
@@ -131,6 +134,7 @@ struct NodeReport {
   // Of a store: its configured capacity or the size of its file system. Unlike `capacity_bytes`, it does not vary with
   // what other programs store there, so it can weight the placement.
   uint64_t nominal_capacity_bytes = 0;
+  std::vector<PlacementGroupId> emptied_groups;  // Of a store: its closed groups in which it has no object.
   // Of the running build. The defaults describe the one release that does not report them.
   std::string software_version = "0.1.0";
   FeatureVersion max_feature_version = kFeatureVersion1;

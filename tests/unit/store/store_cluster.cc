@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "payload/placement.h"
+#include "rpc/schema/recoding.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -64,6 +65,10 @@ Task<> StoreCluster::RunCatalog(Runtime& runtime) {
           states.push_back(dead_objects_.contains(object) ? ObjectState::kDead : live_state);
         }
         co_return states;
+      });
+  server.Register<FindForwardsRequest>(
+      [](const PeerIdentity&, FindForwardsRequest) -> Task<Result<std::vector<ObjectForward>>> {
+        co_return std::vector<ObjectForward>();
       });
   ROWAN_CHECK(server.Listen(kCatalogAddress).ok());
   co_await Future<Empty>().Get();

@@ -1,0 +1,29 @@
+// Has a store copy existing payload into a fresh object, for the leader's compaction and recoding. The leader attaches
+// like a gateway, so its objects are fenced and collected like any others.
+#pragma once
+
+#include "commit/attachment.h"
+#include "store_client/range_rewrite.h"
+
+namespace rowan {
+
+class ObjectRewriter {
+ public:
+  ObjectRewriter(NodeContext context, GroupId shard, PayloadClient& payload)
+      : context_(context), payload_(payload), attachment_(context, shard, {}) {}
+
+  // The new object is the concatenation of `sources`, which are of one volume. Keep the result until the commit that
+  // names it has an outcome.
+  Task<Result<Attachment::ObjectReservation>> Rewrite(std::vector<ObjectRange> sources, PlacementChoice choice,
+                                                      PutOptions options);
+
+  PayloadClient& payload() { return payload_; }
+  Attachment& attachment() { return attachment_; }
+
+ private:
+  NodeContext context_;
+  PayloadClient& payload_;
+  Attachment attachment_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,152 @@
+#include "meta/recoding_scanner.h"
+
+#include "store_client/range_rewrite.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kObjectsPerPage = 512;
+constexpr size_t kMaxBatchObjects = 2048;
+// A wider layout is worth a rewrite if the present one takes this much more space.
+constexpr double kMinOverheadRatio = 1.1;
+// As for compaction: a target that is left alone takes at most 1.25 times its live bytes.
+constexpr double kMinTargetUtilization = 0.8;
+// All objects are listed again whenever a further part of this size of the targets has died.
+constexpr uint64_t kTargetGarbageDivisor = 20;
+
+double GetOverhead(uint32_t data_fragment_count) {
+  return static_cast<double>(data_fragment_count + kParityFragmentCount) / data_fragment_count;
+}
+
+}  // namespace
+
+void RecodingScanner::Update(ShardState& state, uint32_t data_fragment_count, TimePoint now, bool is_forced) {
+  const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(volume_);
+  if (!summary.ok()) return;
+  if (std::exchange(version_, summary->version) != summary->version) {
+    change_time_ = now;
+    is_version_scanned_ = false;
+  }
+  const uint32_t previous_count = std::exchange(data_fragment_count_, data_fragment_count);
+  const std::vector<PlacementGroup>& groups = cluster_.topology().placement_groups;
+  const size_t previous_closed_count =
+      std::exchange(closed_group_count_, std::ranges::count_if(groups, &PlacementGroup::is_closed));
+  // A drain waits for the objects of such groups.
+  has_closing_groups_ =
+      std::ranges::any_of(groups, [](const PlacementGroup& group) { return group.is_closed && !group.stores.empty(); });
+  is_forced |= has_closing_groups_;
+  if (previous_count == 0) {
+    aging_ = state.garbage().GetSealPoint();
+    aging_start_time_ = now;
+  } else if (previous_count != data_fragment_count || previous_closed_count != closed_group_count_) {
+    pass_.reset();
+    Restart();
+    is_forced = true;
+  }
+  if (pass_ || (IsWaitingToRetry(now) && !is_forced)) return;
+  if (std::exchange(retry_time_, std::nullopt)) {
+    scanned_ = previously_scanned_;
+    is_version_scanned_ = false;
+  } else {
+    retry_delay_ = {};
+  }
+  const auto [target_bytes, garbage_bytes] = state.garbage().GetForwardTotals(volume_);
+  scanned_target_garbage_ = std::min(scanned_target_garbage_, garbage_bytes);
+  if (garbage_bytes - scanned_target_garbage_ > target_bytes / kTargetGarbageDivisor) {
+    scanned_target_garbage_ = garbage_bytes;
+    Restart();
+  }
+
+  const bool is_quiet = now - change_time_ >= options_.recoding_quiet_period;
+  if (is_forced || (is_quiet && !is_version_scanned_)) {
+    pass_ = {state.garbage().GetSealPoint()};
+    is_version_scanned_ = is_quiet;
+  } else if (!is_quiet && now - aging_start_time_ >= options_.recoding_age) {
+    pass_ = {aging_};
+  } else {
+    return;
+  }
+  aging_ = state.garbage().GetSealPoint();
+  aging_start_time_ = now;
+  previously_scanned_ = scanned_;
+}
+
+void RecodingScanner::Restart() {
+  scanned_.reset();
+  previously_scanned_.reset();
+  is_version_scanned_ = false;
+}
+
+std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state) {
+  const auto has_full_batch = [this] {
+    return candidate_bytes_ >= kMaxObjectBytes || candidates_.size() >= kMaxBatchObjects;
+  };
+  if (!pass_->has_listed_all && !has_full_batch()) ListPage(state);
+  const bool is_last = !has_full_batch();
+  if (is_last && !pass_->has_listed_all) return {};
+  if (is_last) scanned_ = std::exchange(pass_, std::nullopt)->cold;
+
+  // A candidate may have died or been recoded since it was listed, and a repeated pass lists it twice.
+  std::vector<ObjectRange> batch;
+  std::set<ObjectId> seen_objects;
+  size_t batch_bytes = 0;
+  for (; !candidates_.empty() && batch_bytes + candidates_.front().length <= kMaxObjectBytes; candidates_.pop_front()) {
+    const ObjectRange& candidate = candidates_.front();
+    candidate_bytes_ -= candidate.length;
+    const std::optional<ObjectUsage> usage = state.garbage().FindObject(candidate.object);
+    if (!usage || !ShouldRecode(state, *usage) || !seen_objects.insert(candidate.object).second) continue;
+    batch_bytes += batch.emplace_back(candidate).length;
+  }
+  if (!is_last || data_fragment_count_ == 1 || has_closing_groups_ ||
+      batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes)
+    return batch;
+  candidates_.assign(batch.begin(), batch.end());
+  candidate_bytes_ = batch_bytes;
+  return {};
+}
+
+void RecodingScanner::RecordFailure(TimePoint now) {
+  // An object that is lost fails in every pass, so the passes become rare.
+  if (!retry_time_) retry_delay_ = std::min(2 * retry_delay_ + options_.compaction_interval, options_.recoding_age);
+  retry_time_ = now + retry_delay_;
+}
+
+void RecodingScanner::ListPage(ShardState& state) {
+  const Result<std::vector<ObjectUsage>> page =
+      state.garbage().ListObjects({.volume = volume_, .after = pass_->cursor}, kObjectsPerPage);
+  pass_->has_listed_all = !page.ok() || page->size() < kObjectsPerPage;
+  if (!page.ok() || page->empty()) return;
+  for (const ObjectUsage& usage : *page) {
+    if (!ShouldRecode(state, usage) || (scanned_ && scanned_->IsSealed(usage.object))) continue;
+    if (pass_->cold.IsSealed(usage.object)) {
+      candidate_bytes_ += candidates_.emplace_back(ObjectRange{usage.object, 0, usage.size}).length;
+    } else {
+      is_version_scanned_ = false;
+    }
+  }
+  // Skips the rest of a run of objects that are scanned already, or not yet cold.
+  ObjectId cursor = page->back().object;
+  const bool is_cold = pass_->cold.IsSealed(cursor);
+  if (!is_cold || (scanned_ && scanned_->IsSealed(cursor))) {
+    cursor.sequence = (is_cold ? scanned_->GetWatermark(cursor.generation) : UINT64_MAX) - 1;
+    cursor.placement = Placement(UINT32_MAX);
+  }
+  pass_->cursor = cursor;
+}
+
+bool RecodingScanner::ShouldRecode(ShardState& state, const ObjectUsage& usage) const {
+  if (usage.is_forward_target) return false;
+  const Placement placement = (usage.forward ? usage.forward->object : usage.object).placement;
+  const PlacementGroup* group = FindPlacementGroup(cluster_.topology(), placement.group());
+  if (group != nullptr && group->is_closed) return true;
+  const uint32_t present_count = std::max(placement.data_fragment_count(), 1U);
+  if (data_fragment_count_ == 1 ? present_count > 1
+                                : GetOverhead(present_count) > kMinOverheadRatio * GetOverhead(data_fragment_count_)) {
+    return true;
+  }
+  const std::optional<ObjectUsage> target =
+      usage.forward ? state.garbage().FindObject(usage.forward->object) : std::nullopt;
+  return target && static_cast<double>(target->referenced_bytes) < kMinTargetUtilization * target->size;
+}
+
+}  // namespace rowan

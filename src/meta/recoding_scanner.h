@@ -1,0 +1,66 @@
+// Finds the objects of one volume that are worth recoding. It belongs to one leader's term, and nothing of it is
+// stored.
+//
+// A *pass* lists the objects that have become cold since the last complete pass. Everything is cold in a volume that
+// has been quiet for a while, and otherwise whatever is older than ShardOptions::recoding_age.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "cluster/cluster_view.h"
+#include "meta/shard_options.h"
+
+namespace rowan {
+
+class RecodingScanner {
+ public:
+  RecodingScanner(const ClusterView& cluster, VolumeId volume, const ShardOptions& options)
+      : cluster_(cluster), volume_(volume), options_(options) {}
+
+  // Begins a pass if none is under way and one is due. `data_fragment_count` is the layout that the volume's objects
+  // should have. With `is_forced`, every sealed object counts as cold.
+  void Update(ShardState& state, uint32_t data_fragment_count, TimePoint now, bool is_forced);
+  bool is_scanning() const { return pass_.has_value(); }
+  // Continues the pass by a bounded step. Returns whole objects for one new object, or none if it has too few so far.
+  std::vector<ObjectRange> TakeBatch(ShardState& state);
+  // Says that a batch has not been recoded, so a later pass must list its objects again.
+  void RecordFailure(TimePoint now);
+  bool IsWaitingToRetry(TimePoint now) const { return retry_time_ && now < *retry_time_; }
+
+ private:
+  struct Pass {
+    SealPoint cold;
+    std::optional<ObjectId> cursor;
+    bool has_listed_all = false;
+  };
+
+  void Restart();
+  void ListPage(ShardState& state);
+  bool ShouldRecode(ShardState& state, const ObjectUsage& usage) const;
+
+  const ClusterView& cluster_;
+  const VolumeId volume_;
+  const ShardOptions& options_;
+  uint32_t data_fragment_count_ = 0;
+  size_t closed_group_count_ = 0;
+  bool has_closing_groups_ = false;  // Some closed group still has members.
+  Version version_;
+  TimePoint change_time_;
+  bool is_version_scanned_ = false;
+  // What was sealed at `aging_start_time_`.
+  SealPoint aging_;
+  TimePoint aging_start_time_;
+  // What needs no further look, and the same without the latest pass.
+  std::optional<SealPoint> scanned_;
+  std::optional<SealPoint> previously_scanned_;
+  uint64_t scanned_target_garbage_ = 0;
+  std::optional<TimePoint> retry_time_;
+  Duration retry_delay_{};
+  std::optional<Pass> pass_;
+  // Candidates that are too few for a coded object wait here for the next pass.
+  std::deque<ObjectRange> candidates_;
+  size_t candidate_bytes_ = 0;
+};
+
+}  // namespace rowan

@@ -1,0 +1,27 @@
+#include "store_client/range_rewrite.h"
+
+namespace rowan {
+
+size_t SumLengths(std::span<const ObjectRange> ranges) {
+  size_t length = 0;
+  for (const ObjectRange& range : ranges) length += range.length;
+  return length;
+}
+
+Task<Status> RewriteRanges(PayloadClient& payload, RewriteRangesRequest request) {
+  // Mapping the ranges back to back makes their concatenation an ordinary read.
+  ExtentMap concatenation;
+  for (const ObjectRange& source : request.sources) {
+    concatenation.extents.push_back({concatenation.file_size, source});
+    concatenation.file_size += source.length;
+  }
+  if (concatenation.file_size > kMaxObjectBytes) {
+    co_return MakeError(ErrorCode::kTooLarge, "the sources have {} bytes; the limit is {}", concatenation.file_size,
+                        kMaxObjectBytes);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data,
+                            co_await ReadFileRange(payload, concatenation, {0, concatenation.file_size}));
+  co_return co_await payload.PutObject(request.target, std::move(data), request.options);
+}
+
+}  // namespace rowan
