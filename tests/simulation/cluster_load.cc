@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kWorkersPerClient = 4;
 constexpr Duration kRecoveryTimeout = 3min;
 // Indexes into LoadedVolume::workloads, repeated by weight.
-const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3};
+const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
+                                          1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4};
 
 Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
   while (true) {
@@ -73,11 +74,13 @@ void ClusterLoad::AddVolume(size_t index) {
   for (size_t number = index; number < options_.volume_client_count; number += options_.volume_count) {
     names.push_back(fmt::format("artist-{}", number));
     clients_[names.back()] = {DrawClientOptions({"gateway-0", "gateway-1"}), &volume};
+    clients_[names.back()].options.uses_write_back = names.size() % 3 != 0;
   }
   volume.workloads.push_back(MakeRangeWorkload(context_));
   volume.workloads.push_back(MakeCounterWorkload(context_, names));
   volume.workloads.push_back(MakeAppendWorkload(context_));
   volume.workloads.push_back(MakeReplacedFileWorkload(context_));
+  volume.workloads.push_back(MakeBufferedAppendWorkload(context_));
 
   SimulatedHost& host = cluster_.AddClientHost(fmt::format("verifier-{}", index));
   SimulatedClient creator(cluster_, host);
