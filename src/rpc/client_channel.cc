@@ -20,6 +20,11 @@ constexpr Duration kMaxUnwatchedSilence = 500ms;
 constexpr Duration kMisroutedLinkDuration = 1s;
 constexpr Duration kIdentityErrorDuration = 10s;
 constexpr Duration kDrainCheckInterval = 100ms;
+// A handshake takes about as much CPU time as the transfer of this many bytes.
+constexpr size_t kBytesBeforeBulkConnections = kMiB;
+// With shorter round trips, one connection carries all that one thread can encrypt.
+constexpr Duration kMinRoundTripTimeForStriping = 500us;
+constexpr size_t kStripeCount = 4;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -223,9 +228,11 @@ Status ClientChannel::GetRecentIdentityError() const {
 }
 
 Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
-  const auto link = links_.emplace(links_.end(), runtime_, std::move(primary), static_cast<Owner&>(*this));
+  const auto link =
+      links_.emplace(links_.end(), runtime_, std::move(primary), static_cast<Owner&>(*this), context_.pacer);
   active_link_ = &*link;
   reconnect_request_ = {};
+  bulk_byte_count_ = 0;
   server_clock_ = {};
   unsampled_server_time_.reset();
   server_queueing_delay_ = {};
@@ -241,10 +248,34 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   }
   TaskGroup tasks;
   tasks.Spawn(MonitorLiveness(*link));
+  if (link->wire_version() > kWireVersion1) tasks.Spawn(AddBulkConnections(*link));
   const Status failure = co_await RunUntilFirstCompletes(link->WaitForFailure(), reconnect_request_.Get());
   active_link_ = nullptr;
   previous_link_id_ = failure.ok() ? link->id() : 0;
   failure.ok() ? tasks_.Spawn(DrainLink(link)) : CloseLink(link, failure);
+}
+
+Task<> ClientChannel::AddBulkConnections(Link& link) {
+  while (bulk_byte_count_ < kBytesBeforeBulkConnections) co_await bulk_frame_counted_.Wait();
+  const bool is_near = link.primary_connection().GetRoundTripTime() < kMinRoundTripTimeForStriping;
+  const Hello hello{.link_id = link.id(), .is_bulk = 1};
+  Backoff backoff(runtime_, 1s, 1min);
+  while (link.GetBulkConnectionCount() < (is_near ? 1 : kStripeCount)) {
+    // No call waits for this, and abandoning a connection that the server has adopted would fail the link.
+    auto bulk = co_await RunWithTimeout(runtime_, 1min,
+                                        OpenConnection(runtime_.network(), address_, hello, link.wire_version()));
+    if (bulk.ok() && link.AddBulkConnection(*std::move(bulk))) {
+      ++runtime_.metrics().GetValue("rpc_bulk_connections_opened_total");
+    } else {
+      co_await backoff.Wait();
+    }
+  }
+}
+
+void ClientChannel::CountBulkBytes(size_t body_size) {
+  if (SelectLane(body_size) == Lane::kShort) return;
+  bulk_byte_count_ += body_size;
+  bulk_frame_counted_.NotifyAll();
 }
 
 Task<> ClientChannel::DrainLink(LinkIterator link) {
@@ -274,6 +305,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
     FrameHeader header{.type = is_one_way ? FrameType::kMessage : FrameType::kRequest, .method_id = request.method.id};
     if (call != nullptr) {
       call->link_ = &link;
+      CountBulkBytes(request.body.size());
       header.call_id = call->id_;
       header.time = server_clock_.ConvertDeadline(call->deadline_, call->start_time_);
     }
@@ -294,6 +326,7 @@ Status ClientChannel::HandleFrame(Link& link, size_t /*stream_index*/, Frame fra
   }
   switch (header.type) {
     case FrameType::kResponse:
+      CountBulkBytes(frame.body.size());
       // The call is absent if it has timed out or been cancelled.
       if (const auto call = calls_by_id_.find(header.call_id); call != calls_by_id_.end()) {
         if (call->second->link_ == &link) CompleteCall(*call->second, ConvertToResult(std::move(frame)));

@@ -28,6 +28,7 @@ struct ClientContext {
   Runtime& runtime;
   RpcClientOptions options;
   std::shared_ptr<const PeerDirectory> peers = std::make_shared<PeerDirectory>();
+  BulkPacer pacer{runtime};
 };
 
 class ClientChannel final : private Link::Owner {
@@ -75,6 +76,9 @@ class ClientChannel final : private Link::Owner {
   Status CheckServer(const PeerIdentity& server, uint16_t wire_version);
   // Completes when new requests need another link.
   Task<> UseLink(NegotiatedConnection primary);
+  // Adds them once `link` has carried enough bulk data to be worth their handshakes.
+  Task<> AddBulkConnections(Link& link);
+  void CountBulkBytes(size_t body_size);
   // Closes `link` once it has failed or has no call left.
   Task<> DrainLink(LinkIterator link);
   void CloseLink(LinkIterator link, const Status& cause);
@@ -118,6 +122,9 @@ class ClientChannel final : private Link::Owner {
   Link* active_link_ = nullptr;
   Future<Status> reconnect_request_;
   uint64_t previous_link_id_ = 0;
+  // Of the large frames in both directions, since the active link was opened.
+  size_t bulk_byte_count_ = 0;
+  WaitQueue bulk_frame_counted_;
 
   ServerClock server_clock_;
   // From the latest frame; see FrameHeader.

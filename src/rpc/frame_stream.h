@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "rpc/bulk_pacer.h"
 #include "rpc/frame.h"
 #include "runtime/synchronization.h"
 
@@ -10,7 +11,8 @@ namespace rowan {
 
 class FrameStream {
  public:
-  FrameStream(Runtime& runtime, NegotiatedConnection negotiated);
+  // `pacer` is null except for a bulk connection.
+  FrameStream(Runtime& runtime, NegotiatedConnection negotiated, BulkPacer* pacer = nullptr);
 
   Connection& connection() const { return *connection_; }
 
@@ -27,9 +29,12 @@ class FrameStream {
   bool has_unparsed_bytes() const { return parser_.has_unparsed_bytes(); }
 
  private:
+  Task<Status> WriteInSlices(BufferList data);
+
   Runtime& runtime_;
   const std::unique_ptr<Connection> connection_;
   const uint16_t wire_version_;
+  BulkPacer* const pacer_;
   Encoder queued_frames_;
   size_t flushing_bytes_ = 0;
   FrameParser parser_;

@@ -5,7 +5,7 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kMinPieceBytes = kMinBulkBytes;
+constexpr size_t kMinPieceBytes = 128 * kKiB;
 // Pieces wait for the slowest connection. A sender has less than this in progress (RpcServerOptions).
 constexpr size_t kMaxReceivedPieceBytes = kGiB;
 
@@ -23,8 +23,8 @@ struct Link::Stream {
   bool has_unanswered_probe = false;
 };
 
-Link::Link(Runtime& runtime, NegotiatedConnection primary, Owner& owner)
-    : runtime_(runtime), owner_(owner), id_(primary.hello.link_id), wire_version_(primary.wire_version) {
+Link::Link(Runtime& runtime, NegotiatedConnection primary, Owner& owner, BulkPacer& pacer)
+    : runtime_(runtime), owner_(owner), pacer_(pacer), id_(primary.hello.link_id), wire_version_(primary.wire_version) {
   AddStream(std::move(primary));
 }
 
@@ -43,7 +43,7 @@ bool Link::AddBulkConnection(NegotiatedConnection bulk) {
 }
 
 void Link::AddStream(NegotiatedConnection negotiated) {
-  streams_.emplace_back(new Stream{{runtime_, std::move(negotiated)}});
+  streams_.emplace_back(new Stream{{runtime_, std::move(negotiated), streams_.empty() ? nullptr : &pacer_}});
   tasks_.Spawn(FailOnCompletion(WriteFrames(streams_.size() - 1)));
   tasks_.Spawn(FailOnCompletion(ReadFrames(streams_.size() - 1)));
 }
@@ -55,7 +55,7 @@ void Link::Send(FrameHeader header, const BufferList& body) {
   if (bulk_count == 0 || SelectLane(body.size()) == Lane::kShort || header.type == FrameType::kMessage) {
     return SendOn(kPrimaryIndex, header, body);
   }
-  header.piece_count = std::min(bulk_count, body.size() / kMinPieceBytes);
+  header.piece_count = std::clamp<size_t>(body.size() / kMinPieceBytes, 1, bulk_count);
   for (size_t offset = 0; header.piece_index < header.piece_count; ++header.piece_index) {
     const size_t length = (body.size() - offset) / (header.piece_count - header.piece_index);
     SendOn(1 + sent_piece_count_++ % bulk_count, header, body.Slice(offset, length));

@@ -42,7 +42,7 @@ class Link {
   static constexpr size_t kPrimaryIndex = 0;
   static constexpr size_t kMaxBulkConnections = 8;
 
-  Link(Runtime& runtime, NegotiatedConnection primary, Owner& owner);
+  Link(Runtime& runtime, NegotiatedConnection primary, Owner& owner, BulkPacer& pacer);
   ~Link();
 
   uint64_t id() const { return id_; }
@@ -82,6 +82,7 @@ class Link {
 
   Runtime& runtime_;
   Owner& owner_;
+  BulkPacer& pacer_;
   const uint64_t id_;
   const uint16_t wire_version_;
   // The primary connection, and then the bulk connections.

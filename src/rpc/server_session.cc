@@ -62,7 +62,7 @@ ServerSession::ServerSession(ServerContext& context, NegotiatedConnection primar
     : context_(context),
       target_(std::make_shared<RpcReply::Target>(GetIdentity(primary), this)),
       shared_used_bytes_(peer().role == Role::kClient ? context.client_bytes : context.server_bytes),
-      link_(new Link(context.runtime, std::move(primary), *this)) {
+      link_(new Link(context.runtime, std::move(primary), *this, context.pacer)) {
   CountSession(context_.runtime.metrics(), peer(), 1);
 }
 

@@ -37,6 +37,7 @@ struct ServerContext {
   size_t server_bytes = 0;
   // Set while the server is stopping.
   std::optional<uint16_t> only_admitted_method_id;
+  BulkPacer pacer{runtime};
 };
 
 class ServerSession final : public internal::ListHook, private Link::Owner {

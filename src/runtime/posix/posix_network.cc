@@ -32,10 +32,6 @@ FileDescriptor CreateSocket(const addrinfo& endpoint) {
   set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  // A host's default may be BBR, which paces each burst with timers (journal/message-costs.md). Reno needs no
-  // privilege.
-  constexpr std::string_view kCongestionControl = "reno";
-  setsockopt(created.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds);
