@@ -171,7 +171,7 @@ Task<Result<ReleaseNumber>> SimulatedCluster::WaitForPublish(RequestId request_i
 Task<> SimulatedCluster::ReplayRequest(uint16_t method_id, Buffer body) {
   std::vector<Task<Result<Buffer>>> calls;
   for (const Address& address : ListMetaAddresses()) {
-    calls.push_back(rpc_client_.CallEncoded(address, {method_id, "Replayed", Role::kAdmin}, body, 1s));
+    calls.push_back(rpc_client_.CallEncoded(address, {{method_id, "Replayed", Role::kAdmin}, body}, 1s));
   }
   co_await RunAll(std::move(calls));
 }
