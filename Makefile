@@ -7,12 +7,15 @@ SANITIZERS_tsan := thread
 JOBS ?= $(shell tools/count_jobs.sh)
 # Debian's interpreter, which sees the packages that apt installs.
 PYTHON := /usr/bin/python3
+# The commit of version 0.1.0.
+PREVIOUS_RELEASE := 7f4a767
+PREVIOUS_DIRECTORY := build/$(PREVIOUS_RELEASE)
 
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export ROWAN_BINARY := $(abspath $(BUILD_DIRECTORY))/rowan
 
-.PHONY: all configure demo package test test-applications lint format clean
+.PHONY: all configure demo package test test-applications test-upgrade lint format clean
 .NOTPARALLEL:
 
 all: configure
@@ -41,6 +44,14 @@ test: configure
 test-applications: all
 	@tools/install_packages.sh tools/packages-test.txt tools/packages-applications.txt
 	$(PYTHON) -m pytest tests/applications/check_*.py
+
+# Separate from `test`, because it builds the previous release, and needs the repository's history for that.
+test-upgrade: all
+	@tools/install_packages.sh tools/packages-test.txt
+	mkdir -p $(PREVIOUS_DIRECTORY)
+	git archive $(PREVIOUS_RELEASE) | tar -x -C $(PREVIOUS_DIRECTORY)
+	$(MAKE) -C $(PREVIOUS_DIRECTORY) BUILD_TYPE=release
+	ROWAN_PREVIOUS_BINARY=$(abspath $(PREVIOUS_DIRECTORY))/build/release/rowan $(PYTHON) -m pytest tests/upgrade/check_*.py
 
 lint: configure
 	@tools/install_packages.sh tools/packages-lint.txt

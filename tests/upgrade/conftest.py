@@ -1,0 +1,18 @@
+"""These tests run the previous release beside this build. `make test-upgrade` builds it, and runs them."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path.append(str(Path(__file__).parents[1] / "fault"))
+pytest.register_assert_rewrite("workload")
+
+
+@pytest.fixture
+def old_release(fuse):
+    """A command prefix that runs the previous release in place of this build."""
+    if "ROWAN_PREVIOUS_BINARY" not in os.environ:
+        pytest.skip("ROWAN_PREVIOUS_BINARY is not set")
+    return ["bash", "-c", 'exec -a "$0" "$ROWAN_PREVIOUS_BINARY" "$@"']
