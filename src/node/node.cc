@@ -12,8 +12,6 @@ constexpr Duration kHandOverTimeout = 1s;
 constexpr Duration kDrainTimeout = 2s;
 constexpr Duration kDiskRetryInterval = 1s;
 constexpr char kBootstrapMarkerPath[] = "bootstrap";
-constexpr size_t kReservedGatewayRequestCount = 16;
-constexpr size_t kMaxGatewayRequestsPerTurn = 32;
 
 ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
   ClusterViewOptions options = config.cluster_view;
@@ -22,14 +20,9 @@ ClusterViewOptions GetClusterViewOptions(const NodeConfig& config) {
   return options;
 }
 
-// The requests that a gateway has admitted share its queues in arrival order, so it admits only enough to stay busy.
-// The others wait in their own connections, where they delay no other client (journal/overload.md).
 RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
   RpcServerOptions options = config.rpc_server;
-  if (config.self.kind != NodeKind::kGateway) return options;
-  options.max_requests_per_turn = kMaxGatewayRequestsPerTurn;
-  options.request_overhead_bytes = options.request_budget_bytes / config.gateway.max_request_count;
-  options.reserved_bytes_per_connection = kReservedGatewayRequestCount * options.request_overhead_bytes;
+  if (config.self.kind == NodeKind::kGateway) options.max_host_request_count = config.gateway.max_request_count;
   return options;
 }
 

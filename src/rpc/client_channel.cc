@@ -16,6 +16,7 @@ constexpr size_t kCallsPerScanDelay = 256;
 constexpr Duration kScanDelay = 1ms;
 constexpr Duration kSilenceCheckInterval = 20ms;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
+constexpr Duration kMaxExpectedSilence = 2s;
 // A link to an unexpected server is replaced this often, in case that the address has been corrected.
 constexpr Duration kMisroutedLinkDuration = 1s;
 constexpr Duration kIdentityErrorDuration = 10s;
@@ -104,7 +105,8 @@ void ClientChannel::RemoveCall(PendingCall& call) {
 
 void ClientChannel::CompleteCall(PendingCall& call, Result<Buffer> result) {
   RemoveCall(call);
-  call.Complete(std::move(result));
+  call.result = std::move(result);
+  call.waiter_.Schedule();
 }
 
 std::vector<PendingCall*> ClientChannel::ListCalls(absl::FunctionRef<bool(const PendingCall&)> predicate) const {
@@ -352,7 +354,9 @@ void ClientChannel::HandleInput(size_t /*stream_index*/, bool /*is_inside_frame*
 Task<> ClientChannel::MonitorLiveness(Link& link) {
   TimePoint quiet_since = runtime_.Now();
   while (true) {
-    co_await runtime_.Sleep(quiet_since + options_.ping_interval - runtime_.Now());
+    // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
+    const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
+    co_await runtime_.Sleep(quiet_since + options_.ping_interval + expected_silence - runtime_.Now());
     if (calls_by_id_.empty() && !has_unanswered_frames_) {
       const bool is_in_use =
           co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + options_.keepalive_interval);

@@ -1,9 +1,10 @@
-// The state of one call of an RpcClient, in memory that the caller provides. Destroying it cancels the call.
+// The state of one call of an RpcClient, in the frame of the coroutine that awaits it. Destroying it cancels the call.
 #pragma once
 
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "runtime/task.h"
 
 namespace rowan {
 
@@ -11,19 +12,21 @@ class ClientChannel;
 class Link;
 enum class Lane : uint8_t;
 
-class PendingCall {
+class PendingCall : public std::suspend_always {
  public:
   PendingCall() = default;
   PendingCall(const PendingCall&) = delete;
   PendingCall& operator=(const PendingCall&) = delete;
-  virtual ~PendingCall();
+  ~PendingCall();
+
+  void await_suspend(std::coroutine_handle<> handle) { waiter_.handle = handle; }
+
+  Result<Buffer> result;
 
  private:
   friend class ClientChannel;
 
-  // Runs once, inside the client. It may destroy this call, but must not start or cancel another one.
-  virtual void Complete(Result<Buffer> result) = 0;
-
+  Waiter waiter_;
   // Null unless the call is in progress.
   ClientChannel* channel_ = nullptr;
   uint64_t id_ = 0;

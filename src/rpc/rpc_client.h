@@ -47,13 +47,6 @@ class RpcClient {
         PrepareCall(address, EncodeRequest(request), timeout, silence_timeout));
   }
 
-  // As Call, without a coroutine: `call` receives the encoded response. After an error it has not started.
-  template <typename Request>
-  Status StartCall(const Address& address, const Request& request, Duration timeout, Duration silence_timeout,
-                   PendingCall& call) {
-    return PrepareCall(address, EncodeRequest(request), timeout, silence_timeout).Start(call);
-  }
-
   // One-way and best effort: the message is dropped if the connection fails or its queue is full.
   template <typename Message>
   void Send(const Address& address, const Message& message) {
@@ -67,9 +60,6 @@ class RpcClient {
   // Does not refer to `address` after it returns.
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                    Duration silence_timeout = Duration::max());
-  Task<Result<Buffer>> CallEncoded(const Address& address, Method method, BufferList body, Duration timeout) {
-    return CallEncoded(address, EncodedRequest{method, std::move(body)}, timeout);
-  }
   void SendEncoded(const Address& address, EncodedRequest message);
 
   // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
@@ -102,27 +92,12 @@ class RpcClient {
     Duration silence_timeout;
   };
 
-  class AwaitedCall final : public PendingCall, public std::suspend_always {
-   public:
-    void await_suspend(std::coroutine_handle<> handle) { waiter_.handle = handle; }
-
-    Result<Buffer> result;
-
-   private:
-    void Complete(Result<Buffer> call_result) override {
-      result = std::move(call_result);
-      waiter_.Schedule();
-    }
-
-    Waiter waiter_;
-  };
-
   EncodedRequest EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const;
   PreparedCall PrepareCall(const Address& address, EncodedRequest request, Duration timeout, Duration silence_timeout);
 
   template <typename Response, Result<Response> (*kDecode)(const Buffer&)>
   Task<Result<Response>> AwaitResponse(PreparedCall prepared) {
-    AwaitedCall call;
+    PendingCall call;
     if (Status status = prepared.Start(call); status.ok()) {
       co_await call;
     } else {

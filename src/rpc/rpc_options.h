@@ -45,9 +45,8 @@ struct RpcServerOptions {
   size_t request_budget_bytes = 1 * kGiB;
   size_t request_overhead_bytes = 32 * kKiB;
   size_t reserved_bytes_per_connection = 1 * kMiB;
-  // Per connection. It keeps the turns of a saturated loop short, and every request needs several
-  // (journal/overload.md).
-  size_t max_requests_per_turn = SIZE_MAX;
+  // The upper bound of the adaptive limit on short requests of MethodKind::kHostIo in progress (rpc/admission_queue.h).
+  size_t max_host_request_count = 4096;
   // A request that has waited this long for the budget gets kOverloaded.
   Duration admission_timeout = 1s;
   // How often a client that cannot get a ping through is told that the server is alive.

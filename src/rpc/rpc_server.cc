@@ -34,7 +34,6 @@ struct RpcServer::State {
   LinkRoute FindRoute(const NegotiatedConnection& accepted);
   Task<> AdoptConnection(NegotiatedConnection accepted, LinkRoute route);
   ServerSession* FindSession(uint64_t link_id);
-  ServerContext::RegisteredMethod& AddMethod(Method method, ReplySizeFunction get_reply_size);
 
   ServerContext context;
   CallReceiver<RpcServer> receiver;
@@ -146,18 +145,6 @@ ServerSession* RpcServer::State::FindSession(uint64_t link_id) {
   return nullptr;
 }
 
-ServerContext::RegisteredMethod& RpcServer::State::AddMethod(Method method, ReplySizeFunction get_reply_size) {
-  const auto get_counter = [&](std::string_view name) {
-    return &context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
-  };
-  ServerContext::RegisteredMethod& registered = context.methods[method.id];
-  ROWAN_CHECK(registered.request_count == nullptr || registered.method.name == method.name);
-  return registered = {.method = method,
-                       .get_reply_size = get_reply_size,
-                       .request_count = get_counter("rpc_requests_total"),
-                       .error_count = get_counter("rpc_errors_total")};
-}
-
 RpcServer::RpcServer(Runtime& runtime, const RpcServerOptions& options)
     : state_(new State{{runtime, options}, {runtime, *this}}) {}
 
@@ -183,6 +170,8 @@ Task<> RpcServer::WaitUntilIdle() {
     co_await state_->context.runtime.Sleep(kIdlePollInterval);
   }
 }
+
+size_t RpcServer::GetWaitingRequestCount() const { return state_->context.waiting_request_count; }
 
 void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   for (const ServerSession& session : state_->sessions) {
@@ -235,16 +224,20 @@ Task<Result<BufferList>> RpcServer::DispatchAs(const PeerIdentity& caller, uint1
     co_return MakeError(ErrorCode::kPermissionDenied, "{:?} is revoked", caller.name);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const auto* const method, state_->context.FindPermittedMethod(caller, method_id));
-  if (!method->handler) co_return MakeError(ErrorCode::kUnavailable, "method {} cannot be relayed", method_id);
   co_return co_await method->handler(caller, std::move(request));
 }
 
 void RpcServer::RegisterEncoded(Method method, EncodedHandler handler, ReplySizeFunction get_reply_size) {
-  state_->AddMethod(method, get_reply_size).handler = std::move(handler);
-}
-
-void RpcServer::RegisterInlineEncoded(Method method, InlineHandler handler, ReplySizeFunction get_reply_size) {
-  state_->AddMethod(method, get_reply_size).inline_handler = std::move(handler);
+  const auto get_counter = [&](std::string_view name) {
+    return &state_->context.runtime.metrics().GetValue(fmt::format("{}{{method=\"{}\"}}", name, method.name));
+  };
+  ServerContext::RegisteredMethod& registered = state_->context.methods[method.id];
+  ROWAN_CHECK(registered.request_count == nullptr || registered.method.name == method.name);
+  registered = {.method = method,
+                .handler = std::move(handler),
+                .get_reply_size = get_reply_size,
+                .request_count = get_counter("rpc_requests_total"),
+                .error_count = get_counter("rpc_errors_total")};
 }
 
 }  // namespace rowan

@@ -14,7 +14,6 @@
 #include "rpc/handshake.h"
 #include "rpc/method.h"
 #include "rpc/rpc_options.h"
-#include "rpc/rpc_reply.h"
 #include "runtime/cross_loop.h"
 
 namespace rowan {
@@ -25,7 +24,6 @@ class RpcServer {
  public:
   // `peer` outlives the returned task.
   using EncodedHandler = std::function<Task<Result<BufferList>>(const PeerIdentity& peer, Buffer request)>;
-  using InlineHandler = std::function<void(const Buffer& request, RpcReply reply)>;
   // Returns the server of another event loop that shall serve a new link, or nullopt to keep it.
   using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Hello&)>;
   using ReplySizeFunction = size_t (*)(const Buffer& request);
@@ -49,6 +47,8 @@ class RpcServer {
   void RefuseRequests(Method exempt_method);
   // Completes when no request is in progress, and every response has been sent.
   Task<> WaitUntilIdle();
+  // Requests of MethodKind::kHostIo that have arrived and have not started.
+  size_t GetWaitingRequestCount() const;
   // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
 
@@ -79,17 +79,6 @@ class RpcServer {
     Register<Request>(std::bind_front(handler, service));
   }
 
-  // For the most frequent requests, which cannot afford coroutine frames (journal/read-path.md). `handler` is callable
-  // as void(Request, RpcReply). It runs when the request is parsed, so before the other handlers of earlier requests.
-  template <typename Request, typename Handler>
-  void RegisterInline(Handler handler) {
-    auto dispatch = [handler = std::move(handler)](const Buffer& encoded, RpcReply reply) {
-      Result<Request> request = DecodeMessage<Request>(encoded);
-      request.ok() ? handler(*std::move(request), std::move(reply)) : reply.SendEncoded(request.status());
-    };
-    RegisterInlineEncoded(Request::kMethod, std::move(dispatch), GetReplySizeFunction<Request>());
-  }
-
   // A one-way message arrives as a request whose result is discarded.
   void RegisterEncoded(Method method, EncodedHandler handler, ReplySizeFunction get_reply_size = nullptr);
   // Runs a request that a trusted server has relayed, with the checks that a connection of `caller` would get. `caller`
@@ -97,7 +86,6 @@ class RpcServer {
   Task<Result<BufferList>> DispatchAs(const PeerIdentity& caller, uint16_t method_id, Buffer request);
 
  private:
-  void RegisterInlineEncoded(Method method, InlineHandler handler, ReplySizeFunction get_reply_size);
   Status CheckSender(NodeId node, const PeerIdentity& peer) const;
 
   template <typename Request>

@@ -7,6 +7,17 @@ namespace rowan {
 namespace {
 
 constexpr int kChecksPerTimeout = 4;
+// The cost of a request in an AdmissionQueue is its bytes plus this, which take about as much CPU time as the request.
+constexpr size_t kRequestCost = 32 * kKiB;
+// A request that has waited for long starts only with this much time left, or else every reply would just be too late.
+constexpr Duration kMaxDeadlineMargin = 500ms;
+// For a client of wire version 1, which sends no deadline.
+constexpr Duration kMaxAdmissionWait = 9s;
+
+Status CountExpiredRequest(Metrics& metrics) {
+  ++metrics.GetValue("rpc_requests_expired_total");
+  return MakeError(ErrorCode::kOverloaded, "the request's deadline passed before the server could start it");
+}
 
 Buffer EncodeErrorBody(const Status& error) {
   if (error.code != ErrorCode::kNotLeader) return Buffer::Copy(error.message);
@@ -49,25 +60,60 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
   return &registered;
 }
 
-RpcReply::~RpcReply() {
-  if (target_ != nullptr) SendEncoded(MakeError(ErrorCode::kOutcomeUnknown, "the server has abandoned the request"));
+AdmissionQueue ServerContext::CreateAdmissionQueue(Lane lane) const {
+  if (lane == Lane::kBulk) return {runtime, "bulk", {8 * kMiB, 32 * kMiB, 512 * kMiB}, /*max_cost_per_turn=*/2 * kMiB};
+  const auto get_cost = [&](size_t count) { return std::min(count, options.max_host_request_count) * kRequestCost; };
+  return {runtime, "short", {get_cost(64), get_cost(512), get_cost(SIZE_MAX)}, /*max_cost_per_turn=*/get_cost(256)};
 }
 
-void RpcReply::SendEncoded(const Result<BufferList>& response) {
-  ServerSession* const session = std::exchange(target_, nullptr)->session;
-  if (session != nullptr) session->FinishInlineRequest(request_number_, response);
+void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
+  if (queue_.CanStartAtOnce(waiting.arrival_time)) return StartRequest(waiting, waiting.arrival_time);
+  waiting_requests_.push_back(std::move(waiting));
+  ++session_.context_.waiting_request_count;
+  queue_.Add(*this);
+}
+
+void ServerSession::HostFlow::DropRequests() {
+  queue_.Remove(*this);
+  while (!waiting_requests_.empty()) session_.FinishRequest(TakeRequest().request, MakeError(ErrorCode::kUnavailable));
+}
+
+bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
+  WaitingRequest waiting = TakeRequest();
+  if (now + std::min(now - waiting.arrival_time, kMaxDeadlineMargin) <= waiting.deadline) {
+    StartRequest(waiting, now);
+  } else {
+    session_.FinishRequest(waiting.request, CountExpiredRequest(session_.context_.runtime.metrics()));
+  }
+  return !waiting_requests_.empty();
+}
+
+ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest() {
+  WaitingRequest waiting = std::move(waiting_requests_.front());
+  waiting_requests_.pop_front();
+  --session_.context_.waiting_request_count;
+  return waiting;
+}
+
+void ServerSession::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint now) {
+  Request& request = waiting.request;
+  const uint32_t size_class = std::bit_width(waiting.byte_count / kMinBulkBytes) / 2;
+  request.queue = &queue_;
+  request.ticket = queue_.Acquire(*this, size_class << 16 | request.header.method_id, kRequestCost + waiting.byte_count,
+                                  waiting.arrival_time, now);
+  session_.StartRequest(request, std::move(waiting.body));
 }
 
 ServerSession::ServerSession(ServerContext& context, NegotiatedConnection primary)
     : context_(context),
-      target_(std::make_shared<RpcReply::Target>(GetIdentity(primary), this)),
+      peer_(GetIdentity(primary)),
       shared_used_bytes_(peer().role == Role::kClient ? context.client_bytes : context.server_bytes),
       link_(new Link(context.runtime, std::move(primary), *this, context.pacer)) {
   CountSession(context_.runtime.metrics(), peer(), 1);
 }
 
 ServerSession::~ServerSession() {
-  target_->session = nullptr;
+  CloseLink();
   shared_used_bytes_ -= used_bytes_;
   CountSession(context_.runtime.metrics(), peer(), -1);
 }
@@ -77,13 +123,19 @@ Task<> ServerSession::Run() {
   timeouts.Spawn(EnforceTimeouts());
   const Status failure = co_await link_->WaitForFailure();
   timeouts.Cancel();
-  link_.reset();
-  UpdateUnsentBytes();
+  CloseLink();
   if (failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kTooLarge) {
     ++context_.runtime.metrics().GetValue("rpc_malformed_frames_total");
     LogWarning("closed the connection from {:?}: {}", peer().name, failure);
   }
   while (request_count_ > 0) co_await budget_returned_.Wait();
+}
+
+void ServerSession::CloseLink() {
+  link_.reset();
+  UpdateUnsentBytes();
+  short_flow_.DropRequests();
+  bulk_flow_.DropRequests();
 }
 
 void ServerSession::RequestReconnect() {
@@ -170,10 +222,7 @@ Status ServerSession::AcceptRequest(Frame frame) {
   }
   const TimePoint now = context_.runtime.Now();
   const TimePoint deadline = DecodeDeadline(frame.header.time, now);
-  if (deadline < now) {
-    ++context_.runtime.metrics().GetValue("rpc_requests_expired_total");
-    return MakeError(ErrorCode::kOverloaded, "the request's deadline passed before the server could start it");
-  }
+  if (deadline < now) return CountExpiredRequest(context_.runtime.metrics());
   ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));
   const size_t reply_size = method->get_reply_size ? std::min(method->get_reply_size(frame.body), kMaxMessageBytes)
                                                    : method->recent_reply_size;
@@ -181,23 +230,19 @@ Status ServerSession::AcceptRequest(Frame frame) {
   ++total_request_count_;
   total_byte_count_ += frame.body.size();
   ++request_count_;
-  UpdateUsedBytes(request.cost, 0);
-  StartRequest(request, std::move(frame.body));
+  UpdateUsedBytes(request.memory_bytes, 0);
+  if (method->method.kind != MethodKind::kHostIo) {
+    StartRequest(request, std::move(frame.body));
+    return {};
+  }
+  const size_t byte_count = frame.body.size() + (method->get_reply_size ? reply_size : 0);
+  HostFlow& flow = SelectLane(byte_count) == Lane::kShort ? short_flow_ : bulk_flow_;
+  flow.AddRequest({request, std::move(frame.body), byte_count, now, std::min(deadline, now + kMaxAdmissionWait)});
   return {};
-}
-
-void ServerSession::StartRequest(const Request& request, Buffer body) {
-  if (!request.method->inline_handler) return handlers_.Spawn(RunHandler(request, std::move(body)));
-  inline_requests_.emplace(++last_inline_request_number_, request);
-  request.method->inline_handler(body, RpcReply(target_, last_inline_request_number_));
 }
 
 Task<> ServerSession::RunHandler(Request request, Buffer body) {
   FinishRequest(request, co_await request.method->handler(peer(), std::move(body)));
-}
-
-void ServerSession::FinishInlineRequest(uint64_t request_number, const Result<BufferList>& result) {
-  FinishRequest(inline_requests_.extract(request_number).mapped(), result);
 }
 
 void ServerSession::FinishRequest(const Request& request, const Result<BufferList>& result) {
@@ -208,13 +253,16 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
   } else {
     ++*method.error_count;
   }
+  if (request.queue != nullptr) request.queue->Release(request.ticket, context_.runtime.Now());
   SendResponse(request.header, result);
   --request_count_;
-  UpdateUsedBytes(0, request.cost);
+  UpdateUsedBytes(0, request.memory_bytes);
 }
 
 FrameHeader ServerSession::MakeHeader(FrameType type) const {
-  return {.type = type, .time = ConvertToFrameTime(context_.runtime.Now())};
+  return {.type = type,
+          .time = ConvertToFrameTime(context_.runtime.Now()),
+          .queueing_delay_ms = static_cast<uint16_t>(context_.short_queue.GetQueueingDelay() / 1ms)};
 }
 
 void ServerSession::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {

@@ -1,9 +1,11 @@
 // One client's link to an RpcServer, and the handlers that it has started.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <list>
+
+#include "rpc/admission_queue.h"
 #include "rpc/link.h"
 #include "rpc/peer_directory.h"
 #include "rpc/rpc_server.h"
@@ -15,9 +17,7 @@ namespace rowan {
 struct ServerContext {
   struct RegisteredMethod {
     Method method;
-    // One of these two is set.
     RpcServer::EncodedHandler handler;
-    RpcServer::InlineHandler inline_handler;
     // If it is null, a reply is assumed to have `recent_reply_size`: a maximum that decays with each reply.
     RpcServer::ReplySizeFunction get_reply_size = nullptr;
     size_t recent_reply_size = 0;
@@ -27,6 +27,7 @@ struct ServerContext {
 
   // Counts the request, and fails unless `peer` may make it.
   Result<RegisteredMethod*> FindPermittedMethod(const PeerIdentity& peer, uint16_t method_id);
+  AdmissionQueue CreateAdmissionQueue(Lane lane) const;
 
   Runtime& runtime;
   RpcServerOptions options;
@@ -38,6 +39,9 @@ struct ServerContext {
   // Set while the server is stopping.
   std::optional<uint16_t> only_admitted_method_id;
   BulkPacer pacer{runtime};
+  AdmissionQueue short_queue = CreateAdmissionQueue(Lane::kShort);
+  AdmissionQueue bulk_queue = CreateAdmissionQueue(Lane::kBulk);
+  uint64_t& waiting_request_count = runtime.metrics().GetValue("rpc_requests_waiting");
 };
 
 class ServerSession final : public internal::ListHook, private Link::Owner {
@@ -49,12 +53,11 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   Task<> Run();
   // Null once the link has closed.
   Link* link() const { return link_.get(); }
-  const PeerIdentity& peer() const { return target_->peer; }
+  const PeerIdentity& peer() const { return peer_; }
   uint64_t total_request_count() const { return total_request_count_; }
   uint64_t total_byte_count() const { return total_byte_count_; }
   bool IsIdle() const { return request_count_ == 0 && unsent_bytes_ == 0; }
   void RequestReconnect();
-  void FinishInlineRequest(uint64_t request_number, const Result<BufferList>& result);
 
  private:
   // A request that holds a part of the memory budget.
@@ -62,7 +65,37 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     FrameHeader header;
     ServerContext::RegisteredMethod* method;
     // Its size, the expected size of its reply, and RpcServerOptions::request_overhead_bytes.
-    size_t cost;
+    size_t memory_bytes;
+    // Set once a request of MethodKind::kHostIo has started.
+    AdmissionQueue* queue = nullptr;
+    ConcurrencyLimit::Ticket ticket;
+  };
+
+  struct WaitingRequest {
+    Request request;
+    Buffer body;
+    // Of the request and its reply.
+    size_t byte_count;
+    TimePoint arrival_time;
+    TimePoint deadline;
+  };
+
+  // This session's requests of MethodKind::kHostIo in one lane.
+  class HostFlow final : public AdmissionQueue::Flow {
+   public:
+    HostFlow(ServerSession& session, AdmissionQueue& queue) : session_(session), queue_(queue) {}
+
+    void AddRequest(WaitingRequest waiting);
+    void DropRequests();
+
+   private:
+    bool DequeueRequest(TimePoint now) override;
+    WaitingRequest TakeRequest();
+    void StartRequest(WaitingRequest& waiting, TimePoint now);
+
+    ServerSession& session_;
+    AdmissionQueue& queue_;
+    std::list<WaitingRequest> waiting_requests_;
   };
 
   void PrepareWrite(Link& link, Lane lane) override;
@@ -72,6 +105,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   Task<> WaitForCapacity(size_t stream_index) override;
   Status HandleFrame(Link& link, size_t stream_index, Frame frame) override;
   Task<> EnforceTimeouts();
+  void CloseLink();
 
   bool HasBudget() const;
   bool HasResponseBacklog() const { return link_->GetPrimaryBacklog() > context_.options.response_backlog_bytes; }
@@ -79,7 +113,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   void UpdateUnsentBytes();
 
   Status AcceptRequest(Frame frame);
-  void StartRequest(const Request& request, Buffer body);
+  void StartRequest(const Request& request, Buffer body) { handlers_.Spawn(RunHandler(request, std::move(body))); }
   Task<> RunHandler(Request request, Buffer body);
   void FinishRequest(const Request& request, const Result<BufferList>& result);
   FrameHeader MakeHeader(FrameType type) const;
@@ -89,21 +123,22 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   void SendHeartbeat(size_t stream_index);
 
   ServerContext& context_;
-  const std::shared_ptr<RpcReply::Target> target_;
+  const PeerIdentity peer_;
   WaitQueue backlog_taken_;
 
   uint64_t total_request_count_ = 0;
   uint64_t total_byte_count_ = 0;
   size_t request_count_ = 0;
-  uint64_t last_inline_request_number_ = 0;
-  absl::flat_hash_map<uint64_t, Request> inline_requests_;
-  // The cost of the requests in progress plus the unsent bytes: of this session, and of all that share its budget.
+  // The memory of the requests in progress plus the unsent bytes: of this session, and of all that share its budget.
   size_t used_bytes_ = 0;
   size_t& shared_used_bytes_;
   size_t unsent_bytes_ = 0;
   WaitQueue budget_returned_;
   // Set by an admission timeout. Requests are then refused without waiting, until one is admitted.
   bool is_shedding_ = false;
+
+  HostFlow short_flow_{*this, context_.short_queue};
+  HostFlow bulk_flow_{*this, context_.bulk_queue};
 
   // Since a reader last made progress, in whole periods of EnforceTimeouts.
   Duration silence_{};

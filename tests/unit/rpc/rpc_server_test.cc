@@ -97,31 +97,6 @@ TEST_F(RpcTest, ClosesAndRefusesRejectedPeers) {
   EXPECT_FALSE(IsClosedWithin(*OpenRawConnection(), 1s));
 }
 
-TEST_F(RpcTest, AnInlineHandlerAnswersLaterOrAbandonsItsRequest) {
-  server_options_.max_requests_per_turn = 2;
-  StartServer();
-  std::vector<std::optional<RpcReply>> replies;
-  server_->RegisterInline<EchoRequest>(
-      [&](const EchoRequest&, RpcReply reply) { replies.emplace_back(std::move(reply)); });
-  const auto& answered = StartCall();
-  const auto& abandoned = StartCall();
-  const auto& interrupted = StartCall();
-  simulator_.RunFor(100ms);
-  ASSERT_EQ(replies.size(), 3);
-  EXPECT_EQ(replies[0]->peer().name, "client");
-  replies[0]->Send(Result<Buffer>(Buffer::Copy("late")));
-  replies[1].reset();
-  simulator_.RunFor(100ms);
-  EXPECT_TRUE(answered && answered->ok() && (*answered)->view() == "late");
-  EXPECT_EQ(CountResults(ErrorCode::kOutcomeUnknown), 1);
-  EXPECT_TRUE(abandoned.has_value());
-
-  server_->Stop();
-  replies[2]->Send(Result<Buffer>(Buffer::Copy("discarded")));
-  simulator_.RunFor(100ms);
-  EXPECT_TRUE(interrupted && interrupted->code() == ErrorCode::kOutcomeUnknown);
-}
-
 TEST_F(RpcTest, StopCancelsHandlers) {
   StartServer();
   StartCall({.delay = 1s});

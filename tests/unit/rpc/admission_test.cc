@@ -1,0 +1,118 @@
+// Overload in virtual time, against a modelled bottleneck: a FIFO queue with a fixed service time, then a fixed delay.
+#include <list>
+
+#include "unit/rpc/rpc_fixture.h"
+
+namespace rowan {
+namespace {
+
+struct WorkRequest {
+  static constexpr Method kMethod{4, "Work", Role::kClient, MethodKind::kHostIo};
+  using Response = Empty;
+  Duration stall{};
+  size_t reply_size = 0;
+
+  size_t GetMaxReplySize() const { return reply_size; }
+};
+
+class AdmissionTest : public RpcTest {
+ protected:
+  struct Host {
+    explicit Host(Runtime& runtime) : client(runtime) {}
+
+    RpcClient client;
+    int64_t success_count = 0;
+    int64_t error_count = 0;
+    Duration max_latency{};
+    TaskGroup callers;
+  };
+
+  AdmissionTest() {
+    simulator_.SetNetworkLatency(50us);
+    StartServer();
+    server_->Register<WorkRequest>(this, &AdmissionTest::HandleWork);
+  }
+
+  Host& AddHost(int caller_count, WorkRequest request = {}, Duration timeout = 10s) {
+    Host& host =
+        hosts_.emplace_back(simulator_.AddHost(fmt::format("host-{}", hosts_.size()), Role::kClient).runtime());
+    for (int index = 0; index < caller_count; ++index) host.callers.Spawn(RunCaller(host, request, timeout));
+    return host;
+  }
+  // Afterwards the hosts' counts are those of one second.
+  void MeasureAfter(Duration warmup) {
+    simulator_.RunFor(warmup);
+    for (Host& host : hosts_) {
+      host.success_count = host.error_count = 0;
+      host.max_latency = {};
+    }
+    simulator_.RunFor(1s);
+  }
+
+  Duration service_time_ = 100us;
+  Duration base_latency_ = 2ms;
+
+ private:
+  Task<Result<Empty>> HandleWork(const PeerIdentity&, WorkRequest request) {
+    Runtime& runtime = server_host_.runtime();
+    idle_time_ = std::max(idle_time_, runtime.Now()) + service_time_;
+    co_await runtime.Sleep(idle_time_ - runtime.Now() + base_latency_ + request.stall);
+    co_return Empty();
+  }
+
+  static Task<> RunCaller(Host& host, WorkRequest request, Duration timeout) {
+    while (true) {
+      const TimePoint start_time = host.client.runtime().Now();
+      const Result<Empty> result = co_await host.client.Call(kServerAddress, request, timeout, 700ms);
+      ++(result.ok() ? host.success_count : host.error_count);
+      host.max_latency = std::max(host.max_latency, host.client.runtime().Now() - start_time);
+    }
+  }
+
+  TimePoint idle_time_;
+  std::list<Host> hosts_;
+};
+
+TEST_F(AdmissionTest, HostsGetEqualSharesAndALightHostALowLatency) {
+  const Host& heaviest = AddHost(3000);
+  const Host& heavy = AddHost(300);
+  const Host& light = AddHost(1);
+  MeasureAfter(3s);
+  EXPECT_NEAR(heaviest.success_count, 5000, 250);
+  EXPECT_NEAR(heavy.success_count, 5000, 250);
+  // In one FIFO queue it would be 330 ms.
+  EXPECT_LT(light.max_latency, 20ms);
+}
+
+TEST_F(AdmissionTest, LimitFollowsTheLatencyOfTheNetworkInBothDirections) {
+  const Host& heavy = AddHost(3000);
+  const Host& light = AddHost(1);
+  for (const Duration latency : {Duration(40ms), Duration(2ms)}) {
+    base_latency_ = latency;
+    MeasureAfter(12s);
+    simulator_.RunFor(7s);  // Includes a probe.
+    EXPECT_GT(heavy.success_count, 8 * 9000);
+    MeasureAfter(0s);
+    EXPECT_LT(light.max_latency, 3 * latency + 25ms);
+  }
+}
+
+TEST_F(AdmissionTest, StalledRequestsDoNotKeepOthersOut) {
+  AddHost(2000, {.stall = 2s});
+  AddHost(200, {.stall = 2s, .reply_size = kMiB});
+  const Host& unaffected = AddHost(100);
+  MeasureAfter(1s);
+  EXPECT_GT(unaffected.success_count, 8000);
+}
+
+TEST_F(AdmissionTest, ThroughputHoldsWhenMostRequestsMissTheirDeadlines) {
+  service_time_ = 1ms;
+  const Host& host = AddHost(10'000, {}, /*timeout=*/1s);
+  MeasureAfter(10s);
+  EXPECT_GT(host.error_count, 5000);
+  EXPECT_GT(host.success_count, 900);
+  EXPECT_EQ(host.client.runtime().metrics().GetValue("rpc_connections_opened_total"), 1);
+}
+
+}  // namespace
+}  // namespace rowan
