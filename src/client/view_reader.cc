@@ -35,6 +35,10 @@ struct ViewReader::LeasedState {
   // The cached answer, or one that follows from other leases.
   std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
     if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
+    if (const auto* get = std::get_if<GetAttributesQuery>(&query); get != nullptr && get->is_for_traversal) {
+      if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, GetAttributesQuery{get->inode}))
+        return entry->answer;
+    }
     if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
       const auto parent = FindAttributes(claim, volume, {lookup->directory});
       if (parent && directories.IsAbsent(parent->first, lookup->name)) return MakeError(ErrorCode::kNotFound);
@@ -127,10 +131,10 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   Mutation& mutation = request.mutation;
   mutation.requests_leases =
       requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
+  mutation.accepts_partial_files = mutation.requests_leases && pool_.feature_version() >= kFeatureVersion2;
   // A wrong guess only leaves the true child's keys to be revoked.
-  const auto find_child = [&](VolumeId volume, LookupQuery lookup) {
-    lookup.is_for_traversal = true;
-    const AnswerCache::Entry* entry = leased_->answers.Find(volume, lookup);
+  const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
+    const AnswerCache::Entry* entry = leased_->answers.Find(volume, MakePathLookup(lookup.directory, lookup.name));
     const Attributes* child = entry ? GetAttributes(entry->answer) : nullptr;
     return child != nullptr ? child->inode : InodeId();
   };

@@ -82,6 +82,9 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
                                     fuse_file_info file) {
   CreateInode creation = MakeCreation(request, directory, name, mode);
   creation.is_open_for_writing = IsWritable(file.flags);
+  creation.is_anonymous = name == kTemporaryFileName;
+  if (creation.is_anonymous && client_.feature_version() < kFeatureVersion2)
+    co_return MakeError(ErrorCode::kNotSupported);
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
     const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
@@ -106,13 +109,23 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
   co_return MakeError(ErrorCode::kStale);
 }
 
+Task<Result<Attributes>> LiveFileSystem::FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags) {
+  // A truncation makes the old size irrelevant.
+  const GetAttributesQuery query{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0};
+  if (!query.is_for_traversal && recent_lookups_.HasPartialResult(thread_id, inode)) {
+    co_return co_await page_cache_.FetchAfterPartialReply(inode);
+  }
+  if (!client_.reader().FindLeasedAttributes(GetAttributesQuery{inode})) {
+    if (const auto found = co_await recent_lookups_.FindOpenedFile(thread_id, inode)) co_return *found;
+  }
+  co_return co_await AskAboutInode(inode.value(), query);
+}
+
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
+  Result<Attributes> fetched = co_await FetchAttributesForOpen(caller.thread_id(), InodeId(node), file.flags);
   recent_lookups_.ForgetThread(caller.thread_id());
-  // A truncation makes the old size irrelevant.
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
-      co_await AskAboutInode(node, GetAttributesQuery{.is_for_traversal = (file.flags & O_TRUNC) != 0}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, std::move(fetched));
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, attributes, file.flags));
   co_return co_await OpenExisting(request, attributes, file.flags, /*has_entry=*/false);
 }

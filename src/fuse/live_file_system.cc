@@ -136,7 +136,12 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
 Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  const Result<Attributes> found = co_await client_.reader().Ask(lookup);
+  Result<Attributes> found = co_await client_.reader().Ask(lookup);
+  if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
+      (caller.thread_id() == 0 || !page_cache_.AllowsPartialReply(found->inode) ||
+       client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
+    found = co_await FetchAttributes(found->inode);
+  }
   if (recent_lookups_.RecordLookup(caller.thread_id(), lookup, found) &&
       co_await recent_lookups_.IsRenameRace(caller.thread_id())) {
     kernel_cache_.Bypass(lookup.directory);
@@ -150,7 +155,7 @@ Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery l
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
-  const LookupQuery lookup{InodeId(directory), std::move(name), /*is_for_traversal=*/true};
+  const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
   Result<Attributes> found = co_await FindEntry(caller, lookup);
   // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
   if (found.ok() && uses_write_back_ && FindOpenFile(found->inode.value()))
@@ -161,7 +166,11 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
   }
-  if (S_ISREG(found->mode)) co_await page_cache_.PrepareReply(*found);
+  if (S_ISREG(found->mode) && IsPartial(*found)) {
+    found = co_await page_cache_.PreparePartialReply(*found);
+  } else if (S_ISREG(found->mode)) {
+    co_await page_cache_.PrepareReply(*found);
+  }
   co_return ReplyEntry(request, MakeEntry(*found, found->inode.value(), 0));
 }
 
@@ -286,8 +295,13 @@ Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target,
 }
 
 Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name) {
-  if (const auto file = FindOpenFile(node)) ROWAN_CO_RETURN_IF_ERROR(co_await file->FlushBeforeNewName());
-  co_return co_await MutateAndReplyEntry(request, CreateLink{InodeId(node), InodeId(directory), std::move(name)});
+  CreateLink link{InodeId(node), InodeId(directory), std::move(name)};
+  if (const auto file = FindOpenFile(node)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await file->FlushBeforeNewName());
+    link.is_being_written =
+        file->is_unfinished() && file->has_writable_handles() && client_.feature_version() >= kFeatureVersion2;
+  }
+  co_return co_await MutateAndReplyEntry(request, std::move(link));
 }
 
 template <bool kIsDirectory>

@@ -76,6 +76,8 @@ class LiveFileSystem final : public FileSystem {
   // Open files: live_file_handlers.cc.
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  // Fresh attributes for an OPEN, at the cost of at most one validation together with the preceding lookup.
+  Task<Result<Attributes>> FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags);
   Task<Status> OpenExisting(fuse_req_t request, Attributes attributes, int flags, bool has_entry);
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);

@@ -14,6 +14,8 @@ namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 constexpr unsigned kFixedPageLimit = 256;
+constexpr ino_t kInitialPidNamespaceInode = 0xeffffffc;
+constexpr ino_t kInitialUserNamespaceInode = 0xeffffffd;
 // With less, the pages of one read could be evicted before their first use.
 constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
 
@@ -24,6 +26,16 @@ unsigned RaisePageLimit() {
   if (limit >= kMaxRequestPages || !(std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush)) return limit;
   LogInfo("raised fs.fuse.max_pages_limit from {} to {}", limit, kMaxRequestPages);
   return kMaxRequestPages;
+}
+
+// The mount's own checks read /proc of every caller, and its ACLs need the initial user namespace.
+bool CanInspectAllCallers() {
+  const auto has_namespace = [](const char* path, ino_t initial_inode) {
+    struct stat status{};
+    return stat(path, &status) == 0 && status.st_ino == initial_inode;
+  };
+  return geteuid() == 0 && has_namespace("/proc/self/ns/pid", kInitialPidNamespaceInode) &&
+         has_namespace("/proc/self/ns/user", kInitialUserNamespaceInode);
 }
 
 void AdaptToKernel(LiveFileSystem& file_system, const KernelFeatures& features, unsigned page_limit) {
@@ -66,6 +78,8 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   if (client.reader().view().snapshot) {
     co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, std::move(on_ready));
   }
+  // A name that the kernel caches is passed without a request, so only the kernel can check it.
+  fuse_options.kernel_checks_permissions = options.uses_kernel_cache || !CanInspectAllCallers();
   const unsigned page_limit = RaisePageLimit();
   // The kernel would send the parts of an asynchronous call all at once.
   if (page_limit < kMaxRequestPages) fuse_options.excluded_capabilities = FUSE_CAP_ASYNC_DIO;

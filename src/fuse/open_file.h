@@ -26,6 +26,7 @@ class OpenFile {
   Task<> BeginChange(pid_t thread_id);
   // For a file that `thread_id` has created unfinished.
   void MarkUnfinished(pid_t thread_id);
+  bool is_unfinished() const { return state_.is_unfinished; }
   // Keeps the file unfinished beyond Finish.
   void RecordFailure(UnfinishedCause cause);
   // Call it after a truncation to zero, which leaves nothing of what was cut short.

@@ -64,7 +64,10 @@ struct PageCache::File {
 };
 
 PageCache::PageCache(FuseSession& session, AttributeFetcher fetch_attributes)
-    : session_(session), fetch_attributes_(std::move(fetch_attributes)), closed_file_sizes_(kMaxClosedFileCount) {}
+    : session_(session),
+      fetch_attributes_(std::move(fetch_attributes)),
+      closed_file_sizes_(kMaxClosedFileCount),
+      shrinking_files_(kMaxClosedFileCount) {}
 
 PageCache::~PageCache() = default;
 
@@ -139,6 +142,28 @@ Task<> PageCache::PrepareReply(Attributes attributes) {
   } else {
     RecordSizeOfClosedFile(attributes);
   }
+}
+
+Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
+  if (const auto file = FindFile(attributes.inode)) {
+    const Semaphore::Permit permit = co_await LockFile(*file);
+    session_.InvalidateAttributes(attributes.inode.value());  // The kernel then ignores those of the reply.
+    attributes.size = file->size.bytes;
+  } else {
+    if (const KernelSize* size = closed_file_sizes_.Find(attributes.inode)) attributes.size = size->bytes;
+    RecordSizeOfClosedFile(attributes);
+  }
+  co_return attributes;
+}
+
+Task<Result<Attributes>> PageCache::FetchAfterPartialReply(InodeId inode) {
+  const auto file = FindFile(inode);
+  const KernelSize* size = file ? &file->size : closed_file_sizes_.Find(inode);
+  const uint64_t max_kernel_size = size != nullptr && !size->may_be_larger ? size->bytes : kMaxFileBytes;
+  const Result<Attributes> attributes = co_await fetch_attributes_(inode);
+  if (!attributes.ok() || attributes->size >= max_kernel_size) co_return attributes;
+  shrinking_files_.Insert(inode, {});
+  co_return MakeError(ErrorCode::kStale);
 }
 
 Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags) {

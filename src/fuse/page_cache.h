@@ -9,6 +9,7 @@
 
 #include <map>
 #include <memory>
+#include <variant>
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
@@ -26,6 +27,13 @@ class PageCache {
 
   // Call it before any reply that has `attributes`.
   Task<> PrepareReply(Attributes attributes);
+  // The same for a LOOKUP whose size may be stale. The kernel asks again for `stat`, and PrepareOpen raises its size.
+  // Returns the attributes for the reply.
+  Task<Attributes> PreparePartialReply(Attributes attributes);
+  bool AllowsPartialReply(InodeId inode) { return shrinking_files_.Find(inode) == nullptr; }
+  // Returns fresh attributes for an open that follows a partial reply. Only another lookup can lower the kernel's size,
+  // so if that may be necessary this returns kStale, upon which the kernel repeats the path walk.
+  Task<Result<Attributes>> FetchAfterPartialReply(InodeId inode);
   // Call it before the reply that opens `handle` with `flags`. Returns whether the kernel may keep its pages.
   Task<bool> PrepareOpen(Attributes attributes, uint64_t handle, int flags);
   // For a handle that a previous process of this mount has opened.
@@ -79,6 +87,7 @@ class PageCache {
   AttributeFetcher fetch_attributes_;
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   LruCache<InodeId, KernelSize> closed_file_sizes_;
+  LruCache<InodeId, std::monostate> shrinking_files_;
   TaskGroup notification_waits_;
   TaskGroup polling_;
 };

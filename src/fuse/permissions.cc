@@ -216,7 +216,7 @@ Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directo
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
   const bool is_restricted = (parent.mode & S_ISVTX) != 0 && parent.user_id != caller.user_id();
   if (!is_restricted && !is_moved) co_return Status{};
-  const LookupQuery lookup{directory, std::move(name), /*is_for_traversal=*/true};
+  const LookupQuery lookup = MakePathLookup(directory, std::move(name));
   // The kernel has looked the name up in this same call.
   const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup);
   const Result<Attributes> child = recent != nullptr ? *recent : co_await reader_.Ask(lookup);

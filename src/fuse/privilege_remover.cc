@@ -18,8 +18,8 @@ Status IgnoreRefusal(const Status& status) {
 PrivilegeRemover::PrivilegeRemover(VolumeClient& client) : client_(client), checked_versions_(kMaxFileCount) {}
 
 Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes file) {
-  const Version* checked_version = file.has_xattrs ? checked_versions_.Find(file.inode) : &file.content_version;
-  if (checked_version == nullptr || *checked_version != file.content_version) {
+  const Version* checked_version = checked_versions_.Find(file.inode);
+  if (file.has_xattrs && (checked_version == nullptr || *checked_version != file.content_version || IsPartial(file))) {
     if ((co_await client_.reader().Ask(GetXattrQuery{file.inode, kCapabilityXattrName})).ok()) {
       const SetXattr removal{.inode = file.inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
       ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));

@@ -49,6 +49,30 @@ Task<bool> RecentLookups::IsRenameRace(pid_t thread_id) {
   co_return lookups->is_last_refused;
 }
 
+const RecentLookups::Lookup* RecentLookups::FindLastLookup(pid_t thread_id, InodeId inode) {
+  const ThreadLookups* lookups = threads_.Find(thread_id);
+  return lookups != nullptr && lookups->last.result.ok() && lookups->last.result->inode == inode ? &lookups->last
+                                                                                                 : nullptr;
+}
+
+bool RecentLookups::HasPartialResult(pid_t thread_id, InodeId inode) {
+  const Lookup* last = FindLastLookup(thread_id, inode);
+  return last != nullptr && IsPartial(*last->result);
+}
+
+// An open through /proc/PID/fd, /proc/PID/exe or /dev/stdin sends no lookup, so the last one may be of an earlier call.
+Task<std::optional<Attributes>> RecentLookups::FindOpenedFile(pid_t thread_id, InodeId inode) {
+  const Lookup* last = FindLastLookup(thread_id, inode);
+  if (last == nullptr || IsPartial(*last->result)) co_return std::nullopt;
+  const Lookup lookup = *last;
+  const std::string& name = lookup.query.name;
+  if (name == "exe" || name.starts_with("std") || name.find_first_not_of("0123456789") == std::string::npos)
+    co_return std::nullopt;
+  const std::string opened_name =
+      co_await InspectCaller(runtime_, [thread_id] { return ReadOpenedName(thread_id, ReadSystemCall(thread_id)); });
+  co_return opened_name == name ? std::optional(*lookup.result) : std::nullopt;
+}
+
 const Result<Attributes>* RecentLookups::Find(pid_t thread_id, const LookupQuery& lookup) {
   const ThreadLookups* lookups = threads_.Find(thread_id);
   if (lookups == nullptr) return nullptr;

@@ -1,5 +1,5 @@
 // The last two names that each thread has looked up. The kernel looks up the source and then the target of a rename,
-// and the name of an unlink, directly before it sends that request.
+// and the name of an unlink or open, directly before it sends that request.
 //
 // They also keep two hosts that rename one name to the same target from both succeeding. The kernel returns success
 // without a request if both lookups find one inode, which happens when the other host renames in between. So that
@@ -26,6 +26,10 @@ class RecentLookups {
   void ForgetThread(pid_t thread_id) { threads_.Erase(thread_id); }
   // The result of `lookup`, if it is one of the thread's last two. It is valid until the next suspension.
   const Result<Attributes>* Find(pid_t thread_id, const LookupQuery& lookup);
+  // Whether the thread's last lookup has given the kernel partial attributes of `inode`.
+  bool HasPartialResult(pid_t thread_id, InodeId inode);
+  // The whole attributes of `inode`, if a lookup has found them during the open call in which the thread now waits.
+  Task<std::optional<Attributes>> FindOpenedFile(pid_t thread_id, InodeId inode);
 
  private:
   struct Lookup {
@@ -38,6 +42,9 @@ class RecentLookups {
     int refusal_count = 0;  // Of `last`.
     bool is_last_refused = false;
   };
+
+  // Null unless it has found `inode`.
+  const Lookup* FindLastLookup(pid_t thread_id, InodeId inode);
 
   PosixRuntime& runtime_;
   ViewReader& reader_;

@@ -76,12 +76,12 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_faccessat2:
       return {(get_flags(3) & AT_EACCESS) != 0 ? CallKind::kOtherPathCall : CallKind::kAccessWithRealIds};
     case SYS_openat:
-      return {CallKind::kOpen, get_flags(2)};
+      return {.kind = CallKind::kOpen, .flags = get_flags(2), .address = arguments[1]};
 #ifdef __x86_64__
     case SYS_open:
-      return {CallKind::kOpen, get_flags(1)};
+      return {.kind = CallKind::kOpen, .flags = get_flags(1), .address = arguments[0]};
     case SYS_creat:
-      return {CallKind::kOpen, O_CREAT | O_WRONLY | O_TRUNC};
+      return {.kind = CallKind::kOpen, .flags = O_CREAT | O_WRONLY | O_TRUNC, .address = arguments[0]};
     case SYS_readlink:
 #endif
     case SYS_readlinkat:
@@ -166,6 +166,17 @@ std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>
     return std::nullopt;
   }
   return data;
+}
+
+std::string ReadOpenedName(pid_t thread_id, const SystemCall& call) {
+  if (call.kind != CallKind::kOpen) return {};
+  std::string path(PATH_MAX, '\0');
+  const iovec source{std::bit_cast<void*>(call.address), path.size()};
+  const iovec target{path.data(), path.size()};
+  // The read is short if the path is near the end of a mapping.
+  if (process_vm_readv(thread_id, &target, 1, &source, 1, 0) < 0) return {};
+  path.resize(std::min(path.find('\0'), path.size()));
+  return path.substr(path.rfind('/') + 1);
 }
 
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function) {

@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -34,7 +35,7 @@ enum class CallKind : uint8_t {
 struct SystemCall {
   CallKind kind = CallKind::kUnknown;
   int flags = 0;  // O_* for kOpen, RWF_* for kRead and kWrite.
-  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count.
+  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen: the path.
   bool is_vectored = false;
   uint64_t address = 0;
   uint64_t count = 0;
@@ -47,11 +48,13 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These three take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These four take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
 SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
+// The last component of the path of a kOpen. Empty if it cannot be read.
+std::string ReadOpenedName(pid_t thread_id, const SystemCall& call);
 
 // Runs `function` on a worker thread. Returns false after a timeout, while it may still be running.
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "lease/lease_keys.h"
+
 namespace rowan {
 namespace {
 
@@ -17,11 +19,13 @@ std::string AnswerCache::MakeKey(VolumeId volume, const Query& query) {
 }
 
 void AnswerCache::Insert(VolumeId volume, const Query& query, Entry entry) {
-  const auto* lookup = std::get_if<LookupQuery>(&query);
-  if (const auto* attributes = lookup ? GetAttributes(entry.answer) : nullptr) {
-    const LeaseTicket inode_ticket{{entry.ticket.keys.subject}, entry.ticket.subject_serial};
-    const bool is_partial = lookup->is_for_traversal && S_ISDIR(attributes->mode);
-    Insert(volume, GetAttributesQuery{attributes->inode, is_partial}, {entry.answer, entry.version, inode_ticket});
+  if (auto* attributes = entry.answer.ok() ? std::get_if<Attributes>(&*entry.answer) : nullptr) {
+    const bool is_partial = entry.ticket.keys.subject != GetContentKey(volume, attributes->inode);
+    if (is_partial && !S_ISDIR(attributes->mode)) attributes->content_version = {};  // See IsPartial.
+    if (std::holds_alternative<LookupQuery>(query)) {
+      const LeaseTicket inode_ticket{{entry.ticket.keys.subject}, entry.ticket.subject_serial};
+      Insert(volume, GetAttributesQuery{attributes->inode, is_partial}, {entry.answer, entry.version, inode_ticket});
+    }
   }
   const std::string key = MakeKey(volume, query);
   const size_t cost = kEntryOverheadBytes + 2 * key.size() + EncodeToString(entry.answer).size();

@@ -16,18 +16,18 @@ LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
   return LeaseKey(ComputeChecksum(name, volume.value() + inode.value() * 0x9e3779b97f4a7c15) | 1);
 }
 
-LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is_for_traversal) {
+LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is_partial) {
   const Attributes& attributes = std::get<Attributes>(*answer);
   // An unlinked inode is reclaimed without a mutation, and the holder of a write lease changes the file without one.
   if (attributes.link_count == 0 || attributes.write_lease_holder) return {};
-  return MakeKey(volume, attributes.inode, is_for_traversal && S_ISDIR(attributes.mode) ? kPermissions : kContent);
+  return MakeKey(volume, attributes.inode, is_partial ? kPermissions : kContent);
 }
 
 }  // namespace
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
 
-LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
+LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing) {
   const VolumeId volume = query.view.volume;
   if (query.view.snapshot) return {};
   const auto get_keys_if = [&](bool is_leasable, InodeId inode, std::string_view name) {
@@ -42,7 +42,10 @@ LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer) {
             // A directory's parent changes when the directory is renamed, which does not name "..".
             if (lookup.name == "." || lookup.name == "..") return LeaseKeys{};
             if (!answer.ok()) return get_keys_if(answer.code() == ErrorCode::kNotFound, lookup.directory, kContent);
-            return LeaseKeys{GetAttributesKey(volume, answer, lookup.is_for_traversal),
+            const bool is_partial = S_ISDIR(GetAttributes(answer)->mode)
+                                        ? lookup.is_for_traversal
+                                        : is_file_changing && lookup.accepts_partial_file;
+            return LeaseKeys{GetAttributesKey(volume, answer, is_partial),
                              MakeKey(volume, lookup.directory, lookup.name)};
           },
           [&](const GetXattrQuery& get) {
@@ -66,7 +69,11 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
   for (const auto& [kind, inode, name] : GetProperties(mutation.operation).targets) {
     if (kind == OperationTarget::kSource) continue;
     add_key(inode, kContent);
-    if (kind == OperationTarget::kPermissions || kind == OperationTarget::kLeased) add_key(inode, kPermissions);
+    // The holder of a write lease may buffer a change of the mode.
+    if (kind == OperationTarget::kPermissions || kind == OperationTarget::kLeased ||
+        (kind == OperationTarget::kContent && mutation.requests_write_lease)) {
+      add_key(inode, kPermissions);
+    }
     if (kind != OperationTarget::kEntry) continue;
     add_key(inode, name);
     if (const InodeId child = find_child(mutation.volume, {inode, std::string(name)})) {
@@ -76,7 +83,8 @@ void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::ve
   }
 }
 
-std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result) {
+std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result,
+                                       bool accepts_partial_files) {
   const OperationProperties properties = GetProperties(operation);
   std::vector<Query> queries;
   if (properties.follow_up_leases == FollowUpLeases::kNone) return queries;
@@ -88,7 +96,10 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
   if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && result.attributes) {
     const bool is_directory = S_ISDIR(create->mode);
     if (is_directory || create->is_open_for_writing) queries.emplace_back(GetAttributesQuery{result.attributes->inode});
-    if (is_directory) queries.emplace_back(LookupQuery{create->directory, create->name, /*is_for_traversal=*/true});
+    if (is_directory || accepts_partial_files) queries.emplace_back(MakePathLookup(create->directory, create->name));
+  }
+  if (const auto* rename = std::get_if<RenameEntry>(&operation); rename != nullptr && accepts_partial_files) {
+    queries.emplace_back(MakePathLookup(rename->target_directory, rename->target_name));
   }
   return queries;
 }

@@ -15,11 +15,13 @@ namespace rowan {
 using ChildFinder = absl::FunctionRef<InodeId(VolumeId, const LookupQuery&)>;
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode);
-// LeaseKeys::subject is LeaseKey() if the answer cannot be leased.
-LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer);
+// LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
+// partial answer depends only on the permissions of the file that it has found.
+LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);
 // Relocations end no lease: a reader whose objects are gone validates again.
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys);
-// The queries that the kernel's permission checks send right after `operation`, or before the next one like it.
-std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result);
+// The queries that a mount sends right after `operation`, or before the next one like it.
+std::vector<Query> ListFollowUpQueries(const Operation& operation, const MutationResult& result,
+                                       bool accepts_partial_files);
 
 }  // namespace rowan

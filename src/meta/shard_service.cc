@@ -41,10 +41,10 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
     const Mutation& mutation = request.mutations[index];
     Result<MutationResult>& result = response.mutation_results[index];
     if (!mutation.requests_leases || !result.ok()) continue;
-    for (Query& follow_up : ListFollowUpQueries(mutation.operation, *result)) {
+    for (Query& follow_up : ListFollowUpQueries(mutation.operation, *result, mutation.accepts_partial_files)) {
       ViewQuery query{.view = {mutation.volume}, .query = std::move(follow_up)};
       VersionedAnswer answer = shard.state().queries().AnswerQuery(query);
-      keys.push_back(GetAnswerKeys(query, answer.answer));
+      keys.push_back(GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
       candidates.emplace_back(&*result, LeasedAnswer{std::move(query.query), std::move(answer)});
     }
   }
@@ -261,7 +261,12 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
       if (extent_count > kMaxExtentsPerBatch) {
         return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
       }
-      answer.lease = leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer));
+      answer.lease =
+          leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
+      if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
+        answer.lease =
+            leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
+      }
     }
     return response;
   });

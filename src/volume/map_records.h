@@ -66,6 +66,7 @@ struct Inode {
 
   static constexpr size_t kBaseFieldCount = 11;
   WriteLease write_lease;
+  Version anonymous_version;  // Of its creation, while an anonymous file has never had a link.
 };
 
 // Its key's index is the cookie, so that one record serves both lookups and listings.

@@ -140,6 +140,38 @@ Cached<Inode>& InitializeInode(const OperationContext& context, InodeId id, uint
   return inode;
 }
 
+Cached<Inode>& InitializeChild(const OperationContext& context, const Inode& parent, const CreateInode& operation) {
+  LiveVolume& volume = context.volume;
+  Cached<Inode>& inode =
+      InitializeInode(context, ++volume.header.last_inode, operation.mode, operation.user_id, operation.group_id);
+  Attributes& attributes = inode->attributes;
+  if (parent.attributes.mode & S_ISGID) {
+    attributes.group_id = parent.attributes.group_id;
+    if (inode->IsDirectory()) attributes.mode |= S_ISGID;
+  }
+  if (S_ISCHR(attributes.mode) || S_ISBLK(attributes.mode)) attributes.device = operation.device;
+  if (S_ISLNK(attributes.mode)) {
+    attributes.mode = S_IFLNK | ACCESSPERMS;
+    attributes.size = operation.symlink_target.size();
+    inode->symlink_target = operation.symlink_target;
+  } else {
+    InheritPermissions(volume, parent, inode.value, operation.umask);
+  }
+  return inode;
+}
+
+OperationResult CreateAnonymousFile(const OperationContext& context, const CreateInode& operation) {
+  if (!S_ISREG(operation.mode)) {
+    return MakeError(ErrorCode::kInvalidArgument, "mode {:#o} is invalid for an anonymous file", operation.mode);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const Cached<Inode>* directory, context.volume.LoadInode(operation.directory));
+  ROWAN_RETURN_IF_ERROR(ValidateDirectory(directory->value));
+  Cached<Inode>& inode = InitializeChild(context, directory->value, operation);
+  inode->anonymous_version = context.volume.header.version;
+  DropLink(context, inode);
+  return MakeResult(inode);
+}
+
 Status ValidateRename(LiveVolume& volume, const Link& source, const Link& target, RenameMode mode) {
   if (mode > RenameMode::kExchange) {
     return MakeError(ErrorCode::kInvalidArgument, "rename mode {} is unknown", static_cast<int>(mode));
@@ -174,27 +206,14 @@ void CreateRootInode(const OperationContext& context, const CreateShardVolumeReq
 OperationResult ApplyOperation(const OperationContext& context, const CreateInode& operation) {
   LiveVolume& volume = context.volume;
   ROWAN_RETURN_IF_ERROR(ValidateCreation(operation));
+  if (operation.is_anonymous) return CreateAnonymousFile(context, operation);
   ROWAN_ASSIGN_OR_RETURN(const Link link, ResolveLink(volume, operation.directory, operation.name));
   ROWAN_RETURN_IF_ERROR(CheckCreatable(link));
   const Inode& parent = link.directory->value;
   if (S_ISDIR(operation.mode)) ROWAN_RETURN_IF_ERROR(CheckLinkCapacity(parent));
 
-  Cached<Inode>& inode =
-      InitializeInode(context, ++volume.header.last_inode, operation.mode, operation.user_id, operation.group_id);
-  Attributes& attributes = inode->attributes;
-  if (parent.attributes.mode & S_ISGID) {
-    attributes.group_id = parent.attributes.group_id;
-    if (inode->IsDirectory()) attributes.mode |= S_ISGID;
-  }
-  if (S_ISCHR(attributes.mode) || S_ISBLK(attributes.mode)) attributes.device = operation.device;
-  if (S_ISLNK(attributes.mode)) {
-    attributes.mode = S_IFLNK | ACCESSPERMS;
-    attributes.size = operation.symlink_target.size();
-    inode->symlink_target = operation.symlink_target;
-  } else {
-    InheritPermissions(volume, parent, inode.value, operation.umask);
-  }
-  if (operation.is_open_for_writing && S_ISREG(attributes.mode)) MarkUnfinished(context, inode.value);
+  Cached<Inode>& inode = InitializeChild(context, parent, operation);
+  if (operation.is_open_for_writing && S_ISREG(operation.mode)) MarkUnfinished(context, inode.value);
   SetLinkTarget(context, link, &inode);
   return MakeLinkResult(inode, link);
 }
@@ -205,10 +224,16 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateLink
   ROWAN_ASSIGN_OR_RETURN(const Link link, ResolveLink(context.volume, operation.directory, operation.name));
   ROWAN_RETURN_IF_ERROR(CheckCreatable(link));
   if (inode->IsDirectory()) return MakeError(ErrorCode::kNotPermitted, "inode {} is a directory", inode->id());
-  if (inode->attributes.link_count == 0) return MakeError(ErrorCode::kNotFound, "inode {} is unlinked", inode->id());
+  if (inode->attributes.link_count == 0 && !inode->anonymous_version) {
+    return MakeError(ErrorCode::kNotFound, "inode {} is unlinked", inode->id());
+  }
   ROWAN_RETURN_IF_ERROR(CheckLinkCapacity(inode.value));
   ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context.volume, inode.value));
   ++inode->attributes.link_count;
+  if (const Version version = std::exchange(inode->anonymous_version, {})) {
+    RemoveUnlinkedInode(context.volume, version);
+    if (operation.is_being_written) MarkUnfinished(context, inode.value);
+  }
   SetLinkTarget(context, link, &inode);
   return MakeLinkResult(inode, link);
 }

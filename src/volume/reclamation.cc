@@ -86,6 +86,11 @@ void AddUnlinkedInode(LiveVolume& volume, InodeId inode) {
   ++volume.header.unlinked_inode_count;
 }
 
+void RemoveUnlinkedInode(LiveVolume& volume, Version version) {
+  volume.store().Delete(volume.MakeKey(VolumeTable::kUnlinkedInodes, version));
+  --volume.header.unlinked_inode_count;
+}
+
 std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count) {
   std::vector<InodeId> inodes;
   for (const auto& [key, value] :

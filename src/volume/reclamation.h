@@ -7,6 +7,8 @@ namespace rowan::volume {
 
 // Records that the operation at the header's version removed the last link of `inode`.
 void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
+// Undoes the AddUnlinkedInode of `version`, whose inode has not been freed.
+void RemoveUnlinkedInode(LiveVolume& volume, Version version);
 std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
 // Makes ReclaimBatch free the inodes that `command` selects. It replaces any sweep that is in progress.
 void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);

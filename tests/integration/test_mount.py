@@ -18,7 +18,6 @@ import time
 import pytest
 
 from harness import stop_process, wait_until
-from harness.cluster import supports_whole_io
 from mount_support import (MIB, RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags, requires_root, run,
                            run_as_user, run_concurrently, start_python, try_lock)
 
@@ -56,7 +55,6 @@ def test_fio_verifies_through_the_other_mount(mounts, tmp_path, engine):
     run(*job, f"--filename={mounts[1]}/file", "--verify_only", cwd=tmp_path)
 
 
-@pytest.mark.skipif(not supports_whole_io(), reason="the kernel splits unaligned 1 MiB calls")
 def test_unaligned_mebibyte_calls_are_atomic(mounts):
     (mounts[0] / "file").write_bytes(bytes(MIB + 7))
     last_value = 40
@@ -352,3 +350,29 @@ for _ in range(20):
     os.close(os.open(sys.argv[1], os.O_PATH))
     assert mapping[8191] == ord("x")"""
     assert start_python(script, client.path / "file").wait(120) == 0
+
+
+def test_anonymous_file_gets_a_name_or_is_reclaimed(cluster, mounts):
+    directory = os.open(mounts[0], os.O_RDONLY)
+    kept, dropped = (os.open(mounts[0], os.O_TMPFILE | os.O_RDWR, 0o640) for _ in range(2))
+    for descriptor in (kept, dropped):
+        os.write(descriptor, b"x" * MIB)
+    assert os.listdir(mounts[1]) == [] and os.fstat(kept).st_nlink == 0
+    os.link(f"/proc/self/fd/{kept}", "frame", dst_dir_fd=directory)
+    assert "frame" in cluster.run("volume", "unfinished", "shots", check=False).stdout
+    for descriptor in (kept, dropped, directory):
+        os.close(descriptor)
+    wait_until(lambda: (usage := os.statvfs(mounts[1])).f_files - usage.f_ffree == 2, "one file is reclaimed")
+    assert (mounts[1] / "frame").read_bytes() == b"x" * MIB
+    assert "frame" not in cluster.run("volume", "unfinished", "shots").stdout
+
+
+def test_size_of_a_busy_file_is_fresh_at_every_open(mounts):
+    """A file that keeps changing has a lease on its name, but none on its size."""
+    with open(mounts[1] / "log", "wb", 0) as writer:
+        for size in [100, 200, 300] * 40:
+            writer.truncate(size)
+            descriptor = os.open(mounts[0] / "log", os.O_WRONLY | os.O_APPEND)
+            os.write(descriptor, b"x")
+            assert os.lseek(descriptor, 0, os.SEEK_CUR) == size + 1
+            os.close(descriptor)

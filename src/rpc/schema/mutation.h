@@ -58,9 +58,14 @@ struct CreateInode {
   std::string symlink_target;
   bool is_open_for_writing = false;  // See CloseFile.
 
+  static constexpr size_t kBaseFieldCount = 9;
+  // For O_TMPFILE: `name` is ignored, and the file is like an unlinked one, except that CreateLink accepts it.
+  bool is_anonymous = false;
+
   OperationProperties GetProperties() const {
-    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
-            OperationTargets{{OperationTarget::kEntry, directory, name}}};
+    return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence,
+            is_anonymous ? FollowUpLeases::kNone : FollowUpLeases::kRequested,
+            is_anonymous ? OperationTargets() : OperationTargets{{OperationTarget::kEntry, directory, name}}};
   }
 };
 
@@ -69,9 +74,12 @@ struct CreateLink {
   InodeId directory;
   std::string name;
 
+  static constexpr size_t kBaseFieldCount = 3;
+  bool is_being_written = false;  // By this session, so that an anonymous file becomes unfinished: see CloseFile.
+
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
-            OperationTargets{{OperationTarget::kEntry, directory, name}, {OperationTarget::kContent, inode}}};
+            OperationTargets{{OperationTarget::kEntry, directory, name}, {OperationTarget::kPermissions, inode}}};
   }
 };
 
@@ -326,7 +334,8 @@ struct Mutation {
   bool requests_leases = false;                    // See MutationResult::leased_answers.
 
   static constexpr size_t kBaseFieldCount = 11;
-  bool requests_write_lease = false;  // On the open file that the operation creates or changes.
+  bool requests_write_lease = false;   // On the open file that the operation creates or changes.
+  bool accepts_partial_files = false;  // As in LookupQuery, for the requested leases.
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

@@ -36,8 +36,8 @@ enum class FollowUpLeases : uint8_t { kNone, kRequested };
 struct OperationTarget {
   enum Kind : uint8_t {
     kSource,       // The operation reads the data of `inode`.
-    kContent,      // It changes the data, size, times or links of `inode`.
-    kPermissions,  // It may also change the mode, owner or xattrs of `inode`.
+    kContent,      // It changes the data, size or times of `inode`.
+    kPermissions,  // It may also change the mode, owner, xattrs or links of `inode`.
     kLeased,       // It makes a BufferedChange of any kind to `inode`, which recalls no write lease.
     kEntry,  // It adds, replaces or removes `name` in the directory `inode`, which also changes the inode behind it.
   };

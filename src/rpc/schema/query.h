@@ -16,7 +16,7 @@ namespace rowan {
 struct GetAttributesQuery {
   using Answer = Attributes;
   InodeId inode;
-  // Only the type, owner, permissions and has_xattrs of a directory need to be fresh.
+  // Only the type, owner, permissions and has_xattrs need to be fresh. A setuid or setgid bit may outlast a write.
   bool is_for_traversal = false;
 };
 
@@ -25,8 +25,20 @@ struct LookupQuery {
   using Answer = Attributes;
   InodeId directory;
   std::string name;
-  bool is_for_traversal = false;  // As in GetAttributesQuery.
+  bool is_for_traversal = false;  // As in GetAttributesQuery, if it finds a directory.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // The same for a file that is changing, whose name then stays leased. Its link count is fresh too.
+  bool accepts_partial_file = false;
 };
+
+// True for the attributes of a file that come from a lease on its permissions, so that its size and times may be stale.
+inline bool IsPartial(const Attributes& file) { return !file.content_version; }
+
+// The lookup of a mount, which asks separately for a file's size.
+inline LookupQuery MakePathLookup(InodeId directory, std::string name) {
+  return {directory, std::move(name), /*is_for_traversal=*/true, /*accepts_partial_file=*/true};
+}
 
 struct DirectoryEntry {
   std::string name;

@@ -1,0 +1,230 @@
+"""A live mount grants exactly the accesses that the kernel grants on a local ext4 file system."""
+
+import collections
+import ctypes
+import errno
+import os
+import random
+import socket
+import stat
+import struct
+from pathlib import Path
+
+import pytest
+
+from mount_support import RENAME_EXCHANGE, rename_with_flags, requires_root, run
+
+pytestmark = requires_root
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+USER_IDS, GROUP_IDS = [0, 1001, 1002, 1003], [0, 2001, 2002, 2003]
+CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = range(5)
+CAPABILITY_VERSION, PR_SET_KEEPCAPS, CLONE_NEWUSER = 0x20080522, 8, 0x10000000
+ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = (1 << bit for bit in range(6))
+ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
+DIRECTORIES = ["a", "b", "a/c", "a/empty", "b/empty"]
+FILES = ["file", "a/file", "b/file", "a/c/file"]
+SEED_COUNT = int(os.environ.get("ROWAN_PERMISSION_SEEDS", 25))
+STEP_COUNT = 40
+
+Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
+
+
+def call_as(identity, directory, function):
+    """Returns the errno of `function`, or 0, from a child process that has `identity` and works in `directory`."""
+    if process_id := os.fork():
+        return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    exit_code = 255
+    try:
+        os.chdir(directory)
+        os.setgroups(identity.groups)
+        os.setgid(identity.group_id)
+        assert LIBC.prctl(PR_SET_KEEPCAPS, 1, 0, 0, 0) == 0
+        os.setuid(identity.user_id)
+        mask = sum(1 << capability for capability in identity.capabilities)
+        assert LIBC.capset(struct.pack("Ii", CAPABILITY_VERSION, 0), struct.pack("6I", mask, mask, 0, 0, 0, 0)) == 0
+        try:
+            function()
+            exit_code = 0
+        except OSError as error:
+            exit_code = error.errno
+    finally:
+        os._exit(exit_code)
+
+
+def draw_identity(generator):
+    return Identity(generator.choice(USER_IDS), generator.choice(GROUP_IDS),
+                    generator.sample(GROUP_IDS, generator.randrange(3)),
+                    generator.sample(range(5), generator.choice([0, 0, 0, 1, 2, 4])))
+
+
+def draw_permissions(generator, bit_count):
+    """Sets three bits of four, so that most paths can be walked."""
+    return generator.getrandbits(bit_count) | generator.getrandbits(bit_count)
+
+
+def draw_mode(generator):
+    return generator.getrandbits(3) << 9 | draw_permissions(generator, 9)
+
+
+def draw_acl(generator):
+    entries = [(ACL_USER_OBJ, -1), (ACL_USER, generator.choice(USER_IDS)), (ACL_GROUP_OBJ, -1),
+               *((ACL_GROUP, group_id) for group_id in sorted(generator.sample(GROUP_IDS, 2))),
+               (ACL_MASK, -1), (ACL_OTHER, -1)]
+    return struct.pack("I", 2) + b"".join(struct.pack("HHi", tag, draw_permissions(generator, 3), entry_id)
+                                          for tag, entry_id in entries)
+
+
+def create_tree(root, generator):
+    root.mkdir()
+    root.chmod(0o777)
+    for name in DIRECTORIES + FILES:
+        (root / name).mkdir() if name in DIRECTORIES else (root / name).write_text("content")
+    for name in DIRECTORIES + FILES:
+        os.chown(root / name, generator.choice(USER_IDS), generator.choice(GROUP_IDS))
+        os.chmod(root / name, draw_mode(generator))
+        if generator.random() < 0.4:
+            os.setxattr(root / name, ACCESS_ACL, draw_acl(generator))
+
+
+def check_access(path, mode, effective_ids):
+    if not os.access(path, mode, effective_ids=effective_ids):
+        raise OSError(errno.EACCES, "access")
+
+
+def draw_call(generator):
+    """Returns the description of a random call, and a function that makes it."""
+    path, other_path = (generator.choice(DIRECTORIES + FILES + ["a/new", "b/new"]) for _ in range(2))
+    file, directory = generator.choice(FILES), generator.choice(DIRECTORIES)
+    new_path, mode, acl = f"{directory}/new", draw_mode(generator), draw_acl(generator)
+    user_id, group_id = generator.choice([-1, -1, *USER_IDS]), generator.choice(GROUP_IDS)
+    flags = generator.randrange(3) | generator.choice([0, os.O_TRUNC, os.O_APPEND, os.O_CREAT])
+    bits = generator.randrange(8)
+    calls = {
+        "stat": lambda: os.lstat(path),
+        "open": lambda: os.open(file, flags),
+        "write": lambda: os.write(os.open(file, os.O_WRONLY), b"x"),
+        "allocate": lambda: os.posix_fallocate(os.open(file, os.O_WRONLY), os.stat(file).st_size, 1),
+        "truncate": lambda: os.truncate(file, 1),
+        "ftruncate": lambda: os.ftruncate(os.open(file, os.O_WRONLY), 2),
+        "execute": lambda: os.execv(file, [file]),
+        "list": lambda: os.listdir(directory),
+        "chdir": lambda: os.chdir(directory),
+        "access": lambda: check_access(path, bits, effective_ids=False),
+        "effective access": lambda: check_access(path, bits, effective_ids=True),
+        "create": lambda: os.open(new_path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, mode),
+        "mkdir": lambda: os.mkdir(new_path, mode),
+        "link": lambda: os.link(file, new_path),
+        "remove": lambda: os.rmdir(path) if os.path.isdir(path) else os.unlink(path),
+        "rename": lambda: os.rename(path, other_path if os.path.isdir(path) == os.path.isdir(other_path) else "moved"),
+        "exchange": lambda: rename_with_flags(Path(path), Path(other_path), RENAME_EXCHANGE),
+        "chmod": lambda: os.chmod(path, mode),
+        "chown": lambda: os.chown(path, user_id, group_id),
+        "touch": lambda: os.utime(path),
+        "set times": lambda: os.utime(path, (1, 2)),
+        "set xattr": lambda: os.setxattr(path, "user.note", b"x"),
+        "get xattr": lambda: os.getxattr(path, "user.note"),
+        "remove xattr": lambda: os.removexattr(path, "user.note"),
+        "set ACL": lambda: os.setxattr(path, ACCESS_ACL, acl),
+        "set default ACL": lambda: os.setxattr(f"{directory}/", DEFAULT_ACL, acl),
+        "remove ACL": lambda: os.removexattr(path, ACCESS_ACL),
+    }
+    name = generator.choice(list(calls))
+    return f"{name}: {path=} {other_path=} {file=} {directory=} {mode=:o} {flags=:o} {user_id=} {group_id=}", calls[name]
+
+
+def describe_tree(root):
+    def describe_inode(path):
+        status = path.lstat()
+        xattrs = {name: os.getxattr(path, name) for name in os.listxattr(path)}
+        return oct(status.st_mode), status.st_uid, status.st_gid, xattrs
+
+    return {str(path.relative_to(root)): describe_inode(path) for path in root.rglob("*")}
+
+
+@pytest.fixture
+def ext4_directory(tmp_path):
+    if run("stat", "--file-system", "--format=%t", tmp_path, capture_output=True).stdout.strip() == b"ef53":
+        yield tmp_path
+        return
+    (tmp_path / "mount").mkdir()
+    run("mkfs.ext4", "-q", tmp_path / "image", "64M")
+    run("mount", tmp_path / "image", tmp_path / "mount")
+    yield tmp_path / "mount"
+    run("umount", tmp_path / "mount")
+
+
+def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
+    outcome_counts = collections.Counter()
+    for seed in range(SEED_COUNT):
+        local_root, root, other_host_root = (parent / str(seed) for parent in (ext4_directory, *mounts))
+        for tree_root in (local_root, other_host_root):
+            create_tree(tree_root, random.Random(seed))
+        generator = random.Random(f"calls {seed}")
+        for step in range(STEP_COUNT):
+            identity, (description, function) = draw_identity(generator), draw_call(generator)
+            expected_errno = call_as(identity, local_root, function)
+            assert call_as(identity, root, function) == expected_errno, f"{seed=} {step=} {identity} {description}"
+            outcome_counts[expected_errno] += 1
+        assert describe_tree(other_host_root) == describe_tree(local_root), f"{seed=}"
+    assert min(outcome_counts[number] for number in (0, errno.EACCES, errno.EPERM)) > SEED_COUNT
+    assert 255 not in outcome_counts
+
+
+def test_change_of_data_removes_privileges(mounts):
+    changes = [lambda: os.write(os.open("file", os.O_WRONLY), b"x"), lambda: os.truncate("file", 1),
+               lambda: os.open("file", os.O_WRONLY | os.O_TRUNC),
+               lambda: os.copy_file_range(*[os.open("file", os.O_RDWR)] * 2, 1, 0, 1),
+               lambda: run("fallocate", "--punch-hole", "--length", 1, "file")]
+    expected_modes = {Identity(1001, 2001): 0o666, Identity(1001, 2001, (2002,)): 0o2666, Identity(0, 0): 0o666,
+                      Identity(1001, 2001, (), (CAP_FSETID,)): 0o6666}
+    path = mounts[1] / "file"
+    for identity, expected_mode in expected_modes.items():
+        # Executing a program would change the capabilities.
+        for index, change in enumerate(changes if identity.user_id and not identity.capabilities else changes[:-1]):
+            path.write_text("content")
+            os.chown(path, 1002, 2002)
+            os.setxattr(path, "security.capability", struct.pack("5I", 0x02000001, 1, 0, 0, 0))
+            path.chmod(0o6666)
+            assert call_as(identity, mounts[0], change) == 0
+            assert (oct(stat.S_IMODE(path.stat().st_mode)), os.listxattr(path)) == (oct(expected_mode), []), (identity, index)
+
+
+def test_fifos_and_sockets_of_other_users_can_be_listed_and_removed_but_not_used(mounts):
+    root, user = mounts[0], Identity(1001, 2001)
+    root.chmod(0o777)
+    os.mkfifo(root / "fifo", 0o600)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(root / "socket"))
+        listener.listen()
+        for mode, expected_errno in ((0o666, 0), (0o644, errno.EACCES)):
+            for name in ("fifo", "socket"):
+                os.chmod(root / name, mode)
+            assert call_as(user, root, lambda: socket.socket(socket.AF_UNIX).connect("socket")) == expected_errno
+            for flags in (os.O_RDWR, os.O_PATH):
+                assert call_as(user, root, lambda: os.open("fifo", flags)) == expected_errno
+    assert call_as(user, root, lambda: [(os.lstat(name), os.unlink(name)) for name in ("fifo", "socket")]) == 0
+
+
+def test_capabilities_of_a_user_namespace_do_not_reach_other_users_files(mounts):
+    def read_in_namespace():
+        assert LIBC.unshare(CLONE_NEWUSER) == 0
+        os.open("secret", os.O_RDONLY)
+
+    (mounts[0] / "secret").touch(0o600)
+    assert call_as(Identity(1001, 2001), mounts[0], read_in_namespace) == errno.EACCES
+
+
+def test_refused_lookup_keeps_mounts_and_working_directories_of_others(mounts, monkeypatch):
+    private = mounts[0] / "private"
+    private.mkdir(0o700)
+    for name in ("scratch", "work", "idle"):
+        (private / name).mkdir()
+    run("mount", "-t", "tmpfs", "none", private / "scratch")
+    with monkeypatch.context() as patch:
+        patch.chdir(private / "work")
+        for name in ("scratch", "work"):
+            assert call_as(Identity(1001, 2001), mounts[0], lambda: os.stat(f"private/{name}")) != 0
+        assert call_as(Identity(1001, 2001), mounts[0], lambda: os.stat("private/idle")) == errno.EACCES
+        assert Path.cwd() == private / "work"
+    run("umount", private / "scratch")
