@@ -99,7 +99,7 @@ def test_default_state_directory_and_immediate_remount(cluster, monkeypatch):
     mount.stop()
     results = []
     for _ in range(2):
-        results.append(cluster.run_json("mount", "shots", mount.path, "--allow-split-io"))
+        results.append(cluster.run_json("mount", "shots", mount.path))
         assert mount.path.is_mount()
         subprocess.run(["fusermount3", "-u", mount.path], check=True)
     assert results[0]["state_directory"] == results[1]["state_directory"]

@@ -10,11 +10,9 @@ from pathlib import Path
 import pytest
 
 from harness import ROWAN_BINARY, wait_until
-from harness.cluster import MAX_PAGES_LIMIT_PATH, supports_whole_io
 from mount_support import MIB, expect_errno, requires_root, run, run_as_user
 
 NOBODY_ID = 65534
-SPLIT_IO_OPTION = "" if supports_whole_io() else ",allow_split_io"
 
 
 def run_in_mount_namespace(script, **options):
@@ -35,8 +33,8 @@ def test_fstab_mounts_volumes_snapshots_and_channels(cluster, fuse):
     cluster.run("release", "publish", "shots")
     cluster.run("snapshot", "create", "shots", "monday")
     root = cluster.root
-    entries = {"live": ("shots", f"defaults,_netdev,gateway=gateway-1,io_timeout=30,x-systemd.a=b{SPLIT_IO_OPTION}"),
-               "shots": ("shots", f"ro,nofail{SPLIT_IO_OPTION}"), "monday": ("shots@monday", "defaults"),
+    entries = {"live": ("shots", "defaults,_netdev,gateway=gateway-1,io_timeout=30,x-systemd.a=b"),
+               "shots": ("shots", "ro,nofail,allow_split_io"), "monday": ("shots@monday", "defaults"),
                "channel": ("shots", "release,ro,site=site-0"), "invalid": ("shots", "noauto,colour=red")}
     with open(root / "fstab", "w") as fstab:
         for name, (source, options) in entries.items():
@@ -62,31 +60,26 @@ def test_user_mounts_through_fusermount(shots_cluster, mounts):
     os.chmod(mounts[0], 0o777)
     config, home = issue_grant(shots_cluster), shots_cluster.root / "host"
     (home / "mount").mkdir()
-    (home / "limit").write_text("256\n")
     shutil.copy(ROWAN_BINARY, home / "rowan")
     (home / "fuse.conf").write_text("user_allow_other\n")
     run("chown", "-R", "65534:65534", home)
-    # A file stands in for the sysctl, which all tests on this machine share.
     result = run_in_mount_namespace(f"""
-        [ ! -e {MAX_PAGES_LIMIT_PATH} ] || mount --bind -o ro limit {MAX_PAGES_LIMIT_PATH}
         mount --bind fuse.conf /etc/fuse.conf
         as_owner="setpriv --reuid=65534 --regid=65534 --clear-groups"
         mount_shots="$as_owner ./rowan mount shots mount --config {config} --state-directory $PWD/state"
         trap 'umount -ql mount || true' EXIT
-        $mount_shots >&2 || echo refused
-        $mount_shots --allow-split-io >&2
+        $mount_shots >&2
         $as_owner dd if=rowan of=mount/copy bs=3M count=3 status=none
         $as_owner cmp -n 9M rowan mount/copy
         ls mount || echo private
         $as_owner fusermount3 -u mount
-        $mount_shots --allow-split-io --allow-other --pid-file pid >&2
+        $mount_shots --allow-other --pid-file pid >&2
         ls mount
         kill -KILL $(cat pid)
         while stat mount >&2; do sleep 0.1; done
-        $mount_shots --allow-split-io >&2
+        $mount_shots >&2
         $as_owner ls mount""", cwd=home)
-    assert (result.returncode, result.stdout.split()) == (0, ["refused", "private", "copy", "copy"]), result.stderr
-    assert "--allow-split-io" in result.stderr
+    assert (result.returncode, result.stdout.split()) == (0, ["private", "copy", "copy"]), result.stderr
     assert (mounts[1] / "copy").stat().st_uid == NOBODY_ID
 
 

@@ -130,7 +130,8 @@ def draw_call(generator):
         "remove ACL": lambda: os.removexattr(path, ACCESS_ACL),
     }
     name = generator.choice(list(calls))
-    return f"{name}: {path=} {other_path=} {file=} {directory=} {mode=:o} {flags=:o} {user_id=} {group_id=}", calls[name]
+    arguments = f"{path=} {other_path=} {file=} {directory=} {mode=:o} {flags=:o} {user_id=} {group_id=} {bits=}"
+    return f"{name}: {arguments}", calls[name]
 
 
 def describe_tree(root):
@@ -187,7 +188,7 @@ def test_change_of_data_removes_privileges(mounts):
             os.setxattr(path, "security.capability", struct.pack("5I", 0x02000001, 1, 0, 0, 0))
             path.chmod(0o6666)
             assert call_as(identity, mounts[0], change) == 0
-            assert (oct(stat.S_IMODE(path.stat().st_mode)), os.listxattr(path)) == (oct(expected_mode), []), (identity, index)
+            assert (stat.S_IMODE(path.stat().st_mode), os.listxattr(path)) == (expected_mode, []), (identity, index)
 
 
 def test_fifos_and_sockets_of_other_users_can_be_listed_and_removed_but_not_used(mounts):

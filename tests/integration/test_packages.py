@@ -154,6 +154,7 @@ def test_package_serves_a_mount_from_fstab_and_stops_nodes_at_removal(tmp_path, 
         "systemctl daemon-reload", "systemctl stop rowan@*.service", "systemd-sysctl --prefix=fs.fuse.max_pages_limit"]
 
 
+@pytest.mark.old_kernel
 @pytest.mark.usefixtures("fuse")
 def test_readme_example(create_cluster):
     readme = (SOURCE_DIRECTORY / "README.md").read_text()

@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 from harness import Client, run_rowan
-from harness.cluster import supports_whole_io
 
 FILE_VOLUME = "soak-files"
 BLOCK_VOLUME = "soak-blocks"
@@ -59,8 +58,7 @@ class Machine:
         return self.gateways[get_host_index(client_name) % len(self.gateways)]
 
     def start_mount(self, name: str, volume: str, *options: object) -> None:
-        fallback = [] if supports_whole_io() else ["--allow-split-io"]
-        self._start_client(name, ["mount", "--gateway", self.get_gateway(name), *options, *fallback, volume], True)
+        self._start_client(name, ["mount", "--gateway", self.get_gateway(name), *options, volume], True)
 
     def start_nbd_server(self, name: str, volume: str, *options: object) -> None:
         self._start_client(name, ["nbd", "--gateway", self.get_gateway(name), *options, volume, "--socket"], False)

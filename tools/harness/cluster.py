@@ -17,15 +17,7 @@ from typing import Any
 from harness.processes import (ROWAN_BINARY, find_pid_file_owner, find_rowan_processes, run_rowan, stop_process,
                                wait_until)
 
-MAX_PAGES_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
 CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called|SIG[A-Z]+ received", re.IGNORECASE)
-
-
-def supports_whole_io() -> bool:
-    """Whether a live mount can receive unaligned 1 MiB calls as one request on this machine."""
-    if not MAX_PAGES_LIMIT_PATH.exists():
-        return False
-    return os.access(MAX_PAGES_LIMIT_PATH, os.W_OK) or int(MAX_PAGES_LIMIT_PATH.read_text()) > 256
 
 
 @dataclass
@@ -207,8 +199,7 @@ class Cluster:
                    timeout)
 
     def mount(self, volume: str, *options: object, config: Path | None = None) -> Client:
-        fallback = [] if supports_whole_io() else ["--allow-split-io"]
-        return self._start_client(["mount", *options, *fallback, volume], config, is_mount=True)
+        return self._start_client(["mount", *options, volume], config, is_mount=True)
 
     def mount_release(self, channel: str, *options: object, config: Path | None = None) -> Client:
         return self._start_client(["release", "mount", *options, channel], config, is_mount=True)

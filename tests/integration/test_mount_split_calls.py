@@ -1,0 +1,131 @@
+"""Calls that a kernel before Linux 6.13 splits into several FUSE requests are still atomic and fresh."""
+
+import ctypes
+import errno
+import itertools
+import mmap
+import os
+import platform
+import struct
+import threading
+
+import pytest
+
+from mount_support import MIB, acquire_leases, run_concurrently
+
+pytestmark = pytest.mark.old_kernel
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
+IOCB_CMD_PREADV = 7
+WRITE_COUNT = 30
+# The offset within a page, the length and the count of a call's buffers.
+SHAPES = {"unaligned": (100, MIB, 1), "segments": (0, 100, 300), "equal parts": (0, 64, 1024)}
+
+
+def allocate_buffers(shape, value=0):
+    offset, length, count = SHAPES[shape]
+    memory = memoryview(mmap.mmap(-1, offset + length * count))[offset:]
+    memory[:] = bytes([value]) * len(memory)
+    return memory, [memory[index * length:(index + 1) * length] for index in range(count)]
+
+
+def is_uniform(data):
+    return bytes(data).count(data[0]) == len(data)
+
+
+def read_at_position(descriptor, buffers):
+    os.lseek(descriptor, 0, os.SEEK_SET)
+    return os.readv(descriptor, buffers)
+
+
+def create_asynchronous_reader():
+    """Returns a function that reads through io_submit, whose buffers /proc does not show."""
+    context, one = ctypes.c_ulong(), ctypes.c_long(1)
+    assert LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
+
+    def read_asynchronously(descriptor, buffers):
+        vectors = ctypes.create_string_buffer(b"".join(
+            struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)) for buffer in buffers))
+        request = ctypes.create_string_buffer(
+            struct.pack("16xH2xIQQ", IOCB_CMD_PREADV, descriptor, ctypes.addressof(vectors), len(buffers)), 64)
+        event = (ctypes.c_int64 * 4)()
+        assert LIBC.syscall(IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+        assert LIBC.syscall(IO_GETEVENTS, context, one, one, event, None) == 1
+        return event[2]
+
+    return read_asynchronously
+
+
+def race_reads_with_writes(mounts, shape, read_functions):
+    """Returns the lengths that each function has read, while the other host overwrote the file in the same shape."""
+    memory, buffers = allocate_buffers(shape)
+    (mounts[1] / shape).write_bytes(memory)
+    lengths = [set() for _ in read_functions]
+    has_written = threading.Event()
+
+    def write_versions():
+        try:
+            with open(mounts[1] / shape, "r+b", 0) as file:
+                for value in range(1, WRITE_COUNT):
+                    assert os.pwritev(file.fileno(), allocate_buffers(shape, value)[1], 0) == len(memory)
+        finally:
+            has_written.set()
+
+    def read_versions():
+        last_value = 0
+        with open(mounts[0] / shape, "rb", 0) as file:
+            while not has_written.is_set():
+                for read_function, read_lengths in zip(read_functions, lengths):
+                    read_lengths.add(length := read_function(file.fileno(), buffers))
+                    assert length > 0 and is_uniform(memory[:length]) and memory[0] >= last_value, shape
+                    last_value = memory[0]
+        assert last_value > 0
+
+    run_concurrently(write_versions, read_versions)
+    return lengths
+
+
+def check_racing_calls_are_atomic(mounts):
+    read_functions = [lambda descriptor, buffers: os.preadv(descriptor, buffers, 0), read_at_position,
+                      create_asynchronous_reader()]
+    for shape, (_, length, count) in SHAPES.items():
+        # Only an asynchronous read may be short.
+        assert race_reads_with_writes(mounts, shape, read_functions)[:2] == [{length * count}] * 2, shape
+
+
+def check_next_call_is_fresh(mounts):
+    """A call that looks like the second part of the previous one must see a write between the two."""
+    read_asynchronously = create_asynchronous_reader()
+    memory = allocate_buffers("unaligned")[0]
+    head, tail = memory[:-100], memory[-100:]
+    (mounts[1] / "file").write_bytes(memory)
+    with open(mounts[0] / "file", "rb", 0) as file, open(mounts[1] / "file", "r+b", 0) as other_file:
+        acquire_leases(lambda: os.pread(file.fileno(), 1, 0))
+        for value, read_head in enumerate([read_at_position, read_at_position, read_asynchronously], 1):
+            assert read_head(file.fileno(), [head]) == len(head)
+            os.pwrite(other_file.fileno(), bytes([value]) * MIB, 0)
+            file.seek(len(head))
+            assert LIBC.read(file.fileno(), ctypes.byref(ctypes.c_char.from_buffer(tail)), 100) == 100, \
+                errno.errorcode[ctypes.get_errno()]
+            assert tail == bytes([value]) * 100
+
+
+def check_appends_do_not_interleave(mounts):
+    def append_records(mount, first_value, shape):
+        with open(mount / f"{shape}.log", "ab", 0) as log:
+            for value in range(first_value, first_value + 8):
+                os.writev(log.fileno(), allocate_buffers(shape, value)[1])
+
+    for shape, (_, length, count) in SHAPES.items():
+        run_concurrently(lambda: append_records(mounts[0], 1, shape), lambda: append_records(mounts[1], 9, shape))
+        with open(mounts[0] / f"{shape}.log", "rb") as log:
+            records = list(itertools.takewhile(len, (log.read(length * count) for _ in itertools.count())))
+        assert all(map(is_uniform, records)) and sorted(record[0] for record in records) == list(range(1, 17)), shape
+
+
+# One test, because a cluster starts slowly in an emulated machine.
+def test_split_calls_are_atomic_and_fresh(mounts):
+    check_racing_calls_are_atomic(mounts)
+    check_next_call_is_fresh(mounts)
+    check_appends_do_not_interleave(mounts)
