@@ -32,7 +32,7 @@ Result<RecordedCall> ParseCall(const std::vector<std::string>& fields) {
     return MakeError(ErrorCode::kInvalidArgument, "{} fields, expected at least {}", fields.size(), kFixedFieldCount);
   }
   RecordedCall call{.client = fields[1], .key = fields[2]};
-  ROWAN_ASSIGN_OR_RETURN(call.kind, ParseName<CallKind>(kKindNames, fields[0]));
+  ROWAN_ASSIGN_OR_RETURN(call.kind, ParseName<RecordedCallKind>(kKindNames, fields[0]));
   ROWAN_ASSIGN_OR_RETURN(call.start_time, ParseNumber(fields[3]));
   ROWAN_ASSIGN_OR_RETURN(call.end_time, ParseNumber(fields[4]));
   ROWAN_ASSIGN_OR_RETURN(call.outcome, ParseName<CallOutcome>(kOutcomeNames, fields[5]));
@@ -47,7 +47,7 @@ Result<RecordedCall> ParseCall(const std::vector<std::string>& fields) {
     }
   }
   if (call.end_time < call.start_time) return MakeError(ErrorCode::kInvalidArgument, "the call ends before it starts");
-  if (call.kind == CallKind::kWrite && call.runs.size() != 1) {
+  if (call.kind == RecordedCallKind::kWrite && call.runs.size() != 1) {
     return MakeError(ErrorCode::kInvalidArgument, "a write has one LENGTH:WRITE_ID, not {}", call.runs.size());
   }
   return call;

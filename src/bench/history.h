@@ -16,7 +16,7 @@
 
 namespace rowan {
 
-enum class CallKind : uint8_t { kWrite, kRead, kPublish, kResolve };
+enum class RecordedCallKind : uint8_t { kWrite, kRead, kPublish, kResolve };
 
 enum class CallOutcome : uint8_t {
   kOk,
@@ -25,7 +25,7 @@ enum class CallOutcome : uint8_t {
 };
 
 struct RecordedCall {
-  CallKind kind = CallKind::kRead;
+  RecordedCallKind kind = RecordedCallKind::kRead;
   std::string client;  // Without whitespace, as is `key`.
   std::string key;     // A file, which starts as zeros, or a channel.
   uint64_t start_time = 0;

@@ -84,7 +84,7 @@ class FileChecker {
   template <typename Visitor>
   void VisitRuns(Visitor visit) {
     for (size_t index = 0; index < calls_.size() && violations_.size() < kMaxViolationCount; ++index) {
-      if (calls_[index]->kind != CallKind::kRead || calls_[index]->outcome != CallOutcome::kOk) continue;
+      if (calls_[index]->kind != RecordedCallKind::kRead || calls_[index]->outcome != CallOutcome::kOk) continue;
       uint64_t offset = calls_[index]->position;
       for (const PatternRun& run : calls_[index]->runs) {
         visit(index, offset, run);
@@ -97,7 +97,7 @@ class FileChecker {
     for (size_t index = 0; index < calls_.size(); ++index) {
       const RecordedCall& call = *calls_[index];
       if (call.outcome == CallOutcome::kOk) deadlines_[index] = call.end_time;
-      if (call.kind == CallKind::kWrite && !writes_by_id_.emplace(call.runs.front().write_id, index).second) {
+      if (call.kind == RecordedCallKind::kWrite && !writes_by_id_.emplace(call.runs.front().write_id, index).second) {
         violations_.push_back("write id is not unique: " + Describe(call));
       }
     }
@@ -124,7 +124,7 @@ class FileChecker {
   void FillBuckets() {
     for (size_t index = 0; index < calls_.size(); ++index) {
       const RecordedCall& call = *calls_[index];
-      if (call.kind != CallKind::kWrite || deadlines_[index] == kNever) continue;
+      if (call.kind != RecordedCallKind::kWrite || deadlines_[index] == kNever) continue;
       const uint64_t end_offset = call.position + call.runs.front().length;
       for (uint64_t number = call.position / kBucketBytes; number * kBucketBytes < end_offset; ++number) {
         std::vector<BucketEntry>& bucket = buckets_[number];
@@ -197,7 +197,7 @@ void CheckChannel(Calls calls, std::vector<std::string>& violations) {
   for (const RecordedCall* call : calls) {
     for (; ended != calls_by_end.end() && (*ended)->end_time < call->start_time; ++ended) {
       const RecordedCall*& highest =
-          (*ended)->kind == CallKind::kPublish ? highest_publish : highest_resolutions[(*ended)->client];
+          (*ended)->kind == RecordedCallKind::kPublish ? highest_publish : highest_resolutions[(*ended)->client];
       if (highest == nullptr || highest->position < (*ended)->position) highest = *ended;
     }
     for (const RecordedCall* earlier : {highest_publish, highest_resolutions[call->client]}) {
@@ -214,7 +214,8 @@ std::vector<std::string> CheckHistory(const History& history) {
   std::map<std::string, Calls> files;
   std::map<std::string, Calls> channels;
   for (const RecordedCall& call : history) {
-    (call.kind == CallKind::kWrite || call.kind == CallKind::kRead ? files : channels)[call.key].push_back(&call);
+    (call.kind == RecordedCallKind::kWrite || call.kind == RecordedCallKind::kRead ? files : channels)[call.key]
+        .push_back(&call);
   }
   std::vector<std::string> violations;
   for (auto& [key, calls] : files) FileChecker(std::move(calls), violations).Check();

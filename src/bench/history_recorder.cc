@@ -40,7 +40,8 @@ class Recorder {
     if (options_.resumes) {
       ROWAN_ASSIGN_OR_RETURN(const History history, LoadHistory(options_.history_path));
       for (const RecordedCall& call : history) {
-        if (call.kind == CallKind::kWrite) last_write_id_ = std::max(last_write_id_.load(), call.runs[0].write_id);
+        if (call.kind == RecordedCallKind::kWrite)
+          last_write_id_ = std::max(last_write_id_.load(), call.runs[0].write_id);
       }
     }
     output_.open(options_.history_path, options_.resumes ? std::ios::app : std::ios::trunc);
@@ -93,7 +94,8 @@ class Recorder {
       const uint64_t length = std::min(static_cast<uint64_t>(word_count) * kPatternWordBytes, kMaxCallBytes);
       const uint64_t word_index = DrawUniform(client.random, 0, (options_.region_bytes - length) / kPatternWordBytes);
       const bool is_write = DrawFraction(client.random) < kWriteProbability;
-      RunCall(client, is_write ? CallKind::kWrite : CallKind::kRead, word_index * kPatternWordBytes, length);
+      RunCall(client, is_write ? RecordedCallKind::kWrite : RecordedCallKind::kRead, word_index * kPatternWordBytes,
+              length);
       std::this_thread::sleep_for(2 * DrawFraction(client.random) * options_.call_interval);
     }
   }
@@ -101,17 +103,18 @@ class Recorder {
   void ReadRegion(size_t target_index) {
     Client client{target_index, fmt::format("target-{}.final", target_index)};
     for (uint64_t offset = 0; offset < options_.region_bytes; offset += kMaxCallBytes) {
-      if (!RunCall(client, CallKind::kRead, offset, std::min(kMaxCallBytes, options_.region_bytes - offset))) return;
+      if (!RunCall(client, RecordedCallKind::kRead, offset, std::min(kMaxCallBytes, options_.region_bytes - offset)))
+        return;
     }
   }
 
   // Returns true if the call succeeded.
-  bool RunCall(Client& client, CallKind kind, uint64_t offset, size_t length) {
+  bool RunCall(Client& client, RecordedCallKind kind, uint64_t offset, size_t length) {
     RecordedCall call{kind, client.name, std::string(IsMount(client.target_index) ? kFileName : kNbdKey)};
     call.position = offset;
     // A buffer that is not page-aligned spans 257 pages at 1 MiB, which FUSE splits unless its limit is raised.
     const std::span<char> data = std::span(client.buffer).subspan(DrawUniform(client.random, 0, kPageBytes), length);
-    if (kind == CallKind::kWrite) {
+    if (kind == RecordedCallKind::kWrite) {
       call.runs = {{length, ++last_write_id_}};
       FillPattern(data, offset, call.runs[0].write_id);
     }
@@ -120,7 +123,7 @@ class Recorder {
     call.end_time = ReadMonotonicClock();
 
     Status status = size.status();
-    if (size.ok() && kind == CallKind::kRead) {
+    if (size.ok() && kind == RecordedCallKind::kRead) {
       call.runs = ParsePattern({data.data(), *size}, offset);
       if (*size < length) call.runs.push_back({length - *size, 0});
     } else if (size.ok() && *size < length) {
@@ -140,7 +143,7 @@ class Recorder {
     if (client.target == nullptr) {
       ROWAN_ASSIGN_OR_RETURN(client.target, OpenTarget(client.target_index, /*should_create=*/false));
     }
-    const bool is_write = call.kind == CallKind::kWrite;
+    const bool is_write = call.kind == RecordedCallKind::kWrite;
     if (is_write && !options_.has_definite_errors) call.outcome = CallOutcome::kUnknown;
     Result<size_t> size =
         is_write ? client.target->Write(call.position, data) : client.target->Read(call.position, data);
@@ -155,7 +158,7 @@ class Recorder {
     TargetReport& target = report_.targets[target_index];
     target.latencies.Record(Duration(call.end_time - call.start_time));
     if (status.ok()) {
-      ++(call.kind == CallKind::kWrite ? target.write_count : target.read_count);
+      ++(call.kind == RecordedCallKind::kWrite ? target.write_count : target.read_count);
     } else if (target.error_count++ == 0) {
       target.first_error = status.ToString();
     }

@@ -53,7 +53,7 @@ class RangeWorkload final : public Workload {
     const uint64_t write_id = ++last_write_id_;
     const uint64_t start_time = context_.TakeTimestamp();
     const size_t index = history_.size();
-    history_.push_back({CallKind::kWrite,
+    history_.push_back({RecordedCallKind::kWrite,
                         client.host().name(),
                         file.name,
                         start_time,
@@ -107,7 +107,7 @@ class RangeWorkload final : public Workload {
     Result<std::vector<PatternRun>> runs = co_await ReadRuns(client.reader(), file.inode, range);
     if (!context_.CheckStatus(client, "read", runs.status())) co_return;
     context_.CountEvent(client, "reads");
-    history_.push_back({CallKind::kRead, client.host().name(), file.name, start_time, context_.TakeTimestamp(),
+    history_.push_back({RecordedCallKind::kRead, client.host().name(), file.name, start_time, context_.TakeTimestamp(),
                         CallOutcome::kOk, range.offset, *std::move(runs)});
   }
 
@@ -121,7 +121,7 @@ class RangeWorkload final : public Workload {
       AppendRuns(runs, content);
     }
     if (const auto [first, is_new] = frozen.first_contents.emplace(file.name, content); is_new) {
-      history_.push_back({CallKind::kRead, fmt::format("version-{}", frozen.view.snapshot), file.name,
+      history_.push_back({RecordedCallKind::kRead, fmt::format("version-{}", frozen.view.snapshot), file.name,
                           frozen.start_time, frozen.end_time, CallOutcome::kOk, 0, content});
     } else if (first->second != content) {
       context_.ReportViolation(client, fmt::format("{} has changed in version {}", file.name, frozen.view.snapshot));

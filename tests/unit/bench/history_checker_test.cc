@@ -75,10 +75,10 @@ TEST(HistoryCheckerTest, AcceptsRandomLinearizableHistories) {
       const uint64_t first_word = random() % kWordCount;
       const uint64_t length = (1 + random() % (kWordCount - first_word)) * kPatternWordBytes;
       const uint64_t time = 1000 + 10 * step;
-      RecordedCall call{CallKind::kRead, "client", "file", time - random() % 100, time + random() % 100};
+      RecordedCall call{RecordedCallKind::kRead, "client", "file", time - random() % 100, time + random() % 100};
       call.position = first_word * kPatternWordBytes;
       if (random() % 2 == 0) {
-        call.kind = CallKind::kWrite;
+        call.kind = RecordedCallKind::kWrite;
         call.outcome = random() % 10 == 0 ? CallOutcome::kUnknown : CallOutcome::kOk;
         FillPattern({&file[call.position], length}, call.position, step);
       }
