@@ -47,6 +47,10 @@ add_executable(session_benchmark benchmark/session_benchmark.cc)
 target_link_libraries(session_benchmark PRIVATE rowan_bench rowan_node)
 add_dependencies(tests session_benchmark)
 
+add_executable(read_benchmark benchmark/read_benchmark.cc)
+target_link_libraries(read_benchmark PRIVATE rowan_client rowan_node)
+add_dependencies(tests read_benchmark)
+
 add_executable(farm_benchmark benchmark/farm_benchmark.cc simulation/simulated_cluster.cc simulation/tunables.cc)
 target_include_directories(farm_benchmark PRIVATE .)
 target_link_libraries(farm_benchmark PRIVATE rowan_bench rowan_node rowan_simulator GTest::gmock)

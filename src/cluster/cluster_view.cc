@@ -68,6 +68,7 @@ struct ClusterView::State : ReplicatedState {
 
   Task<> UpdateReplica(uint64_t id, HeartbeatResponse response, TimePoint send_time);
   Task<> ForwardWitnessRecord();
+  LoadReport CreateLoadReport() const;
   Task<LoadReport> CollectLoad();
 
   Runtime& runtime;
@@ -272,13 +273,19 @@ Task<> ClusterView::State::ForwardWitnessRecord() {
   });
 }
 
+LoadReport ClusterView::State::CreateLoadReport() const {
+  LoadReport report = load_meter.CreateReport();
+  report.waiting_request_count = rpc_server.GetWaitingRequestCount();
+  return report;
+}
+
 Task<LoadReport> ClusterView::State::CollectLoad() {
-  const auto create_report = [](State& view) -> Task<Result<LoadReport>> { co_return view.load_meter.CreateReport(); };
+  const auto create_report = [](State& view) -> Task<Result<LoadReport>> { co_return view.CreateLoadReport(); };
   std::vector<Task<Result<LoadReport>>> calls;
   for (const auto& entry : replicas) {
     if (const auto& replica = entry.second) calls.push_back(replica->Call(runtime, create_report));
   }
-  LoadReport sum = load_meter.CreateReport();
+  LoadReport sum = CreateLoadReport();
   for (const Result<LoadReport>& part : co_await RunAll(std::move(calls))) {
     if (part.ok()) AddLoadReport(*part, sum);
   }

@@ -39,6 +39,7 @@ void AddCounters(const LoadCounters& part, LoadCounters& sum) {
 
 void AddLoadReport(const LoadReport& part, LoadReport& sum) {
   AddCounters(part.total, sum.total);
+  sum.waiting_request_count += part.waiting_request_count;
   for (const auto& [volume, counters] : part.volumes) AddCounters(counters, sum.volumes[volume]);
   for (const auto& [client, counters] : part.clients) AddCounters(counters, sum.clients[client]);
   for (size_t kind = 0; kind < kLoadKindNames.size(); ++kind) {
@@ -65,12 +66,6 @@ void LoadMeter::Record(const std::string& client_name, const Sample& sample, Err
   // Only a success proves that the volume exists.
   AddSample(counted, is_failure, FindCounters(volumes_, sample.volume, /*may_insert=*/is_ok));
   AddSample(counted, is_failure, FindCounters(clients_, client_name, /*may_insert=*/true));
-}
-
-Duration LoadMeter::GetTotalLatency() const {
-  Duration total_latency{};
-  for (const LatencyCounts& counts : latencies_) total_latency += counts.total_latency;
-  return total_latency;
 }
 
 LoadReport LoadMeter::CreateReport() const {

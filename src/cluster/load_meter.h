@@ -36,9 +36,6 @@ class LoadMeter {
 
   void Record(const std::string& client_name, const Sample& sample, ErrorCode outcome, Duration latency);
   LoadReport CreateReport() const;
-  // The sum over all completed requests.
-  Duration GetTotalLatency() const;
-  uint64_t error_count() const { return total_.error_count; }
 
  private:
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }

@@ -17,25 +17,29 @@ size_t GetCommitCost(const Operation& operation) {
 
 }  // namespace
 
-Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions options)
+Attachment::Attachment(NodeContext context, GroupId group, AttachmentOptions options,
+                       std::shared_ptr<GenerationState> state, AttachFunction attach_on_main_loop)
     : context_(context),
       group_(group),
       options_(options),
+      state_(std::move(state)),
+      attach_on_main_loop_(std::move(attach_on_main_loop)),
       attaches_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendAttach, this)),
       current_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
       stale_commits_(context.runtime, options.commits, std::bind_front(&Attachment::SendMutations, this)),
       renewals_(context.runtime, kRenewalOptions, std::bind_front(&Attachment::SendRenewal, this)),
       reclamations_(context.runtime, {.max_in_flight = 1}, std::bind_front(&Attachment::SendReclamation, this)) {
-  tasks_.Spawn(RunRenewals());
+  if (!attach_on_main_loop_) tasks_.Spawn(RunRenewals());
 }
 
 Task<Result<Generation>> Attachment::GetGeneration() {
-  if (generation_) co_return generation_;
-  co_return co_await attaches_.Submit({});
+  if (const Generation current = generation()) co_return current;
+  co_return co_await (attach_on_main_loop_ ? attach_on_main_loop_() : attaches_.Submit({}));
 }
 
 Task<Result<std::vector<Result<Generation>>>> Attachment::SendAttach(std::vector<Empty> waiters, Duration timeout) {
-  if (!generation_) {
+  Generation current = generation();
+  if (!current) {
     const TimePoint deadline = context_.runtime.Now() + timeout;
     AttachResponse response;
     while (!response.is_new) {
@@ -43,19 +47,17 @@ Task<Result<std::vector<Result<Generation>>>> Attachment::SendAttach(std::vector
       ROWAN_CO_ASSIGN_OR_RETURN(
           response, co_await context_.cluster.GetGroupClient(group_).Call(request, deadline - context_.runtime.Now()));
     }
-    generation_ = response.generation;
-    open_objects_ = std::make_shared<OpenObjects>();
-    committed_watermark_ = GetWatermark();
-    LogInfo("attached to shard {} with generation {}", group_, generation_);
+    current = response.generation;
+    state_->BeginGeneration(current);
+    LogInfo("attached to shard {} with generation {}", group_, current);
   }
-  co_return std::vector<Result<Generation>>(waiters.size(), generation_);
+  co_return std::vector<Result<Generation>>(waiters.size(), current);
 }
 
 void Attachment::HandleFence(Generation generation) {
-  if (!generation_ || generation != generation_) return;
-  LogWarning("generation {} on shard {} is fenced", generation_, group_);
+  if (!state_->EndGeneration(generation)) return;
+  LogWarning("generation {} on shard {} is fenced", generation, group_);
   ++context_.runtime.metrics().GetValue("attachment_fences_total");
-  generation_ = Generation();
 }
 
 Redundancy Attachment::GetRedundancy(VolumeId volume) const {
@@ -64,43 +66,26 @@ Redundancy Attachment::GetRedundancy(VolumeId volume) const {
 }
 
 Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const PlacementChoice& choice) {
-  if (!generation_) return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
-  struct Holder {
-    ~Holder() { open_objects->sequences.erase(id.sequence); }
-    ObjectId id;
-    std::shared_ptr<OpenObjects> open_objects;
-  };
-  const auto holder = std::make_shared<Holder>();
-  holder->id = {volume, generation_, open_objects_->next_sequence++, choice.placement};
-  // Skipped sequences are never used, like those of failed puts.
-  while (choice.preferred_index && GetPreferredStoreIndex(holder->id, kCopyCount) != *choice.preferred_index) {
-    holder->id.sequence = open_objects_->next_sequence++;
-  }
-  holder->open_objects = open_objects_;
-  open_objects_->sequences.insert(holder->id.sequence);
-  return ObjectReservation(holder, &holder->id);
-}
-
-uint64_t Attachment::GetWatermark() const {
-  return open_objects_->sequences.empty() ? open_objects_->next_sequence : *open_objects_->sequences.begin();
+  if (ObjectReservation reservation = state_->ReserveObject(volume, choice)) return reservation;
+  return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
 }
 
 Task<Result<MutationResult>> Attachment::Commit(Generation generation, Mutation mutation) {
   const size_t cost =
       GetCommitCost(mutation.operation) +
       (mutation.abandoned_sequences.size() + mutation.abandoned_creations.size()) * sizeof(uint64_t) / kKiB;
-  return (generation == generation_ ? current_commits_ : stale_commits_)
+  return (generation == state_->generation() ? current_commits_ : stale_commits_)
       .Submit({generation, std::move(mutation)}, cost);
 }
 
-Task<Result<std::vector<Result<MutationResult>>>> Attachment::SendMutations(std::vector<StampedMutation> items,
+Task<Result<std::vector<Result<MutationResult>>>> Attachment::SendMutations(std::vector<QueuedMutation> items,
                                                                             Duration timeout) {
   // A commit has one generation. Items of another, which only a fence brings together, stay kUnavailable.
   const Generation generation = items.front().generation;
   CommitRequest request{.generation = generation};
   if (take_lease_return_) request.lease_return = take_lease_return_();
   request.mutations.reserve(items.size());
-  for (StampedMutation& item : items) {
+  for (QueuedMutation& item : items) {
     if (item.generation == generation) request.mutations.push_back(std::move(item.mutation));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await SendCommit(std::move(request), timeout));
@@ -125,7 +110,7 @@ Task<Status> Attachment::Relocate(Relocation relocation) {
 Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Duration timeout) {
   request.group = group_;
   request.node = context_.cluster.self().id;
-  if (generation_ && request.generation == generation_) request.object_watermark = GetWatermark();
+  request.object_watermark = state_->GetWatermark(request.generation);
   bool has_lost_attempt = false;
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
                             co_await context_.cluster.GetGroupClient(group_).Call(request, timeout, &has_lost_attempt));
@@ -141,9 +126,7 @@ Task<Result<CommitResponse>> Attachment::SendCommit(CommitRequest request, Durat
   }
   context_.cluster.ObserveCommitPoint(group_, response.commit_point);
   current_commits_.SetMinInterval(response.batch_interval);
-  if (request.generation == generation_) {
-    committed_watermark_ = std::max(committed_watermark_, request.object_watermark);
-  }
+  state_->RecordCommittedWatermark(request.generation, request.object_watermark);
   co_return response;
 }
 
@@ -155,7 +138,7 @@ Task<Result<Version>> Attachment::RenewSession(SessionReport report) {
 
 Task<Result<std::vector<Result<Version>>>> Attachment::SendRenewal(std::vector<SessionReport> reports,
                                                                    Duration timeout) {
-  const RenewRequest request{group_, context_.cluster.self().id, generation_, std::move(reports)};
+  const RenewRequest request{group_, context_.cluster.self().id, generation(), std::move(reports)};
   Result<RenewResponse> response = co_await context_.cluster.GetGroupClient(group_).Call(request, timeout);
   if (response.code() == ErrorCode::kFenced) HandleFence(request.generation);
   ROWAN_CO_RETURN_IF_ERROR(response);
@@ -166,7 +149,7 @@ Task<Result<std::vector<Result<Version>>>> Attachment::SendRenewal(std::vector<S
 Task<> Attachment::RunRenewals() {
   while (true) {
     co_await context_.runtime.Sleep(options_.renewal_interval);
-    if (!generation_) continue;
+    if (!generation()) continue;
     // Failures need no handling here: the next renewal follows, and a fence has been noted.
     std::ignore = co_await SendRenewal({}, options_.commits.timeout);
     co_await CommitWatermark(options_.commits.timeout);
@@ -174,8 +157,8 @@ Task<> Attachment::RunRenewals() {
 }
 
 Task<> Attachment::CommitWatermark(Duration timeout) {
-  if (generation_ && committed_watermark_ < GetWatermark()) {
-    std::ignore = co_await SendCommit({.generation = generation_}, timeout);
+  if (const Generation current = generation(); current && !state_->IsWatermarkCommitted()) {
+    std::ignore = co_await SendCommit({.generation = current}, timeout);
   }
 }
 

@@ -2,15 +2,16 @@
 //
 // A mutation is always sent under the generation that the caller names, and only the shard decides whether that is
 // fenced (I3). So a retry through a fenced gateway still learns the result of an attempt that had committed.
+//
+// Each worker of a gateway has an Attachment that sends its own commits. They share the generation, which only the main
+// loop's starts and keeps alive.
 #pragma once
-
-#include <absl/container/btree_set.h>
 
 #include <functional>
 #include <memory>
 
 #include "cluster/cluster_view.h"
-#include "payload/placement.h"
+#include "commit/generation_state.h"
 #include "rpc/schema/shard.h"
 #include "runtime/batcher.h"
 
@@ -23,15 +24,19 @@ struct AttachmentOptions {
 
 class Attachment {
  public:
-  // A fresh object id. While a copy of it exists, the watermark stays at or below its sequence (I13).
+  // See GenerationState::ReserveObject.
   using ObjectReservation = std::shared_ptr<const ObjectId>;
+  using AttachFunction = std::function<Task<Result<Generation>>()>;
 
-  Attachment(NodeContext context, GroupId group, AttachmentOptions options);
+  // `attach_on_main_loop` calls GetGeneration of the main loop's Attachment, and is null for that one.
+  Attachment(NodeContext context, GroupId group, AttachmentOptions options,
+             std::shared_ptr<GenerationState> state = std::make_shared<GenerationState>(),
+             AttachFunction attach_on_main_loop = nullptr);
 
   // Attaches if necessary. kFenced while an administrator's fence holds.
   Task<Result<Generation>> GetGeneration();
   // Generation() while detached.
-  Generation generation() const { return generation_; }
+  Generation generation() const { return state_->generation(); }
 
   // As of the last lookup of `volume`. Without one it is kCopies, which is always safe.
   Redundancy GetRedundancy(VolumeId volume) const;
@@ -46,37 +51,31 @@ class Attachment {
   Task<Status> ReclaimSpace();
 
  private:
-  struct StampedMutation {
+  struct QueuedMutation {
     Generation generation;
     Mutation mutation;
   };
-  struct OpenObjects {
-    uint64_t next_sequence = 1;
-    absl::btree_set<uint64_t> sequences;
-  };
 
   Task<Result<std::vector<Result<Generation>>>> SendAttach(std::vector<Empty> waiters, Duration timeout);
-  Task<Result<std::vector<Result<MutationResult>>>> SendMutations(std::vector<StampedMutation> items, Duration timeout);
+  Task<Result<std::vector<Result<MutationResult>>>> SendMutations(std::vector<QueuedMutation> items, Duration timeout);
   Task<Result<CommitResponse>> SendCommit(CommitRequest request, Duration timeout);
   Task<Result<std::vector<Result<Version>>>> SendRenewal(std::vector<SessionReport> reports, Duration timeout);
   Task<Result<std::vector<Status>>> SendReclamation(std::vector<Empty> waiters, Duration timeout);
   Task<> RunRenewals();
   // Without this, the objects of the last writes could never be proven dead.
   Task<> CommitWatermark(Duration timeout);
-  uint64_t GetWatermark() const;
   void HandleFence(Generation generation);
 
   NodeContext context_;
   GroupId group_;
   AttachmentOptions options_;
-  Generation generation_;
-  std::shared_ptr<OpenObjects> open_objects_;
-  uint64_t committed_watermark_ = 0;
+  const std::shared_ptr<GenerationState> state_;
+  const AttachFunction attach_on_main_loop_;
   std::function<LeaseReturn()> take_lease_return_;
   // One attach at a time, since each fences the one before.
   Batcher<Empty, Result<Generation>> attaches_;
-  Batcher<StampedMutation, Result<MutationResult>> current_commits_;
-  Batcher<StampedMutation, Result<MutationResult>> stale_commits_;
+  Batcher<QueuedMutation, Result<MutationResult>> current_commits_;
+  Batcher<QueuedMutation, Result<MutationResult>> stale_commits_;
   Batcher<SessionReport, Result<Version>> renewals_;
   Batcher<Empty, Status> reclamations_;
   TaskGroup tasks_;

@@ -1,14 +1,17 @@
 #pragma once
 
+#include "cluster/worker_balancer.h"
 #include "commit/object_packer.h"
 #include "gateway/validator.h"
 
 namespace rowan {
 
 struct GatewayOptions {
+  WorkerOptions workers;
+  // Of the main loop. Each other worker has an eighth as much.
   size_t map_cache_bytes = 64 * kMiB;
-  // Client requests in progress. It must exceed the request rate times the latency.
-  uint32_t max_request_count = 1024;
+  // Per worker. See RpcServerOptions::max_host_request_count.
+  uint32_t max_request_count = 4096;
   PayloadOptions payload;
   AttachmentOptions attachment;
   BatcherOptions validation = kDefaultValidationOptions;

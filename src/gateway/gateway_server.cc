@@ -27,22 +27,25 @@ struct GatewayServer::State {
   CallReceiver<SessionBalancer> balancer_receiver{context.runtime, balancer};
   GatewayWorker::Shared shared{options, balancer_receiver.remote(),
                                std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
-  std::optional<GatewayWorker> worker;
+  std::optional<WorkerGroup> workers;
 };
 
 GatewayServer::GatewayServer(NodeContext context, GatewayOptions options) : state_(new State{context, options}) {}
 
 GatewayServer::~GatewayServer() = default;
 
-Task<> GatewayServer::ReturnLeases() {
-  if (state_->worker) co_await state_->worker->ReturnLeases();
+Task<> GatewayServer::Drain() {
+  if (auto& workers = state_->workers) co_await workers->Drain();
 }
 
 Task<Status> GatewayServer::Start() {
   RpcServer& server = state_->context.rpc_server;
   server.Register(state_.get(), &State::HandleFindVolume);
   server.Register(state_.get(), &State::HandleChooseGateway);
-  state_->worker.emplace(state_->context, state_->shared);
+  state_->workers.emplace(state_->context, state_->options.workers,
+                          [&shared = state_->shared](NodeContext context, size_t index) {
+                            return std::make_unique<GatewayWorker>(context, shared, index);
+                          });
   co_return {};
 }
 

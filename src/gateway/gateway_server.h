@@ -15,8 +15,8 @@ class GatewayServer {
   ~GatewayServer();
 
   Task<Status> Start();
-  // For a planned stop: see LeaseRelay::Close.
-  Task<> ReturnLeases();
+  // For a planned stop: see WorkerGroup::Drain.
+  Task<> Drain();
 
  private:
   struct State;

@@ -38,21 +38,33 @@ Status CheckMutationSize(const MutateRequest& request) {
   return MakeError(ErrorCode::kTooLarge, "mutation of {} bytes exceeds {}", size, kMaxMutationBytes);
 }
 
+size_t GetMapCacheBytes(const GatewayOptions& options, size_t worker_index) {
+  return worker_index == 0 ? options.map_cache_bytes : options.map_cache_bytes / 8;
+}
+
 }  // namespace
+
+std::shared_ptr<GenerationState> GatewayWorker::Shared::GetGenerationState(GroupId group) {
+  const std::lock_guard lock(mutex);
+  return generation_states.try_emplace(group, std::make_shared<GenerationState>()).first->second;
+}
 
 GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
     : validator(worker.context_, group, worker.shared_.options.validation),
-      attachment(worker.context_, group, worker.shared_.options.attachment),
+      attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
+                 worker.GetAttachFunction(group)),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing),
       recalls(worker.context_, group) {}
 
-GatewayWorker::GatewayWorker(NodeContext context, Shared& shared)
+GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
     : context_(context),
       shared_(shared),
+      main_worker_(shared.main_worker),
       query_count_(context.runtime.metrics().GetValue("gateway_queries_total")),
       payload_(context, shared.options.payload, shared.block_cache),
-      answers_(shared.options.map_cache_bytes / 4),
-      file_reader_(context.runtime, payload_, shared.options.map_cache_bytes / 4 * 3, "gateway") {
+      answers_(GetMapCacheBytes(shared.options, index) / 4),
+      file_reader_(context.runtime, payload_, GetMapCacheBytes(shared.options, index) / 4 * 3, "gateway") {
+  if (index == 0) shared.main_worker = receiver_.remote();
   RpcServer& server = context.rpc_server;
   LoadMeter& load_meter = context.cluster.load_meter();
   server.Register(this, &GatewayWorker::HandleGetGeneration);
@@ -63,6 +75,14 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared)
   server.Register(this, &GatewayWorker::HandleSyncLeases);
   server.Register(this, &GatewayWorker::HandleWatchRecalls);
   server.Register(this, &GatewayWorker::HandleRecall);
+}
+
+Attachment::AttachFunction GatewayWorker::GetAttachFunction(GroupId group) {
+  if (!main_worker_) return nullptr;
+  return [this, main_worker = *main_worker_, group] {
+    return main_worker.Call(
+        context_.runtime, [group](GatewayWorker& worker) { return worker.GetLink(group).attachment.GetGeneration(); });
+  };
 }
 
 Task<> GatewayWorker::ReturnLeases() {
@@ -167,8 +187,7 @@ Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerI
 Result<GatewayWorker::VolumeRoute> GatewayWorker::GetRoute(const PeerIdentity& peer, const VolumeInfo& volume,
                                                            Access access) {
   ROWAN_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
-  return VolumeRoute{&links_.try_emplace(volume.group, *this, volume.group).first->second,
-                     !volume.is_block && context_.cluster.IsRootSquashed(peer, volume.name)};
+  return VolumeRoute{&GetLink(volume.group), !volume.is_block && context_.cluster.IsRootSquashed(peer, volume.name)};
 }
 
 }  // namespace rowan

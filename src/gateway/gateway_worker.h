@@ -3,7 +3,9 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
+#include "cluster/worker_group.h"
 #include "gateway/gateway_options.h"
 #include "gateway/recall_relay.h"
 #include "gateway/write_pipeline.h"
@@ -13,20 +15,25 @@ namespace rowan {
 
 class SessionBalancer;
 
-class GatewayWorker {
+class GatewayWorker final : public Worker {
  public:
   // What all workers use. It outlives them.
   struct Shared {
+    std::shared_ptr<GenerationState> GetGenerationState(GroupId group);
+
     const GatewayOptions& options;
     Remote<SessionBalancer> balancer;
     std::shared_ptr<SharedBlockCache> block_cache;
+    // Set by the main loop's worker, before any other exists.
+    std::optional<Remote<GatewayWorker>> main_worker;
+    std::mutex mutex;  // Guards `generation_states`.
+    std::map<GroupId, std::shared_ptr<GenerationState>> generation_states;
   };
 
   // Registers the handlers.
-  GatewayWorker(NodeContext context, Shared& shared);
+  GatewayWorker(NodeContext context, Shared& shared, size_t index);
 
-  // For a planned stop: see LeaseRelay::Close.
-  Task<> ReturnLeases();
+  Task<> ReturnLeases() override;
 
  private:
   struct ShardLink {
@@ -53,6 +60,8 @@ class GatewayWorker {
   Task<Result<RecallNotice>> HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request);
   Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallRequest request);
 
+  ShardLink& GetLink(GroupId group) { return links_.try_emplace(group, *this, group).first->second; }
+  Attachment::AttachFunction GetAttachFunction(GroupId group);
   // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
   Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);
@@ -60,11 +69,14 @@ class GatewayWorker {
 
   NodeContext context_;
   Shared& shared_;
+  // Nullopt for the main loop's own.
+  const std::optional<Remote<GatewayWorker>> main_worker_;
   uint64_t& query_count_;
   PayloadClient payload_;
   AnswerCache answers_;
   FileReader file_reader_;
   std::map<GroupId, ShardLink> links_;
+  CallReceiver<GatewayWorker> receiver_{context_.runtime, *this};
 };
 
 }  // namespace rowan

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/load_meter.h"
+#include "rpc/schema/load.h"
 
 namespace rowan {
 namespace {
@@ -44,6 +44,12 @@ HomeRange GetHomeRange(const Topology& topology, GroupId shard, size_t gateway_c
   return {first_index, std::min(std::max(end_index - first_index, kMinHomeGatewayCount), gateway_count), gateway_count};
 }
 
+Duration SumLatencies(const LoadReport& report) {
+  Duration sum{};
+  for (const LatencyCounts& counts : report.latencies) sum += counts.total_latency;
+  return sum;
+}
+
 }  // namespace
 
 SessionBalancer::SessionBalancer(NodeContext context) : context_(context) {
@@ -56,17 +62,15 @@ SessionBalancer::SessionBalancer(NodeContext context) : context_(context) {
 SessionBalancer::~SessionBalancer() { context_.cluster.SetReportFiller({}); }
 
 Task<> SessionBalancer::MeasureLoad() {
-  const LoadMeter& meter = context_.cluster.load_meter();
-  while (true) {
-    const TimePoint start_time = context_.runtime.Now();
-    const Duration start_latency = meter.GetTotalLatency();
-    const uint64_t start_error_count = meter.error_count();
+  for (LoadReport previous = co_await context_.cluster.CollectLoad();;) {
     co_await context_.runtime.Sleep(kMeasurementInterval);
-    const TimePoint now = context_.runtime.Now();
+    LoadReport current = co_await context_.cluster.CollectLoad();
+    const Duration added_latency = SumLatencies(current) - SumLatencies(previous);
     // Little's law, averaged with the previous estimate.
-    load_ =
-        (load_ + ConvertToSeconds(meter.GetTotalLatency() - start_latency) / ConvertToSeconds(now - start_time)) / 2;
-    if (meter.error_count() != start_error_count) RecordFailure();
+    const double running_count = ConvertToSeconds(added_latency) / ConvertToSeconds(current.time - previous.time);
+    load_ = (load_ + running_count + static_cast<double>(current.waiting_request_count)) / 2;
+    if (current.total.error_count != previous.total.error_count) RecordFailure();
+    previous = std::move(current);
   }
 }
 

@@ -27,10 +27,8 @@ RpcServerOptions GetRpcServerOptions(const NodeConfig& config) {
 }
 
 template <typename Server>
-Task<Status> DrainServer(RpcServer& rpc_server, Server& server) {
-  rpc_server.RefuseRequests(/*exempt_method=*/SyncClientLeasesRequest::kMethod);
-  co_await server.ReturnLeases();
-  co_await rpc_server.WaitUntilIdle();
+Task<Status> DrainServer(Server& server) {
+  co_await server.Drain();
   co_return Status{};
 }
 
@@ -90,10 +88,10 @@ Task<> Node::FollowFeatureVersion() {
 
 Task<Status> Node::HandOver() {
   if (auto* gateway = std::get_if<GatewayServer>(&server_)) {
-    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(rpc_server_, *gateway));
+    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(*gateway));
   }
   if (auto* site = std::get_if<SiteServer>(&server_)) {
-    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(rpc_server_, *site));
+    co_return co_await RunWithTimeout(runtime_, kDrainTimeout, DrainServer(*site));
   }
   auto* meta_server = std::get_if<MetaServer>(&server_);
   if (meta_server == nullptr) co_return {};

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kMinCacheBytes = 16 * kMiB;
 constexpr uint32_t kMaxGatewayRequestCount = 65'536;
+constexpr uint32_t kMaxWorkerCount = 64;
 // Clients renew their sessions about every 5 s.
 constexpr Duration kMinSessionTimeout = 10s;
 // The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
@@ -51,6 +52,19 @@ Status ParseLogLevel(const std::string& name, LogLevel& level) {
   return {};
 }
 
+void ReadWorkerSettings(const ConfigTable& table, NodeConfig& node) {
+  WorkerOptions workers;
+  table.Read("min_workers", workers.min_count);
+  table.Read("max_workers", workers.max_count);
+  if (workers.min_count == 0 || workers.min_count > kMaxWorkerCount) {
+    table.Fail(fmt::format("min_workers {} is not between 1 and {}", workers.min_count, kMaxWorkerCount));
+  } else if (workers.max_count > kMaxWorkerCount || (workers.max_count > 0 && workers.max_count < workers.min_count)) {
+    table.Fail(fmt::format("max_workers {} is not between min_workers {} and {}", workers.max_count, workers.min_count,
+                           kMaxWorkerCount));
+  }
+  node.gateway.workers = node.site.workers = node.store.workers = workers;
+}
+
 // A shell has already removed the quotes of a string.
 std::string ConvertToTomlValue(const std::string& text) {
   const bool is_integer = !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
@@ -67,6 +81,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
     if (config.has_json_logs || name == "text") return Status();
     return MakeError(ErrorCode::kInvalidArgument, "unknown format {:?}: expected text or json", name);
   });
+  ReadWorkerSettings(table, node);
   table.Read("polling", config.is_polling_enabled);
   table.Read("http_address", config.http_address);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);

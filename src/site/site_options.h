@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/worker_balancer.h"
 #include "object_log/object_log.h"
 #include "runtime/disk.h"
 #include "store_client/payload_client.h"
@@ -24,6 +25,7 @@ struct SiteOptions {
   // Unwritten map updates that make staging wait for a checkpoint.
   size_t checkpoint_bytes = 2 * kMiB;
 
+  WorkerOptions workers;
   PayloadOptions payload;
   // For reads that staging makes. A full window queues for longer than a host's read may take, and hedging it would
   // double what the stores send (journal/sites.md). These reads have no cache.

@@ -132,14 +132,20 @@ struct SiteServer::State {
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
   const SiteWorker::Shared shared{options, storage_receiver.remote(), storage.view_change_count(),
                                   std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
-  std::optional<SiteWorker> worker;
+  std::optional<WorkerGroup> workers;
 };
 
 SiteServer::SiteServer(NodeContext context, SiteOptions options) : state_(std::make_unique<State>(context, options)) {}
 
 SiteServer::~SiteServer() = default;
 
-Task<> SiteServer::ReturnLeases() { return state_->channels.leases().Close(); }
+Task<> SiteServer::Drain() {
+  TaskGroup drain;
+  if (auto& workers = state_->workers) drain.Spawn(workers->Drain());
+  // The hosts of all workers have their leases from the main loop.
+  co_await state_->channels.leases().Close();
+  co_await drain.Join();
+}
 
 Task<Status> SiteServer::Start() {
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->storage.Start());
@@ -151,7 +157,10 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);
   server.Register(state_.get(), &State::HandleFetchObject);
-  state_->worker.emplace(state_->context, state_->shared);
+  state_->workers.emplace(state_->context, state_->options.workers,
+                          [&shared = state_->shared](NodeContext context, size_t) {
+                            return std::make_unique<SiteWorker>(context, shared);
+                          });
   co_return {};
 }
 

@@ -14,8 +14,8 @@ class SiteServer {
   ~SiteServer();
 
   Task<Status> Start();
-  // For a planned stop: see LeaseRelay::Close.
-  Task<> ReturnLeases();
+  // For a planned stop: see WorkerGroup::Drain.
+  Task<> Drain();
 
  private:
   struct State;

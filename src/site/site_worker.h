@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "cluster/worker_group.h"
 #include "reader/file_reader.h"
 #include "runtime/batcher.h"
 #include "site/site_options.h"
@@ -16,7 +17,7 @@ namespace rowan {
 
 class SiteStorage;
 
-class SiteWorker final : private MapSource {
+class SiteWorker final : public Worker, private MapSource {
  public:
   // What all workers use. It outlives them.
   struct Shared {

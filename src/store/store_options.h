@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/worker_balancer.h"
 #include "object_log/object_log.h"
 
 namespace rowan {
@@ -8,6 +9,7 @@ struct StoreOptions {
   // 0 is the size of the file system. It replaces log.capacity_bytes.
   uint64_t capacity_bytes = 0;
   ObjectLogOptions log;
+  WorkerOptions workers;
 
   // Between comparisons of digests with a peer: while anything changes, and while nothing does.
   Duration anti_entropy_interval = 1s;

@@ -1,5 +1,6 @@
 #include "store/store_server.h"
 
+#include "cluster/worker_group.h"
 #include "runtime/space_reserve.h"
 #include "store/garbage_sweeper.h"
 #include "store/replicator.h"
@@ -208,6 +209,7 @@ struct StoreServer::State {
   std::unique_ptr<ObjectLog> log;
   std::optional<StoreService> service;
   SpaceReserve reserve{context.runtime, kLogDirectory, kReserveBytes};
+  std::optional<WorkerGroup> workers;
   TaskGroup tasks;
 };
 
@@ -227,7 +229,12 @@ Task<Status> StoreServer::Start() {
   }
   ROWAN_CO_ASSIGN_OR_RETURN(state.log, std::move(log));
   state.tasks.Spawn(state.reserve.Maintain());
-  co_return co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start();
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start());
+  // The log belongs to the main loop. Workers take over the sockets and the cipher, and forward every request.
+  state.workers.emplace(state.context, state.options.workers,
+                        [](NodeContext, size_t) { return std::make_unique<Worker>(); });
+  co_return Status();
 }
 
 }  // namespace rowan

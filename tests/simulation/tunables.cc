@@ -61,7 +61,16 @@ void RandomizePayload(PayloadOptions& payload, RandomSource& random) {
   payload.min_coded_object_bytes = random.DrawLogUniform(256, 256 * kKiB);
 }
 
+// A threshold near the simulated load makes sessions move back and forth.
+void RandomizeWorkers(WorkerOptions& workers, RandomSource& random) {
+  workers.min_count = random.DrawInteger(1, 2);
+  workers.max_count = random.DrawInteger(workers.min_count, 4);
+  workers.saturated_utilization = 1e-4 * static_cast<double>(random.DrawLogUniform(10, 500));
+  workers.shrink_delay = random.DrawDuration(200ms, 3s);
+}
+
 void RandomizeStore(StoreOptions& store, RandomSource& random) {
+  RandomizeWorkers(store.workers, random);
   RandomizeObjectLog(store.log, random);
   store.anti_entropy_interval = random.DrawDuration(200ms, 3s);
   store.idle_anti_entropy_interval = random.DrawDuration(3s, 10s);
@@ -72,6 +81,7 @@ void RandomizeStore(StoreOptions& store, RandomSource& random) {
 }
 
 void RandomizeGateway(GatewayOptions& gateway, RandomSource& random) {
+  RandomizeWorkers(gateway.workers, random);
   RandomizePayload(gateway.payload, random);
   gateway.map_cache_bytes = random.DrawLogUniform(kKiB, 4 * kMiB);
   gateway.attachment.renewal_interval = random.DrawDuration(200ms, 800ms);
@@ -82,6 +92,7 @@ void RandomizeGateway(GatewayOptions& gateway, RandomSource& random) {
 }
 
 void RandomizeSite(SiteOptions& site, RandomSource& random) {
+  RandomizeWorkers(site.workers, random);
   RandomizePayload(site.payload, random);
   RandomizeObjectLog(site.object_log, random);
   if (random.DrawBoolean(0.3)) site.capacity_bytes = random.DrawLogUniform(64 * kKiB, 16 * kMiB);

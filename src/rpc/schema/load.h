@@ -53,6 +53,10 @@ struct LoadReport {
   // Beyond a limit on their number, volumes share the key VolumeId(), and clients the empty name.
   std::map<VolumeId, LoadCounters> volumes;
   std::map<std::string, LoadCounters> clients;  // By certificate name.
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // The requests that wait for admission at present. That wait is in no latency.
+  uint64_t waiting_request_count = 0;
 };
 
 struct GetLoadRequest {

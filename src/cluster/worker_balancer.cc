@@ -1,0 +1,127 @@
+#include "cluster/worker_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxDefaultWorkerCount = 8;
+constexpr size_t kMinSaturatedIntervalCount = 2;
+// These are relative to WorkerOptions::saturated_utilization. Above the first mean utilization, saturation adds
+// workers. Workers are removed as long as the mean stays below the second.
+constexpr double kGrowthUtilization = 0.8;
+constexpr double kShrinkUtilization = 0.55;
+constexpr double kMinImbalance = 0.15;
+// A move must reduce the difference between two workers' utilizations by this share.
+constexpr double kMinGain = 1e-4;
+
+size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
+  const size_t default_count = std::clamp<size_t>(core_count / 2, 1, kMaxDefaultWorkerCount);
+  return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
+}
+
+// False if one session causes nearly all of the load.
+bool IsDivisible(const WorkerLoad& load) {
+  double sum = 0;
+  double largest = 0;
+  for (const SessionLoad& session : load.sessions) {
+    sum += session.utilization;
+    largest = std::max(largest, session.utilization);
+  }
+  return std::min(sum, load.utilization - largest) > kMinImbalance * load.utilization;
+}
+
+// Applies moves to a copy of the loads, and lists them.
+class MovePlanner {
+ public:
+  MovePlanner(std::vector<WorkerLoad>& loads, size_t active_count)
+      : loads_(loads), active_loads_(std::span(loads).first(active_count)) {
+    for (WorkerLoad& load : loads_) std::ranges::sort(load.sessions, {}, &SessionLoad::utilization);
+  }
+
+  void EmptyInactiveWorkers() {
+    for (WorkerLoad& load : loads_.subspan(active_loads_.size())) {
+      while (!load.sessions.empty()) MoveToLeastBusy(load, load.sessions.end() - 1);
+    }
+  }
+
+  // Moves the largest sessions that do not reverse the order of two workers, so that few sessions move.
+  void EqualizeLoads(double min_difference) {
+    while (true) {
+      const auto [least_busy, busiest] = std::ranges::minmax_element(active_loads_, {}, &WorkerLoad::utilization);
+      const double difference = busiest->utilization - least_busy->utilization;
+      std::vector<SessionLoad>& sessions = busiest->sessions;
+      const auto too_large =
+          std::ranges::upper_bound(sessions, (difference + min_difference) / 2, {}, &SessionLoad::utilization);
+      if (difference <= min_difference || too_large == sessions.begin()) return;
+      if (too_large[-1].utilization < kMinGain * difference) return;
+      MoveToLeastBusy(*busiest, too_large - 1);
+    }
+  }
+
+  std::vector<SessionMove> TakeMoves() { return std::move(moves_); }
+
+ private:
+  void MoveToLeastBusy(WorkerLoad& source, std::vector<SessionLoad>::iterator session) {
+    WorkerLoad& target = *std::ranges::min_element(active_loads_, {}, &WorkerLoad::utilization);
+    moves_.emplace_back(session->link_id, &source - loads_.data(), &target - loads_.data());
+    source.utilization -= session->utilization;
+    target.utilization += session->utilization;
+    source.sessions.erase(session);
+  }
+
+  std::span<WorkerLoad> loads_;
+  std::span<WorkerLoad> active_loads_;
+  std::vector<SessionMove> moves_;
+};
+
+}  // namespace
+
+WorkerBalancer::WorkerBalancer(const WorkerOptions& options, size_t core_count)
+    : options_(options), max_count_(GetMaxCount(options, core_count)), session_counts_(options.min_count) {}
+
+size_t WorkerBalancer::AssignSession() {
+  const auto fewest = std::ranges::min_element(session_counts_);
+  ++*fewest;
+  return fewest - session_counts_.begin();
+}
+
+std::vector<SessionMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLoad> loads) {
+  const bool should_equalize = UpdateActiveCount(now, loads);
+  loads.resize(std::max(loads.size(), active_count()));
+  MovePlanner planner(loads, active_count());
+  planner.EmptyInactiveWorkers();
+  if (should_equalize) planner.EqualizeLoads(kMinImbalance * options_.saturated_utilization);
+  std::vector<SessionMove> moves = planner.TakeMoves();
+  for (size_t index = 0; index < active_count(); ++index) session_counts_[index] = loads[index].sessions.size();
+  for (const SessionMove& move : moves) ++session_counts_[move.target_index];
+  return moves;
+}
+
+void WorkerBalancer::LimitActiveCount(size_t count) { session_counts_.resize(std::min(count, active_count())); }
+
+bool WorkerBalancer::UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads) {
+  double total_utilization = 0;
+  bool is_saturated = false;
+  for (const WorkerLoad& load : loads) {
+    total_utilization += load.utilization / options_.saturated_utilization;
+    is_saturated |= load.utilization >= options_.saturated_utilization && IsDivisible(load);
+  }
+  const size_t needed_count =
+      std::max<size_t>(std::lround(std::ceil(total_utilization / kShrinkUtilization)), options_.min_count);
+  if (is_saturated || needed_count >= active_count()) last_needed_time_ = now;
+  if (now - last_needed_time_ >= options_.shrink_delay) LimitActiveCount(needed_count);
+
+  saturated_interval_count_ = is_saturated ? saturated_interval_count_ + 1 : 0;
+  if (saturated_interval_count_ < kMinSaturatedIntervalCount) return false;
+  saturated_interval_count_ = 0;
+  // A saturated worker does not show how much more its clients would send, so the count doubles.
+  if (total_utilization > kGrowthUtilization * static_cast<double>(active_count())) {
+    session_counts_.resize(std::min(2 * active_count(), max_count_));
+  }
+  return true;
+}
+
+}  // namespace rowan

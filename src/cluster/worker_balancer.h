@@ -1,0 +1,70 @@
+// Decides how many of a node's workers are in use, and which sessions move between them. It does no I/O.
+//
+// Spreading requests makes batches smaller and so costs CPU time, and a move costs a handshake and the client's leases.
+// So sessions move only away from a saturated worker, or after the load has been low for a while (journal/workers.md).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/units.h"
+
+namespace rowan {
+
+struct WorkerOptions {
+  // Both include the main loop. A `max_count` of 0 is half of the cores, but at most 8.
+  uint32_t min_count = 1;
+  uint32_t max_count = 0;
+  // The share of a core at which a worker counts as saturated.
+  double saturated_utilization = 0.9;
+  // How long the load must be low before fewer workers are used.
+  Duration shrink_delay = 10s;
+};
+
+// Utilizations are shares of one core during the last interval.
+struct SessionLoad {
+  uint64_t link_id = 0;
+  double utilization = 0;
+};
+
+struct WorkerLoad {
+  double utilization = 0;
+  // Those that can move.
+  std::vector<SessionLoad> sessions;
+};
+
+struct SessionMove {
+  uint64_t link_id = 0;
+  size_t source_index = 0;
+  size_t target_index = 0;
+};
+
+class WorkerBalancer {
+ public:
+  WorkerBalancer(const WorkerOptions& options, size_t core_count);
+
+  // The workers with lower indexes get sessions.
+  size_t active_count() const { return session_counts_.size(); }
+  size_t max_count() const { return max_count_; }
+  // Returns the index of the worker for a new session.
+  size_t AssignSession();
+  // `loads` has an element for every worker that exists, active or not. active_count() may grow beyond them.
+  std::vector<SessionMove> Update(TimePoint now, std::vector<WorkerLoad> loads);
+  // For when no further worker can be started at present.
+  void LimitActiveCount(size_t count);
+
+ private:
+  // Returns whether the active workers' loads should be made even.
+  bool UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads);
+
+  const WorkerOptions options_;
+  const size_t max_count_;
+  // By active worker.
+  std::vector<size_t> session_counts_;
+  size_t saturated_interval_count_ = 0;
+  // The last time at which the load needed all active workers.
+  TimePoint last_needed_time_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,60 @@
+// The workers of a gateway, site or store. A worker is an event loop with its own connections, to clients and to other
+// nodes. The main loop is the first one; the others start when the load first needs them, and later only sleep.
+//
+// A worker registers handlers for the frequent requests, and the others are forwarded to the main loop. All connections
+// of one client reach the same worker, and a client moves by reconnecting, which fails none of its calls.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "cluster/worker_balancer.h"
+
+namespace rowan {
+
+// A role's part of one worker.
+class Worker {
+ public:
+  virtual ~Worker() = default;
+  // For a planned stop: see LeaseRelay::Close.
+  virtual Task<> ReturnLeases() { co_return; }
+};
+
+class WorkerGroup {
+ public:
+  // Runs on the new worker's loop. What it refers to must outlive the group. `index` is 0 for the main loop.
+  using WorkerFactory = std::function<std::unique_ptr<Worker>(NodeContext context, size_t index)>;
+
+  // The main loop must have registered its other handlers.
+  WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker);
+  ~WorkerGroup();
+
+  // For a planned stop. Every worker refuses new requests, returns its leases and finishes its requests in progress.
+  Task<> Drain();
+
+ private:
+  class Member;
+
+  std::optional<Remote<RpcServer>> RouteConnection(const Hello& hello);
+  Task<> BalanceLoad();
+  Task<> StartActiveWorkers();
+  Task<std::vector<WorkerLoad>> MeasureLoads();
+
+  const NodeContext main_;
+  const WorkerFactory create_worker_;
+  WorkerBalancer balancer_;
+  const std::unique_ptr<Member> main_member_;
+  CallReceiver<Member> main_receiver_;
+  std::vector<std::unique_ptr<LoopOwner<Member>>> loops_;
+  // Both by worker index.
+  std::vector<Remote<Member>> members_;
+  std::vector<Remote<RpcServer>> servers_;
+  // The targets of the latest moves, by link id.
+  std::map<uint64_t, size_t> move_targets_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,105 @@
+#include "cluster/worker_balancer.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+using testing::Each;
+using testing::Lt;
+
+// Sessions with fixed demands, in cores. A worker gives its sessions at most one core.
+class WorkerBalancerTest : public testing::Test {
+ protected:
+  struct Session {
+    double demand;
+    size_t worker_index;
+  };
+
+  void AddSessions(size_t count, double demand) {
+    while (count-- > 0) sessions_.push_back({demand, balancer_.AssignSession()});
+  }
+
+  std::vector<double> GetDemands() const {
+    std::vector<double> demands(balancer_.max_count());
+    for (const Session& session : sessions_) demands[session.worker_index] += session.demand;
+    return demands;
+  }
+
+  // Returns the number of moves.
+  size_t RunFor(Duration duration) {
+    size_t move_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 250ms) {
+      const std::vector<double> demands = GetDemands();
+      std::vector<WorkerLoad> loads;
+      for (const double demand : demands) loads.push_back({std::min(demand, 1.0)});
+      for (size_t index = 0; index < sessions_.size(); ++index) {
+        const auto [demand, worker_index] = sessions_[index];
+        loads[worker_index].sessions.push_back({index, demand / std::max(demands[worker_index], 1.0)});
+      }
+      for (const SessionMove& move : balancer_.Update(now_, loads)) {
+        EXPECT_EQ(std::exchange(sessions_[move.link_id].worker_index, move.target_index), move.source_index);
+        ++move_count;
+      }
+    }
+    return move_count;
+  }
+
+  WorkerBalancer balancer_{{}, /*core_count=*/32};
+  std::vector<Session> sessions_;
+  TimePoint now_{1h};
+};
+
+TEST_F(WorkerBalancerTest, LoadThatFitsStaysOnOneWorker) {
+  AddSessions(100, 0.008);
+  EXPECT_EQ(RunFor(1min), 0);
+  EXPECT_EQ(balancer_.active_count(), 1);
+}
+
+TEST_F(WorkerBalancerTest, OneBusySessionStartsNoWorker) {
+  AddSessions(1, 3);
+  AddSessions(50, 0.0001);
+  EXPECT_EQ(RunFor(1min), 0);
+  EXPECT_EQ(balancer_.active_count(), 1);
+}
+
+TEST_F(WorkerBalancerTest, GrowsUntilNoWorkerIsSaturatedAndThenMovesNothing) {
+  AddSessions(4, 0.3);
+  AddSessions(100, 0.014);
+  RunFor(3s);
+  EXPECT_EQ(balancer_.active_count(), 4);
+  EXPECT_THAT(GetDemands(), Each(Lt(0.9)));
+  EXPECT_EQ(RunFor(1min), 0);
+}
+
+TEST_F(WorkerBalancerTest, SeparatesTwoBusySessionsAndLeavesIdleOnes) {
+  AddSessions(2, 1);
+  AddSessions(50, 0);
+  EXPECT_EQ(RunFor(1min), 1);
+  EXPECT_EQ(balancer_.active_count(), 2);
+}
+
+TEST_F(WorkerBalancerTest, StopsAtTheMaximumAndShrinksOnlyAfterTheDelay) {
+  AddSessions(64, 0.5);
+  RunFor(5s);
+  EXPECT_EQ(balancer_.active_count(), 8);
+  EXPECT_EQ(RunFor(1min), 0);
+  for (Session& session : sessions_) session.demand = 0.001;
+  EXPECT_EQ(RunFor(9s), 0);
+  RunFor(2s);
+  EXPECT_EQ(balancer_.active_count(), 1);
+  EXPECT_THAT(sessions_, Each(testing::Field(&Session::worker_index, 0)));
+}
+
+TEST(WorkerCountTest, FollowsTheCoresUnlessItIsSet) {
+  EXPECT_EQ(WorkerBalancer({}, 2).max_count(), 1);
+  EXPECT_EQ(WorkerBalancer({}, 8).max_count(), 4);
+  EXPECT_EQ(WorkerBalancer({.max_count = 12}, 8).max_count(), 12);
+  WorkerBalancer balancer({.min_count = 3}, 2);
+  for (size_t index = 0; index < 6; ++index) EXPECT_EQ(balancer.AssignSession(), index % 3);
+}
+
+}  // namespace
+}  // namespace rowan
