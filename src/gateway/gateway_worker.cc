@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxHeldInodeCount = 1 << 20;
 constexpr size_t kMaxMutationBytes = 128 * kKiB;
 constexpr size_t kMaxReturnedKeyCount = 64;
+// Shorter than the effect of SessionBalancer::RecordFailure.
+constexpr Duration kAttachRetryInterval = 5s;
 
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
@@ -94,9 +96,17 @@ Task<> GatewayWorker::ReturnLeases() {
 Task<Result<Generation>> GatewayWorker::HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
   Result<Generation> generation = co_await route.link->attachment.GetGeneration();
-  // A client that fails here leaves without a metered request, so the gateway would look idle and healthy.
-  if (!generation.ok()) shared_.balancer.Post(std::mem_fn(&SessionBalancer::RecordFailure));
+  TaskGroup& reports = route.link->failure_reports;
+  if (!generation.ok() && reports.size() == 0) reports.Spawn(ReportFailureUntilAttached(route.link->attachment));
   co_return generation;
+}
+
+// A client that gets no generation leaves without a metered request, so the gateway would look idle and healthy.
+Task<> GatewayWorker::ReportFailureUntilAttached(Attachment& attachment) {
+  do {
+    shared_.balancer.Post(std::mem_fn(&SessionBalancer::RecordFailure));
+    co_await context_.runtime.Sleep(kAttachRetryInterval);
+  } while (!(co_await attachment.GetGeneration()).ok());
 }
 
 Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {

@@ -43,6 +43,7 @@ class GatewayWorker final : public Worker {
     Attachment attachment;
     WritePipeline writes;
     RecallRelay recalls;
+    TaskGroup failure_reports;
   };
 
   struct VolumeRoute {
@@ -62,6 +63,7 @@ class GatewayWorker final : public Worker {
 
   ShardLink& GetLink(GroupId group) { return links_.try_emplace(group, *this, group).first->second; }
   Attachment::AttachFunction GetAttachFunction(GroupId group);
+  Task<> ReportFailureUntilAttached(Attachment& attachment);
   // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
   Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);
