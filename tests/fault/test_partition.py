@@ -5,8 +5,7 @@ import time
 
 import pytest
 
-from harness import run_rowan, wait_until
-from harness.network import Network, supports_namespaces
+from harness import wait_until
 from workload import (IS_LONG_RUN, TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, start_clients,
                       wait_until_consistent)
 
@@ -22,31 +21,17 @@ def get_host_index(node_name):
 
 
 @pytest.fixture
-def network():
-    if not supports_namespaces():
-        pytest.skip("creating a network namespace needs CAP_SYS_ADMIN")
-    network = Network(HOST_COUNT)
-    yield network
-    network.destroy()
+def cluster(create_networked_cluster):
+    node_counts = {"meta": 3, "store": HOST_COUNT, "gateway": 3}
+    host_indexes = {f"{role}-{index}": index for role, count in node_counts.items() for index in range(count)}
+    cluster = create_networked_cluster(host_indexes, HOST_COUNT)
+    create_volumes(cluster)
+    return cluster
 
 
 @pytest.fixture
-def cluster(network, create_cluster):
-    cluster = create_cluster(is_started=False)
-    cluster.command_prefix = network.hosts[-1].command_prefix
-    topology = '[settings]\ncache_size = "128M"\n'
-    for role, count, port in (("meta", 3, 7100), ("store", HOST_COUNT, 7200), ("gateway", 3, 7300)):
-        for index in range(count):
-            address = f"{network.get_address(index)}:{port}"
-            topology += f'[[nodes]]\nname = "{role}-{index}"\nrole = "{role}"\naddress = "{address}"\n'
-            cluster.node_command_prefixes[f"{role}-{index}"] = network.hosts[index].command_prefix
-    (cluster.root / "topology.toml").write_text(topology)
-    run_rowan("cluster", "init", cluster.root / "topology.toml", cluster.directory)
-    for name in cluster.list_nodes():
-        cluster.start_node(name)
-    cluster.wait_until_healthy()
-    create_volumes(cluster)
-    return cluster
+def network(cluster):
+    return cluster.network
 
 
 def start_host_clients(cluster, network, host_index, *options):

@@ -147,7 +147,7 @@ Task<> FaultInjector::CutPowerOfManyNodes() {
 Task<> FaultInjector::PauseHost() {
   const std::string name = ChooseIdleHost(ListHosts(/*includes_clients=*/true));
   if (name.empty()) co_return;
-  const bool freezes_clock = !IsClient(name) && random_.DrawBoolean();
+  const bool freezes_clock = random_.DrawBoolean();
   LogInfo("fault: pause {}, freezes_clock={}", name, freezes_clock);
   paused_hosts_.insert(name);
   cluster_.GetHost(name).Pause(freezes_clock);

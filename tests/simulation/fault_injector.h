@@ -2,8 +2,7 @@
 //
 // Faults that lose no synced data hit any host, in any number. Data is lost only on the victims: a minority of each
 // cell and one store, and on gateways and sites, which have nothing irreplaceable. A meta server returns with an old
-// disk only while its peers are reachable (journal/disk-rollback.md). Clock rates stay within 20% of each other, and
-// only servers' clocks freeze.
+// disk only while its peers are reachable (journal/disk-rollback.md). Clock rates stay within 20% of each other.
 #pragma once
 
 #include "simulation/cluster_load.h"

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness import Cluster, run_rowan, wait_until
 from harness.network import Network
-from soak.disk_image import DiskImage
+from harness.disk_image import DiskImage
 from soak.machine import HOST_COUNT, Machine
 
 NODE_COUNTS = {"meta": 3, "store": 5, "gateway": 3, "site": 3}

@@ -1,8 +1,11 @@
 """Hosts in network namespaces, which can be partitioned. Nothing connects them to the machine's own network."""
 
+import contextlib
 import re
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+
+UNUSED_MAC = "02:00:00:00:00:00"
 
 
 def supports_namespaces() -> bool:
@@ -56,6 +59,18 @@ class Network:
         """Separates the named hosts from the others, and replaces any earlier partition."""
         self._switch.run_ip(*(f"link set port{index} master {'isolated' if index in isolated_indexes else 'main'}"
                               for index in range(len(self.hosts))))
+
+    @contextlib.contextmanager
+    def cut_links(self, links: Sequence[tuple[int, int]]) -> Iterator[None]:
+        """Until the context ends, packets between each pair of host indexes are lost without an error."""
+        directions = [*links, *((second, first) for first, second in links)]
+        for source, target in directions:
+            self.hosts[source].run_ip(f"neighbour replace {self.get_address(target)} lladdr {UNUSED_MAC} dev eth0")
+        try:
+            yield
+        finally:
+            for source, target in directions:
+                self.hosts[source].run_ip(f"neighbour delete {self.get_address(target)} dev eth0")
 
     def heal(self) -> None:
         self.partition([])

@@ -1,12 +1,14 @@
-"""An ext4 file system in a file, which can lose what has not been flushed, as a disk does when its power fails."""
+"""An ext4 file system in a file, which can fill up, stall, or lose what has not been flushed, as at a power failure."""
 
+import contextlib
 import fcntl
 import os
 import struct
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
-from harness import wait_until
+from harness.processes import wait_until
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -25,6 +27,32 @@ class DiskImage:
 
     def flush(self) -> None:
         subprocess.run(["sync", "--file-system", self._mount_point], check=True)
+
+    @contextlib.contextmanager
+    def freeze(self) -> Iterator[None]:
+        """Blocks every write until the context ends."""
+        # The child thaws the file system when its input ends, and so also if this process is killed.
+        script = 'fsfreeze --freeze "$0" && echo && read -r line; fsfreeze --unfreeze "$0"'
+        with subprocess.Popen(["sh", "-c", script, self._mount_point], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              start_new_session=True) as child:
+            assert child.stdout is not None and child.stdout.readline(), "fsfreeze has failed"
+            yield
+
+    @contextlib.contextmanager
+    def fill(self) -> Iterator[None]:
+        """Takes all free space until the context ends."""
+        path = self._mount_point / "filler"
+        with path.open("wb") as filler:
+            step_bytes = IMAGE_SIZE
+            while step_bytes >= 1024:
+                try:
+                    os.posix_fallocate(filler.fileno(), path.stat().st_size, step_bytes)
+                except OSError:
+                    step_bytes //= 2
+        try:
+            yield
+        finally:
+            path.unlink()
 
     def drop_unflushed_writes(self) -> None:
         """No process may have a file open."""

@@ -1,0 +1,126 @@
+// Failures that leave every node running: cut links, full and stalled disks, and a meta server without CPU time.
+#include "rpc/schema/relay.h"
+#include "simulation/scenario.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMaxStall = 3s;
+
+class PartialFailureTest : public ScenarioTest {
+ protected:
+  void StartFarm() {
+    StartCluster({.seed = ++seed_, .gateway_count = 3, .site_count = 3});
+    // The first volume's leader also leads the catalog, which would hide the link between them.
+    volume_ = cluster_->CreateVolume("assets");
+    leader_ = cluster_->FindLeader(volume_.group);
+    ASSERT_NE(leader_, cluster_->FindLeader(kCatalogGroup));
+    writer_ = &MountVolume({.preferred_server = "gateway-0"}, volume_.name);
+    file_ = CreateWrittenFile(*writer_, "texture");
+    ASSERT_THAT(Run(writer_->volume().Mutate(CloseFile{file_})), IsOk());
+    ASSERT_THAT(cluster_->Publish(volume_.name), IsOk());
+    release_reader_ = &AddClient({.preferred_server = "site-0"});
+    ASSERT_THAT(Run(release_reader_->OpenChannel(volume_.name)), IsOk());
+  }
+
+  // Writes, reads, publishes and resolves the release for `duration`, and expects each to succeed within `max_stall`.
+  void ExpectService(Duration duration, Duration max_stall = kMaxStall) {
+    Runtime& runtime = cluster_->runtime();
+    for (const TimePoint end_time = runtime.Now() + duration; runtime.Now() < end_time; cluster_->RunFor(300ms)) {
+      auto check_duration = [&, start_time = runtime.Now()](const char* call) mutable {
+        EXPECT_LE(ConvertToSeconds(runtime.Now() - std::exchange(start_time, runtime.Now())),
+                  ConvertToSeconds(max_stall))
+            << call;
+      };
+      ASSERT_THAT(Run(writer_->WritePattern(file_, kRange, ++write_id_)), IsOk());
+      ASSERT_THAT(Run(writer_->volume().Mutate(CloseFile{file_})), IsOk());
+      check_duration("write");
+      ASSERT_THAT(Read(*writer_, file_), IsOkAndHolds(write_id_));
+      check_duration("read");
+      const Result<ReleaseNumber> number = cluster_->Publish(volume_.name);
+      ASSERT_THAT(number, IsOk());
+      check_duration("publish");
+      ASSERT_THAT(Run(ReadCurrentRelease()), IsOkAndHolds(write_id_));
+      check_duration("release read");
+    }
+  }
+
+  Task<Result<uint64_t>> ReadCurrentRelease() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const ReleaseNumber number, co_await release_reader_->channel().ResolveCurrent());
+    ROWAN_CO_ASSIGN_OR_RETURN(const Release release, co_await release_reader_->channel().GetRelease(number));
+    ViewReader reader(release_reader_->pool(), release.volumes.front().view);
+    co_return co_await ReadWriteId(reader, file_, kRange);
+  }
+
+  uint64_t seed_ = 0;
+  uint64_t write_id_ = 1;
+  std::string leader_;
+  SimulatedClient* writer_ = nullptr;
+  SimulatedClient* release_reader_ = nullptr;
+  InodeId file_;
+};
+
+TEST_F(PartialFailureTest, AnySingleCutLinkCausesNoErrorAndNoLongStall) {
+  StartFarm();
+  const size_t host_count = cluster_->host_names().size();
+  for (size_t first = 0; first < host_count; ++first) {
+    for (size_t second = 0; second < first; ++second) {
+      StartFarm();
+      const std::vector<std::string> names = cluster_->host_names();
+      SCOPED_TRACE(names[first] + " and " + names[second]);
+      cluster_->SetLinkCut(names[first], names[second], true);
+      ExpectService(8s);
+      EXPECT_EQ(cluster_->GetMetric("raft_unfit_handovers_total"), 0);
+    }
+  }
+}
+
+TEST_F(PartialFailureTest, AnySingleFullOrStalledDiskCausesNoErrorAndNoLongStall) {
+  StartFarm();
+  for (const std::string& name : cluster_->ListNodes()) {
+    for (const bool is_full : {true, false}) {
+      SCOPED_TRACE(name + (is_full ? " is full" : " is stalled"));
+      StartFarm();
+      is_full ? GetHost(name).SetDiskCapacity(0) : GetHost(name).SetDiskStalled(true);
+      ExpectService(8s);
+      EXPECT_NE(cluster_->FindLeader(volume_.group), name);
+      EXPECT_THAT(Run(cluster_->CheckHealth()).message, testing::HasSubstr(name + ": its disk"));
+    }
+  }
+}
+
+TEST_F(PartialFailureTest, UnreachableLeaderHandsOverAndReturnsOnlyWhenReachable) {
+  StartFarm();
+  cluster_->SetLinkCut(leader_, "gateway-0", true);
+  ExpectService(20s);
+  EXPECT_EQ(cluster_->FindLeader(volume_.group), leader_) << "one gateway must not cause a handover";
+  EXPECT_GT(cluster_->GetMetric("meta_relayed_calls_total"), 0);
+
+  cluster_->SetLinkCut(leader_, "gateway-1", true);
+  MountVolume({.preferred_server = "gateway-1"}, volume_.name);
+  ExpectService(3s);
+  EXPECT_NE(cluster_->FindLeader(volume_.group), leader_);
+  const uint64_t election_count = cluster_->GetMetric("raft_elections_total");
+  ExpectService(1min);
+  EXPECT_EQ(cluster_->GetMetric("raft_elections_total"), election_count);
+
+  for (const char* gateway : {"gateway-0", "gateway-1"}) cluster_->SetLinkCut(leader_, gateway, false);
+  ExpectService(20s);
+  EXPECT_EQ(cluster_->FindLeader(volume_.group), leader_);
+}
+
+TEST_F(PartialFailureTest, RelayedCallHasTheRightsOfItsCaller) {
+  StartFarm();
+  const Address& catalog_leader = cluster_->GetNode(cluster_->FindLeader(kCatalogGroup)).address;
+  const Buffer request = EncodeToBuffer(GetClusterStatusRequest{});
+  const RelayRequest relay{kCatalogGroup, catalog_leader, GetClusterStatusRequest::kMethod.id, request, 1s};
+  EXPECT_THAT(Run(cluster_->CallNode(leader_, relay)), IsOk());
+
+  RpcClient gateway(GetHost("gateway-0").runtime());
+  EXPECT_THAT(Run(gateway.Call(cluster_->GetNode(leader_).address, relay, 1s)), HasCode(ErrorCode::kPermissionDenied));
+  const RelayedRequest relayed{{"admin", Role::kAdmin}, relay.method_id, request};
+  EXPECT_THAT(Run(gateway.Call(catalog_leader, relayed, 1s)).status().message, testing::HasSubstr("may not relay"));
+}
+
+}  // namespace
+}  // namespace rowan
