@@ -33,6 +33,7 @@ VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, boo
 struct MountArguments {
   VolumeReference volume;
   LiveMountOptions mount;
+  bool uses_write_back = false;
   std::optional<ByteSize> mapping_memory;
   ClientServiceArguments service;
 
@@ -40,7 +41,8 @@ struct MountArguments {
     command.AddParameter("VOLUME", volume, "A file volume, or VOLUME@SNAPSHOT");
     command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
     service.Declare(command, NodeKind::kGateway);
-    command.AddFlag("--write-back", mount.uses_write_back, "Acknowledge writes at fsync and close, not at write");
+    command.AddFlag("--write-back", uses_write_back,
+                    "Save writes at fsync and close, as a local disk does, not at each write");
     command.AddParameter("--mapping-memory SIZE", mapping_memory,
                          "Bounds the mapped pages of files that are open for writing (default: 1/8 of the memory)");
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
@@ -60,10 +62,12 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   if (arguments.mapping_memory) {
     mount.mapping_memory_bytes = arguments.mapping_memory->bytes;
   }
+  VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, mount.is_read_only);
+  client_options.uses_write_back = arguments.uses_write_back;
   const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
-    return ServeClient<VolumeClient>(
-        pool, GetVolumeClientOptions(arguments.volume, mount.is_read_only),
-        [&, on_ready](VolumeClient& client) { return ServeLiveMount(*connection.runtime, client, mount, on_ready); });
+    return ServeClient<VolumeClient>(pool, client_options, [&, on_ready](VolumeClient& client) {
+      return ServeLiveMount(*connection.runtime, client, mount, on_ready);
+    });
   };
   return RunClientService(options, arguments.service,
                           {NodeKind::kGateway, mount.source_name, mount.mount_point, serve});

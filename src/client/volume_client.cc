@@ -66,6 +66,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   const VolumeInfo& volume() const override { return volume_; }
   SessionId session() const override { return session_ ? session_->id() : SessionId(); }
   ViewReader& reader() override { return reader_; }
+  bool uses_write_back() const override { return write_back_.has_value(); }
   RetainedMemory* retained_memory() const override { return pool_.options().retained_memory; }
   MutationJournal& mutation_journal() override { return journal_; }
   FeatureVersion feature_version() const override { return pool_.feature_version(); }

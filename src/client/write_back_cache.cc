@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/log.h"
+#include "rpc/schema/extents_checksum.h"
 
 namespace rowan {
 namespace {
@@ -100,6 +101,16 @@ bool WriteBackCache::CanBuffer(const File& file) const {
          (lease->buffer.attributes().mode & kPrivilegeBits) == 0 && watcher_.AreLeasesValid(lease->session);
 }
 
+bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, size_t length) const {
+  if (!CanBuffer(file) || length == 0 || length > kMaxIoBytes) return false;
+  const uint64_t size = file.lease->buffer.attributes().size;
+  const uint64_t offset = write.is_append ? size : write.offset;
+  // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.
+  const bool is_condition_met = !write.expected_extents_checksum ||
+                                (offset >= size && write.expected_extents_checksum == ComputeExtentsChecksum({}));
+  return is_condition_met && offset <= kMaxFileBytes - length;
+}
+
 bool WriteBackCache::CanBufferAttributes(const File& file, const SetAttributes& change) const {
   if (!CanBuffer(file) || change.size || change.closes_file) return false;
   if (is_root_squashed_ && (change.user_id || change.group_id)) return false;
@@ -126,12 +137,10 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
   const FileReference file(*this, write.inode);
   const bool is_first_write = !std::exchange(file->was_written, true);
   const bool is_repeated = backend_.mutation_journal().HasInheritedMutation();
-  if (CanBuffer(*file) && !is_repeated && !write.expected_extents_checksum && !data.empty() &&
-      data.size() <= kMaxIoBytes) {
+  if (!is_repeated && CanBufferWrite(*file, write, data.size())) {
     co_await WaitForMemory(*file);
     const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
-    if (CanBuffer(*file) &&
-        (write.is_append ? file->lease->buffer.attributes().size : write.offset) <= kMaxFileBytes - data.size()) {
+    if (CanBufferWrite(*file, write, data.size())) {
       Lease& lease = BeginBufferedChange(*file);
       const ByteRange range = lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime());
       co_return MutationResult{.attributes = lease.buffer.attributes(), .range = range};

@@ -73,6 +73,7 @@ class WriteBackCache final : public ReadOverlay {
 
   // Mutations: write_back_cache.cc.
   bool CanBuffer(const File& file) const;
+  bool CanBufferWrite(const File& file, const WriteData& write, size_t length) const;
   bool CanBufferAttributes(const File& file, const SetAttributes& change) const;
   // Call it before each change of the file's buffer.
   Lease& BeginBufferedChange(File& file);

@@ -118,7 +118,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
   } else {
     write.is_append = (file.flags & O_APPEND) != 0;
     ROWAN_CO_ASSIGN_OR_RETURN(write.clears_privilege_bits, co_await RemovePrivileges(request, part.inode));
-    const bool is_deferred = uses_write_back_ && (file.flags & (O_DSYNC | O_DIRECT)) == 0;
+    const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0;
     const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
         part.inode, part.range,
@@ -134,7 +134,7 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
   const auto open_file = FindOpenFile(write.inode.value());
   const bool may_be_append = page_cache_.MayBeKernelSize(write.inode, write.offset);
   bool needs_call_flags = write.is_append && !may_be_append;
-  if (!write.is_append && may_be_append && !is_deferred) {
+  if (!write.is_append && may_be_append) {
     WriteData write_to_hole = write;
     write_to_hole.expected_extents_checksum = ComputeExtentsChecksum({});
     const Status status = co_await open_file->Write(thread_id, write_to_hole, data, is_deferred);
@@ -173,7 +173,6 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   ROWAN_CO_ASSIGN_OR_RETURN(allocation.clears_privilege_bits, co_await RemovePrivileges(request, allocation.inode));
   if (allocation.extends_size) co_await RecordExtension(node);
   const auto open_file = FindOpenFile(node);
-  co_await open_file->DrainWrites();
   co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
   // The kernel would zero a part of a page in place, which would then differ from its baseline.
@@ -193,8 +192,6 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
                  .target_offset = static_cast<uint64_t>(target_offset)};
   ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
   const auto target_file = FindOpenFile(target);
-  co_await DrainWrites(source);
-  co_await target_file->DrainWrites();
   co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
   Result<MutationResult> copied = co_await client_.Mutate(copy);
   // After EINVAL, programs copy with read and write.

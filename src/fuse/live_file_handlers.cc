@@ -41,7 +41,7 @@ class LiveFileSystem::PendingHandle {
   PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
       : owner_(owner), inode_(inode), handle_(++owner.last_handle_) {
     std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
-    if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode, owner.write_back_memory_);
+    if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode);
     file->AddHandle(handle_, IsWritable(flags));
     file_ = file.get();
   }
@@ -72,10 +72,6 @@ class LiveFileSystem::PendingHandle {
 std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
   const auto found = open_files_.find(InodeId(node));
   return found != open_files_.end() ? found->second : nullptr;
-}
-
-Task<> LiveFileSystem::DrainWrites(fuse_ino_t node) {
-  if (const auto file = FindOpenFile(node)) co_await file->DrainWrites();
 }
 
 Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,

@@ -16,7 +16,6 @@ namespace {
 
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
-constexpr size_t kMaxWriteBackBytes = 64 * kMiB;
 constexpr auto kMutation = RequestKind::kMutation;
 
 uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
@@ -26,8 +25,6 @@ uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpa
 LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options)
     : FileSystem(session),
       client_(client),
-      uses_write_back_(options.uses_write_back),
-      write_back_memory_(kMaxWriteBackBytes),
       kernel_cache_(session, client.reader(), options.uses_kernel_cache),
       baselines_(
           session.runtime(), getpagesize(), options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
@@ -76,7 +73,7 @@ fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
   operations.copy_file_range = kCallback<&Self::CopyFileRange, kMutation>;
   operations.flush = kCallback<&Self::Flush, kMutation>;
   // Without write-back every write is durable already. The kernel stops sending FSYNC after the first ENOSYS.
-  if (uses_write_back_) operations.fsync = kCallback<&Self::Sync, kMutation>;
+  if (client_.uses_write_back()) operations.fsync = kCallback<&Self::Sync, kMutation>;
   operations.release = kCallback<&Self::Release, kMutation>;
   operations.getlk = kCallback<&Self::TestRangeLock>;
   operations.setlk = kCallback<&Self::SetRangeLock, kMutation>;
@@ -85,7 +82,6 @@ fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
 }
 
 Task<Result<FileSystem::InodeLocation>> LiveFileSystem::LocateInode(fuse_ino_t node) {
-  if (uses_write_back_) co_await DrainWrites(node);
   // The client outlives this object, so the pointer owns nothing.
   co_return InodeLocation{{std::shared_ptr<void>(), &client_.reader()}, InodeId(node)};
 }
@@ -157,9 +153,6 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   Caller caller = GetCaller(request);
   const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
   Result<Attributes> found = co_await FindEntry(caller, lookup);
-  // A size without the queued writes would make the kernel truncate its page cache, and mappings raise SIGBUS.
-  if (found.ok() && uses_write_back_ && FindOpenFile(found->inode.value()))
-    found = co_await FetchAttributes(found->inode);
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   // With a cached name, a squashed root would pass the directory unchecked.
@@ -253,10 +246,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
   const auto open_file = FindOpenFile(node);
-  if (open_file) {
-    co_await open_file->DrainWrites();
-    if (change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
-  }
+  if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
   if (open_file && change.size == 0) open_file->ClearFailure();
   if (!change.size) co_await page_cache_.PrepareReply(attributes);
@@ -297,7 +287,6 @@ Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target,
 Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name) {
   CreateLink link{InodeId(node), InodeId(directory), std::move(name)};
   if (const auto file = FindOpenFile(node)) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await file->FlushBeforeNewName());
     link.is_being_written =
         file->is_unfinished() && file->has_writable_handles() && client_.feature_version() >= kFeatureVersion2;
   }
@@ -309,22 +298,11 @@ Task<Status> LiveFileSystem::Remove(fuse_req_t request, fuse_ino_t directory, st
   return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), kIsDirectory});
 }
 
-Task<Status> LiveFileSystem::FlushBeforeNewName(InodeId directory, std::string name) {
-  if (!uses_write_back_) co_return Status{};
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found,
-                            co_await client_.reader().Ask(LookupQuery{directory, std::move(name)}));
-  const auto file = FindOpenFile(found.inode.value());
-  co_return file ? co_await file->FlushBeforeNewName() : Status{};
-}
-
 Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
                                     fuse_ino_t target_directory, std::string target_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
     co_return MakeError(ErrorCode::kInvalidArgument);
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeNewName(InodeId(source_directory), source_name));
-  if (flags == RENAME_EXCHANGE)
-    ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeNewName(InodeId(target_directory), target_name));
   const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;

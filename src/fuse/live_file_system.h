@@ -38,9 +38,6 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
-  Task<> DrainWrites(fuse_ino_t node);
-  // Fails if the file lacks writes that were acknowledged, so that it does not replace a good one.
-  Task<Status> FlushBeforeNewName(InodeId directory, std::string name);
   Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return AskAboutInode(inode.value(), GetAttributesQuery{}); }
   // Returns fresh attributes, for which the kernel's size and pages have been prepared.
@@ -107,8 +104,6 @@ class LiveFileSystem final : public FileSystem {
                              int flags);
 
   VolumeClient& client_;
-  bool uses_write_back_;
-  Semaphore write_back_memory_;
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;

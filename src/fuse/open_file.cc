@@ -23,10 +23,8 @@ bool MaySucceedLater(const Status& status) {
 
 }  // namespace
 
-OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode, Semaphore& write_back_memory)
-    : runtime_(runtime), client_(client), inode_(inode), write_back_(write_back_memory, [this](auto write, auto data) {
-        return Commit(std::move(write), std::move(data));
-      }) {}
+OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode)
+    : runtime_(runtime), client_(client), inode_(inode) {}
 
 bool OpenFile::has_writable_handles() const {
   return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
@@ -72,10 +70,7 @@ void OpenFile::RecordFailure(UnfinishedCause cause) {
   if (state_.is_unfinished && cause > state_.failure) state_.failure = cause;
 }
 
-void OpenFile::ClearFailure() {
-  state_.failure.reset();
-  write_back_.ClearError();
-}
+void OpenFile::ClearFailure() { state_.failure.reset(); }
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {
   if (state_.is_unfinished && state_.writers.IsKilledWriter(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
@@ -88,11 +83,6 @@ void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
 
 Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
-  if (const Status status = co_await Flush(); !status.ok()) {
-    LogError("lost writes to inode {}: {}", inode_, status);
-    RecordFailure(UnfinishedCause::kWriteBackFailed);
-  }
-  write_back_.ClearError();
   // Before feature version 2 a failure cannot be reported, so the file keeps the mark of an open one.
   if (!state_.is_unfinished || (state_.failure && client_.feature_version() < kFeatureVersion2)) co_return Status{};
   const auto result = co_await client_.Mutate(CloseFile{inode_, state_.failure});
@@ -105,27 +95,18 @@ Task<Status> OpenFile::Finish() {
   co_return Status{};
 }
 
-Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back) {
+Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer) {
   co_await BeginChange(thread_id);
   absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
-  Status status;
-  if (uses_write_back) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await write_back_.Add(std::move(write), std::move(data)));
-  } else {
-    ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
-    status = co_await Commit(std::move(write), std::move(data));
-  }
+  const Status status =
+      (co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data))))
+          .status();
   // The caller repeats a conditional write.
   if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
   co_return status;
 }
 
-Task<Status> OpenFile::Commit(WriteData write, BufferList data) {
-  co_return (co_await client_.Write(std::move(write), std::move(data))).status();
-}
-
 Task<Result<MutationResult>> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits) {
-  co_await DrainWrites();
   if (is_writable) co_await BeginChange(thread_id);
   const SetAttributes change{.inode = inode_,
                              .size = 0,
@@ -137,17 +118,6 @@ Task<Result<MutationResult>> OpenFile::Truncate(pid_t thread_id, bool is_writabl
   co_return result;
 }
 
-Task<Status> OpenFile::FlushBeforeNewName() {
-  ROWAN_CO_RETURN_IF_ERROR(co_await Flush());
-  if (state_.failure != UnfinishedCause::kWriteBackFailed) co_return Status{};
-  co_return MakeError(ErrorCode::kIoError, "inode {} lacks writes that could not be saved", inode_);
-}
-
-Task<Status> OpenFile::Flush() {
-  co_await DrainWrites();
-  co_return write_back_.error();
-}
-
 Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
   const LockHolder holder{lock.owner, lock.is_flock};
@@ -156,7 +126,8 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
     if (!was_holder) co_return Status{};
     if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await ReleaseLocks(holder);
   }
-  co_await DrainWrites();
+  // What a lock has guarded is saved before an unlock or a downgrade. An error stays for fsync and close.
+  if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
   // Recorded first, because a request that fails or is cancelled may still apply.
   state_.lock_handles[holder] = handle;
   const Status status = co_await CommitLock(lock);
@@ -216,7 +187,7 @@ Task<Status> OpenFile::ReleaseProcessLocks(uint64_t owner) {
 }
 
 Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
-  co_await DrainWrites();
+  std::ignore = co_await Flush();
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
   ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
   state_.lock_handles.erase(holder);

@@ -1,18 +1,17 @@
-// What a live mount knows about a file while it is open: its handles, its locks and its queued writes.
+// What a live mount knows about a file while it is open: its handles, its locks and how its writing has gone.
 #pragma once
 
 #include <map>
 #include <utility>
 
 #include "client/volume_client.h"
-#include "fuse/write_back_queue.h"
 #include "fuse/writer_processes.h"
 
 namespace rowan {
 
 class OpenFile {
  public:
-  OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode, Semaphore& write_back_memory);
+  OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode);
 
   void AddHandle(uint64_t handle, bool is_writable) { state_.handles[handle] = is_writable; }
   // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
@@ -38,13 +37,10 @@ class OpenFile {
   // Tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
 
-  Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool uses_write_back);
+  Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
   Task<Result<MutationResult>> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
-  // As Flush, but it also fails for acknowledged writes that were lost before the file was last closed.
-  Task<Status> FlushBeforeNewName();
-  Task<> DrainWrites() { return write_back_.Drain(); }
-  // Drains, and returns the error of any write that was acknowledged early.
-  Task<Status> Flush();
+  // As in VolumeClient.
+  Task<Status> Flush() { return client_.Flush(inode_); }
 
   void MarkPageCached() { is_page_cached_ = true; }
   // Whether the kernel may have pages of the file, as for a mapping.
@@ -78,7 +74,6 @@ class OpenFile {
     std::map<LockHolder, uint64_t> lock_handles;
   };
 
-  Task<Status> Commit(WriteData write, BufferList data);
   Task<Status> ReleaseHandleLocks(uint64_t handle);
   // These require `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
@@ -96,8 +91,6 @@ class OpenFile {
   Semaphore lock_mutex_{1};
   LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
   WaitQueue lock_changed_;
-
-  WriteBackQueue write_back_;
 };
 
 }  // namespace rowan

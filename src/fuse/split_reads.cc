@@ -120,7 +120,9 @@ Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequ
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read_range_(part.inode, part.range));
   if (sequence.parts.empty()) co_return data;
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(part.inode));
-  if (attributes.content_version <= sequence.parts.front().min_version) co_return data;
+  // Buffered writes change no version.
+  if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version)
+    co_return data;
 
   // The change may lie elsewhere, as in a growing log.
   const ByteRange whole_range{part.range.offset - earlier_length, earlier_length + part.range.length};
