@@ -72,7 +72,7 @@ SAFEGUARDS = {
         return_early("src/lease/lease_grantor.cc", "bool LeaseGrantor::Revoke(LeaseKey key) {", "return false"),
     ],
     "lease-handover": [
-        Edit("src/lease/lease_authority.cc", "+ kLeaseTerm - predecessor_silence", "- predecessor_silence"),
+        Edit("src/lease/lease_authority.cc", "+ kLeaseDuration - predecessor_silence", "- predecessor_silence"),
     ],
     "draining-voter": [
         Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),

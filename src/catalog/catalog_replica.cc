@@ -32,10 +32,10 @@ Task<Result<RaftGroup*>> CatalogReplica::Open(RaftHost& raft_host, GroupConfig c
 void CatalogReplica::SetServingTerm(Term term) {
   serving_term_ = term;
   // A channel changes rarely, so it is leased again at once.
-  leases_ =
-      term ? std::make_shared<LeaseAuthority>(runtime(), LeaseOptions{.quiet_period = {}},
-                                              term == kFirstLeaderTerm ? kLeaseTerm : group().GetPredecessorSilence())
-           : nullptr;
+  leases_ = term ? std::make_shared<LeaseAuthority>(
+                       runtime(), LeaseOptions{.quiet_period = {}},
+                       term == kFirstLeaderTerm ? kLeaseDuration : group().GetPredecessorSilence())
+                 : nullptr;
   changed_->NotifyAll();
 }
 

@@ -3,7 +3,7 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kRenewalInterval = kLeaseTerm / 4;
+constexpr Duration kRenewalInterval = kLeaseDuration / 4;
 constexpr Duration kIdleTimeout = 60s;
 
 Task<> DoNothing() { co_return; }
@@ -26,22 +26,8 @@ Task<> ClientLeases::DropFromExternalCache(std::vector<LeaseKey> keys) {
   return external_cache_ != nullptr ? external_cache_->Drop(std::move(keys)) : DoNothing();
 }
 
-WallTime ClientLeases::ReadHypervisorClock() const {
-  const HypervisorClock& clock = pool_.options().hypervisor_clock;
-  return clock ? clock().value_or(WallTime()) : WallTime();
-}
-
-// A clock that has gone back or become unreadable may belong to another host, to which this machine has migrated.
-bool ClientLeases::HasExpiredByHypervisorClock(WallTime renewal_time) const {
-  if (renewal_time == WallTime()) return false;
-  const WallTime now = ReadHypervisorClock();
-  return now < renewal_time || now >= renewal_time + kUsableLeaseTerm;
-}
-
 LeaseClaim ClientLeases::BeginRead() const {
-  return {holder_.id(),
-          pool_.runtime().Now() < term_end_time_ && !HasExpiredByHypervisorClock(hypervisor_renewal_time_),
-          pool_.options().cache_bytes > 0};
+  return {holder_.id(), !expiry_.HasPassed(pool_, kUsableLeaseDuration), pool_.options().cache_bytes > 0};
 }
 
 std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>& grant) {
@@ -53,7 +39,7 @@ std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>&
 }
 
 bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
-  const bool is_fresh = claim.is_in_term && claim.holder == holder_.id() && holder_.Holds(ticket);
+  const bool is_fresh = claim.is_unexpired && claim.holder == holder_.id() && holder_.Holds(ticket);
   was_used_ |= is_fresh;
   return is_fresh;
 }
@@ -69,7 +55,7 @@ LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
 
 Task<> ClientLeases::Close() {
   renewals_.Cancel();
-  term_end_time_ = TimePoint::min();
+  expiry_ = {};
   return holder_.Close();
 }
 
@@ -82,22 +68,19 @@ Task<> ClientLeases::RunRenewals() {
   Runtime& runtime = pool_.runtime();
   for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
     const TimePoint send_time = runtime.Now();
-    const WallTime hypervisor_send_time = ReadHypervisorClock();
+    const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
     if (std::exchange(was_used_, false)) use_time = send_time;
     const Address previous_address = grantor_address_;
     const LeaseHolderId previous_id = holder_.id();
-    if ((co_await holder_.Renew()).ok()) {
-      term_end_time_ = send_time + kUsableLeaseTerm;
-      hypervisor_renewal_time_ = hypervisor_send_time;
-    }
-    // The previous server's leases have been dropped. Its revocations would otherwise wait for the end of their term.
+    if ((co_await holder_.Renew()).ok()) expiry_ = renewal.Extend(kUsableLeaseDuration);
+    // The previous server's leases have been dropped. Its revocations would otherwise wait until they expire.
     if (previous_id && holder_.id() != previous_id && grantor_address_ != previous_address) {
       co_await DropFromExternalCache({kAllLeaseKeys});
       pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
     }
     co_await runtime.Sleep(std::max(send_time + kRenewalInterval - runtime.Now(), Duration::zero()));
   }
-  term_end_time_ = TimePoint::min();
+  expiry_ = {};
   co_await holder_.Close();
 }
 

@@ -1,9 +1,9 @@
-// A client's leases from its current gateway or site, and their term. Renewals run only while they are of use.
+// A client's leases from its current gateway or site, and their expiry. Renewals run only while they are of use.
 #pragma once
 
 #include <span>
 
-#include "client/server_pool.h"
+#include "client/lease_expiry.h"
 #include "lease/lease_holder.h"
 
 namespace rowan {
@@ -23,13 +23,9 @@ class ClientLeases {
   // `volume` is VolumeId() for the leases of a site.
   ClientLeases(ServerPool& pool, VolumeId volume);
 
-  // Replacing `cache` cancels its tasks, and their revocations then last until the term ends.
+  // Replacing `cache` cancels its tasks, and their revocations then last until the leases expire.
   void SetExternalCache(ExternalCache* cache);
-  TimePoint term_end_time() const { return term_end_time_; }
-  // The hypervisor's time when the last successful renewal was sent; zero without such a clock.
-  WallTime hypervisor_renewal_time() const { return hypervisor_renewal_time_; }
-  // True after a pause of this virtual machine, which its own clock does not show. Any thread may call it.
-  bool HasExpiredByHypervisorClock(WallTime renewal_time) const;
+  const LeaseExpiry& expiry() const { return expiry_; }
 
   // Call it when a read begins, before any cache is consulted.
   LeaseClaim BeginRead() const;
@@ -46,7 +42,6 @@ class ClientLeases {
 
  private:
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
-  WallTime ReadHypervisorClock() const;
   Task<> RunRenewals();
   Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
 
@@ -54,8 +49,7 @@ class ClientLeases {
   VolumeId volume_;
   // The server that the holder's id belongs to.
   Address grantor_address_;
-  TimePoint term_end_time_ = TimePoint::min();
-  WallTime hypervisor_renewal_time_{};
+  LeaseExpiry expiry_;
   bool was_used_ = false;
   ExternalCache* external_cache_ = nullptr;
   LeaseHolder holder_;

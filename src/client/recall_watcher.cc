@@ -55,7 +55,7 @@ void RecallWatcher::RecordSharing(LeaseKind kind, InodeId inode) {
 }
 
 bool RecallWatcher::AreLeasesValid(SessionId session) const {
-  return session == watched_session_ && pool_.runtime().Now() < expiry_time_;
+  return session == watched_session_ && !expiry_.HasPassed(pool_, kWriteLeaseDuration);
 }
 
 Task<> RecallWatcher::RunWatches() {
@@ -64,15 +64,15 @@ Task<> RecallWatcher::RunWatches() {
   std::optional<ServerPool::Attempts> attempts(pool_);
   while (runtime.Now() < use_time_ + kIdleTimeout) {
     const SessionId session = get_session_();
-    const TimePoint send_time = runtime.Now();
-    const bool waits = AreLeasesValid(session) && expiry_time_ > send_time + 2 * kMaxRecallWait;
+    const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
+    const bool waits = AreLeasesValid(session) && expiry_.time > runtime.Now() + 2 * kMaxRecallWait;
     const WatchRecallsRequest request{volume_, session, waits, known_recalls};
     Result<RecallNotice> notice = co_await attempts->Call(request);
     if (!notice.ok() && co_await attempts->PrepareRetry(notice.status())) continue;
     const bool is_brief = !notice.ok() || notice->validity <= 2 * kMaxRecallWait + kRetryInterval;
     if (notice.ok()) {
       watched_session_ = session;
-      expiry_time_ = send_time + notice->validity;
+      expiry_ = renewal.Extend(notice->validity);
       ApplyNotice(*std::move(notice), known_recalls);
     }
     if (is_brief) co_await runtime.Sleep(kRetryInterval);

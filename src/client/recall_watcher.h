@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "base/lru_cache.h"
-#include "client/server_pool.h"
+#include "client/lease_expiry.h"
 
 namespace rowan {
 
@@ -45,7 +45,7 @@ class RecallWatcher {
   TimePoint use_time_;
   TimePoint first_answer_deadline_;
   SessionId watched_session_;
-  TimePoint expiry_time_ = TimePoint::min();
+  LeaseExpiry expiry_;
   Version highest_named_epoch_;
   LruCache<std::pair<LeaseKind, InodeId>, Sharing> shared_files_;
   WaitQueue answered_;

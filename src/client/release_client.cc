@@ -69,14 +69,14 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
       co_return co_await resolutions_.Submit({});
     }
     shared_release_ = floor_.value();
-    shared_expiry_time_ = leases_.term_end_time();
-    shared_hypervisor_time_ = leases_.hypervisor_renewal_time();
+    shared_expiry_time_ = leases_.expiry().time;
+    shared_hypervisor_time_ = leases_.expiry().hypervisor_time;
     co_return floor_;
   }
 
   ReleaseNumber FindLeasedCurrent() const override {
-    const bool is_leased = pool_.runtime().Now() < shared_expiry_time_.load() &&
-                           !leases_.HasExpiredByHypervisorClock(shared_hypervisor_time_);
+    const bool is_leased =
+        !LeaseExpiry{shared_expiry_time_, shared_hypervisor_time_}.HasPassed(pool_, kUsableLeaseDuration);
     return ReleaseNumber(is_leased ? shared_release_.load() : 0);
   }
 

@@ -20,7 +20,8 @@ struct ViewReader::LeasedState {
 
   // The cached answer, if it is fresh for the read that began with `claim`.
   const AnswerCache::Entry* FindAnswer(LeaseClaim claim, VolumeId volume, const Query& query) {
-    const AnswerCache::Entry* entry = claim.is_in_term && claim.accepts_grants ? answers.Find(volume, query) : nullptr;
+    const AnswerCache::Entry* entry =
+        claim.is_unexpired && claim.accepts_grants ? answers.Find(volume, query) : nullptr;
     return entry != nullptr && leases.CanAnswer(claim, entry->ticket) ? entry : nullptr;
   }
 
@@ -110,7 +111,7 @@ std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& qu
   const AnswerCache::Entry* entry = leased_->FindAnswer(leased_->leases.BeginRead(), view_.volume, query);
   const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;
   if (attributes == nullptr) return std::nullopt;
-  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.term_end_time()};
+  return LeasedAttributes{*attributes, entry->ticket.keys, leased_->leases.expiry().time};
 }
 
 void ViewReader::SetExternalCache(ExternalCache* cache) { leased_->leases.SetExternalCache(cache); }
@@ -205,7 +206,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
   }
   ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await ReadFromServer(inode, range, claim));
   // The file has become quiet. With its size under the lease, later reads can use the cache.
-  if (leased_ && leased_->leases.Accept(response.lease) && claim.is_in_term && !file) {
+  if (leased_ && leased_->leases.Accept(response.lease) && claim.is_unexpired && !file) {
     std::ignore = co_await AskUntyped(GetAttributesQuery{inode});
   }
   co_return std::move(response.data);

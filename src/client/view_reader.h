@@ -11,7 +11,7 @@ namespace rowan {
 struct LeasedAttributes {
   Attributes attributes;
   LeaseKeys keys;
-  TimePoint term_end_time;
+  TimePoint expiry_time;
 };
 
 // Changes that this host has not committed yet, and that its own reads must include.

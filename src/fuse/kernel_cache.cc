@@ -45,7 +45,7 @@ std::optional<LeasedAttributes> KernelCache::FindDirectory(const Query& query) {
   if (!is_enabled_) return std::nullopt;
   std::optional<LeasedAttributes> found = reader_.FindLeasedAttributes(query);
   const bool is_cacheable =
-      found && S_ISDIR(found->attributes.mode) && session_.runtime().Now() < found->term_end_time - kTermMargin;
+      found && S_ISDIR(found->attributes.mode) && session_.runtime().Now() < found->expiry_time - kTermMargin;
   return is_cacheable ? found : std::nullopt;
 }
 
@@ -54,7 +54,7 @@ KernelCache::Record* KernelCache::UseRecord(LeaseKey key) {
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kRecordLifetime;
     absl::erase_if(records_, [&](const auto& entry) { return entry.second.use_time + kRecordLifetime < now; });
-    absl::erase_if(unconfirmed_names_, [&](const auto& entry) { return entry.second.term_end_time < now; });
+    absl::erase_if(unconfirmed_names_, [&](const auto& entry) { return entry.second.expiry_time < now; });
   }
   if (records_.size() >= kMaxRecordCount && !records_.contains(key)) return nullptr;
   Record& record = records_[key];
@@ -73,10 +73,10 @@ bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   }
   if (++record->lookup_count < kMinLookupCount || expiry_wait_count_ > 0) return false;
   record->has_cached_name = true;
-  unconfirmed_names_[thread] = {directory->keys.entry, directory->term_end_time};
+  unconfirmed_names_[thread] = {directory->keys.entry, directory->expiry_time};
   fuse_entry_param entry = MakeEntry(directory->attributes, directory->attributes.inode.value(), 0);
   entry.entry_timeout = ConvertToSeconds(kTimeout);
-  session_.ReplyEntryBefore(directory->term_end_time - kTermMargin, request, entry);
+  session_.ReplyEntryBefore(directory->expiry_time - kTermMargin, request, entry);
   return true;
 }
 
@@ -85,7 +85,7 @@ bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
   Record* record = directory ? UseRecord(directory->keys.subject) : nullptr;
   if (record == nullptr || record->use_time < record->bypass_end_time) return false;
   record->cached_inode = inode;
-  session_.ReplyAttributesBefore(directory->term_end_time - kTermMargin, request,
+  session_.ReplyAttributesBefore(directory->expiry_time - kTermMargin, request,
                                  ConvertToStat(directory->attributes, inode.value()), kTimeout);
   return true;
 }
@@ -122,7 +122,7 @@ bool KernelCache::MayHaveName(LeaseKey key) const {
     return true;
   }
   return std::ranges::any_of(unconfirmed_names_, [&, now = session_.runtime().Now()](const auto& entry) {
-    return (key == kAllLeaseKeys || entry.second.key == key) && now < entry.second.term_end_time;
+    return (key == kAllLeaseKeys || entry.second.key == key) && now < entry.second.expiry_time;
   });
 }
 

@@ -3,7 +3,7 @@
 //
 // It is an option, because the kernel starts a timeout only when the caller runs, which is assumed to be within 0.4 s.
 //
-// A timeout is given only while the lease's term has a wide margin left, so it ends first even if this process stops.
+// A timeout is given only while the lease is far from its expiry, so it ends first even if this process stops.
 // A revocation completes only when the kernel has dropped the directory: its attributes by a notification, and its name
 // by expiry, because a notification for a name waits for the directory's lock, which the revoking change may hold.
 // journal/kernel-cache.md has the argument.
@@ -46,7 +46,7 @@ class KernelCache final : public ExternalCache {
   // A name whose timeout starts when its thread wakes up, which has not been observed yet.
   struct UnconfirmedName {
     LeaseKey key;
-    TimePoint term_end_time;
+    TimePoint expiry_time;
   };
 
   std::optional<LeasedAttributes> FindDirectory(const Query& query);

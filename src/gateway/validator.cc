@@ -40,7 +40,7 @@ Task<Result<VersionedAnswer>> Validator::RunQuery(ViewQuery query) {
 Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryRequest request) {
   const ViewQuery& query = request.query;
   const AnswerCache::Entry* entry =
-      request.claim.is_in_term && !query.view.snapshot ? cache.Find(query.view.volume, query.query) : nullptr;
+      request.claim.is_unexpired && !query.view.snapshot ? cache.Find(query.view.volume, query.query) : nullptr;
   if (entry != nullptr && leases_.CanAnswer(request.claim, entry->ticket)) {
     ++leased_answer_count_;
     // The answer is unchanged at every version that the client can have seen.

@@ -14,7 +14,7 @@ LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration 
     : runtime_(runtime),
       options_(options),
       grantor_(runtime),
-      predecessor_expiry_time_(runtime.Now() + kLeaseTerm - predecessor_silence),
+      predecessor_expiry_time_(runtime.Now() + kLeaseDuration - predecessor_silence),
       histories_(kHistorySlotCount) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {

@@ -9,7 +9,7 @@ constexpr size_t kMaxHolderCount = 32 * 1024;
 constexpr size_t kMaxKeyCount = 4 * 1024 * 1024;
 constexpr size_t kEvictedKeyCount = 1024;
 constexpr Duration kMaxWatchDuration = 2s;
-// A holder that renews within this time after its term keeps its leases.
+// A holder that renews within this time after its leases have expired keeps them.
 constexpr Duration kHolderRetention = 5s;
 
 void DecrementCount(absl::flat_hash_map<LeaseKey, uint32_t>& counts, LeaseKey key) {
@@ -137,7 +137,7 @@ Task<Result<LeaseUpdate>> LeaseGrantor::HandleSync(LeaseSync sync) {
 Result<LeaseUpdate> LeaseGrantor::Renew(LeaseSync sync) {
   const TimePoint now = runtime_.Now();
   if (now >= next_sweep_time_) {
-    next_sweep_time_ = now + kLeaseTerm;
+    next_sweep_time_ = now + kLeaseDuration;
     for (auto next = holders_.begin(); next != holders_.end();) {
       const auto& [id, holder] = *next++;
       if (holder.expiry_time + kHolderRetention < now) RemoveHolder(id);
@@ -148,7 +148,7 @@ Result<LeaseUpdate> LeaseGrantor::Renew(LeaseSync sync) {
     sync = {.holder = LeaseHolderId(runtime_.GetRandom() | 1)};
   }
   Holder& holder = holders_[sync.holder];
-  holder.expiry_time = now + kLeaseTerm;
+  holder.expiry_time = now + kLeaseDuration;
   holder.return_count = std::max(holder.return_count, sync.lost_return_count);
   return MakeUpdate(sync.holder, holder, sync.received_count);
 }

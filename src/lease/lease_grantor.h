@@ -1,6 +1,6 @@
 // Who holds which lease, and the revocations on their way to the holders.
 //
-// A revocation is complete when its holder acknowledges it, or when the term that the holder had at that time ends:
+// A revocation is complete when its holder acknowledges it, or at the expiry time that the holder had when it began:
 // every later renewal delivers it first.
 #pragma once
 

@@ -72,7 +72,7 @@ uint64_t LeaseHolder::ExpireReturns() {
 Task<Status> LeaseHolder::Renew() {
   ROWAN_CO_ASSIGN_OR_RETURN(
       const LeaseUpdate update,
-      co_await sender_({LeaseSyncKind::kRenew, id_, received_count_, ExpireReturns()}, kLeaseTerm));
+      co_await sender_({LeaseSyncKind::kRenew, id_, received_count_, ExpireReturns()}, kLeaseDuration));
   if (update.holder != id_) Reset(update.holder);
   ApplyUpdate(update);
   if (watch_.size() == 0) watch_.Spawn(Watch());
@@ -83,7 +83,7 @@ Task<> LeaseHolder::Close() {
   const LeaseSync sync{LeaseSyncKind::kClose, id_};
   if (!id_) co_return;
   Reset(LeaseHolderId());
-  std::ignore = co_await sender_(sync, kLeaseTerm);
+  std::ignore = co_await sender_(sync, kLeaseDuration);
 }
 
 void LeaseHolder::Reset(LeaseHolderId id) {
@@ -92,7 +92,7 @@ void LeaseHolder::Reset(LeaseHolderId id) {
   id_ = id;
   received_count_ = 0;
   returns_ = {};
-  // The old grantor gets no acknowledgement, and waits out its terms.
+  // The old grantor gets no acknowledgement, and waits until its leases expire.
   if (on_revocation_) acknowledgements_.Spawn(Acknowledge({}, on_revocation_({kAllLeaseKeys})));
 }
 
@@ -117,8 +117,8 @@ Task<> LeaseHolder::Acknowledge(LeaseSync acknowledgement, std::optional<Task<>>
     const Semaphore::Permit turn = co_await acknowledgement_order_.Acquire();
     co_await *revocation;
   }
-  // If it is lost, the grantor waits out the term.
-  if (acknowledgement.holder) std::ignore = co_await sender_(acknowledgement, kLeaseTerm);
+  // If it is lost, the grantor waits until the leases expire.
+  if (acknowledgement.holder) std::ignore = co_await sender_(acknowledgement, kLeaseDuration);
 }
 
 // It ends at the first error; the next renewal starts it again.

@@ -34,7 +34,7 @@ class LeaseHolder {
   LeaseHolderId id() const { return id_; }
   // The ticket of an offer, or of a grant that a revocation may have crossed, is not held.
   std::optional<LeaseTicket> Accept(const std::optional<LeaseGrant>& grant);
-  // True if no revocation has arrived. Whether a term still lasts is the client's question.
+  // True if no revocation has arrived. Only the client knows whether the lease has expired.
   bool Holds(const LeaseTicket& ticket) const;
   bool Holds(LeaseKey key) const { return serials_.contains(key); }
 
@@ -43,9 +43,9 @@ class LeaseHolder {
   // The keys that were dropped since the last call.
   LeaseReturn TakeReturn();
 
-  // One at a time. On success, the holder has every revocation that preceded the new term.
+  // One at a time. On success, the holder has every revocation that preceded the renewal.
   Task<Status> Renew();
-  // Gives every lease back, so that no writer has to wait for this holder's term.
+  // Gives every lease back, so that no writer has to wait until they expire.
   Task<> Close();
   // Destroys the tasks of the RevocationHandler.
   void CancelAcknowledgements() { acknowledgements_.Cancel(); }

@@ -5,7 +5,7 @@ namespace {
 
 // Bounds the leader's renewals per relay, however many clients it has.
 constexpr BatcherOptions kRenewalOptions{
-    .max_in_flight = 1, .max_batch_cost = 1 << 20, .timeout = kLeaseTerm, .min_interval = 60ms};
+    .max_in_flight = 1, .max_batch_cost = 1 << 20, .timeout = kLeaseDuration, .min_interval = 60ms};
 
 }  // namespace
 
@@ -15,8 +15,8 @@ LeaseRelay::LeaseRelay(Runtime& runtime, LeaseHolder::Sender send_to_leader)
       renewals_(runtime, kRenewalOptions, std::bind_front(&LeaseRelay::RenewFromLeader, this)) {}
 
 bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const {
-  // A term that another relay gave proves nothing about this one's leases.
-  return claim.is_in_term && Holds(ticket) && grantor_.HasHolder(claim.holder);
+  // A renewal by another relay proves nothing about this one's leases.
+  return claim.is_unexpired && Holds(ticket) && grantor_.HasHolder(claim.holder);
 }
 
 std::optional<LeaseGrant> LeaseRelay::PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {

@@ -1,5 +1,5 @@
-// A gateway's or site's leases from one leader, passed on to its clients. The relay has no term of its own: it renews
-// only when clients do, and uses a lease only for a client that is within its term.
+// A gateway's or site's leases from one leader, passed on to its clients. The relay has no expiry time of its own: it
+// renews only when clients do, and uses a lease only for a client whose leases have not expired.
 #pragma once
 
 #include "lease/lease_grantor.h"
@@ -29,7 +29,7 @@ class LeaseRelay {
 
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync);
 
-  // Revokes the clients' leases and then returns its own, so that no writer has to wait for their term. From then on
+  // Revokes the clients' leases and then returns its own, so that no writer has to wait until they expire. From then on
   // it grants and renews nothing. HandleSync must stay reachable meanwhile, for the clients' acknowledgements.
   Task<> Close();
 

@@ -98,7 +98,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
     : term(shard.group().GetLeaderTerm()),
       leases(std::make_shared<LeaseAuthority>(
           context.runtime, options.leases,
-          term == kFirstLeaderTerm ? kLeaseTerm : shard.group().GetPredecessorSilence())),
+          term == kFirstLeaderTerm ? kLeaseDuration : shard.group().GetPredecessorSilence())),
       recalls(std::make_shared<RecallManager>(context.runtime, shard, options)),
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),

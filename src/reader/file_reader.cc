@@ -89,7 +89,7 @@ ByteRange FileReader::GetMapRange(const ReadRequest& request, const Attempt& att
 
 void FileReader::BeginAttempt(LeaseRelay* leases, const ReadRequest& request, Attempt& attempt) {
   const LeaseTicket* file_ticket =
-      leases != nullptr && request.claim.is_in_term ? leased_files_.Find({request.view, request.inode}) : nullptr;
+      leases != nullptr && request.claim.is_unexpired ? leased_files_.Find({request.view, request.inode}) : nullptr;
   const bool is_map_stable = request.view.snapshot || (file_ticket != nullptr && leases->Holds(*file_ticket));
   if (!is_map_stable && request.range.length <= kMaxUncachedMapLength) return;
   attempt.cache_alignment = is_map_stable ? kStableMapAlignment : kChecksumBlockBytes;

@@ -109,7 +109,7 @@ TEST_F(CollectionTest, LeasedMapThatCompactionHasOutdatedIsDroppedWhileAStoreIsD
   const auto read_block = [&](uint64_t offset) {
     renew_lease();
     const ReadRequest request{
-        {volume_.id}, Version(), file, {offset, 4 * kKiB}, {.holder = holder, .is_in_term = true}};
+        {volume_.id}, Version(), file, {offset, 4 * kKiB}, {.holder = holder, .is_unexpired = true}};
     return Run(cluster_->CallNode("gateway-0", request));
   };
   for (int count = 0; count < 3; ++count) ASSERT_THAT(read_block(0), IsOk());

@@ -1,9 +1,9 @@
-// Read leases. A grantor promises a holder to revoke a key, or to wait out the holder's term, before the data behind
-// the key changes. Leaders grant to gateways and sites, which pass their leases on to clients.
+// Read leases. A grantor promises a holder to revoke a key, or to wait until the holder's leases expire, before the
+// data behind the key changes. Leaders grant to gateways and sites, which pass their leases on to clients.
 //
-// A term is measured by the client alone, from when it sent its renewal. A relay answers a renewal only after a renewal
-// of its own that began later, and a leader only after a quorum round that began later. So the clock of a gateway, a
-// site or a deposed leader can never make a read stale.
+// Their duration is measured by the client alone, from when it sent its renewal. A relay answers a renewal only after a
+// renewal of its own that began later, and a leader only after a quorum round that began later. So the clock of a
+// gateway, a site or a deposed leader can never make a read stale.
 #pragma once
 
 #include <vector>
@@ -12,10 +12,10 @@
 
 namespace rowan {
 
-// The same on every node, because a new leader waits out the terms that its predecessor gave.
-inline constexpr Duration kLeaseTerm = 800ms;
+// The same on every node, because a new leader waits until its predecessor's leases have expired.
+inline constexpr Duration kLeaseDuration = 800ms;
 // What a client uses of it. Reads are fresh while no grantor's clock runs 25% faster than a client's.
-inline constexpr Duration kUsableLeaseTerm = kLeaseTerm * 4 / 5;
+inline constexpr Duration kUsableLeaseDuration = kLeaseDuration * 4 / 5;
 
 // A hash of what is leased; a collision only causes a needless revocation.
 using LeaseKey = Id<struct LeaseKeyTag>;
@@ -52,13 +52,13 @@ struct LeaseReturn {
 // Sent with a client's read.
 struct LeaseClaim {
   LeaseHolderId holder;
-  // True if the client's term had not ended when the read began: the relay may then answer under its own leases.
-  bool is_in_term = false;
+  // True if the client's leases had not expired when the read began: the relay may then answer under its own leases.
+  bool is_unexpired = false;
   bool accepts_grants = false;  // False for a client without a cache.
 };
 
 enum class LeaseSyncKind : uint8_t {
-  kRenew,        // Starts a new term. An unknown holder gets a new id.
+  kRenew,        // Extends the leases. An unknown holder gets a new id.
   kWatch,        // Waits a few seconds for a revocation.
   kAcknowledge,  // The holder, and all that it granted to, have stopped using the keys received so far.
   kClose,        // As kAcknowledge, for every key and for good.

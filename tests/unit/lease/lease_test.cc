@@ -15,7 +15,7 @@ constexpr Duration kQuietPeriod = LeaseOptions().quiet_period;
 class LeaseTest : public testing::Test {
  public:
   void SetUp() override {
-    simulator_.RunFor(kLeaseTerm);
+    simulator_.RunFor(kLeaseDuration);
     Renew();
   }
 
@@ -98,8 +98,8 @@ TEST_F(LeaseTest, ChangeWaitsOutTheTermOfAnUnreachableClient) {
   is_client_cut_off_ = true;
   EXPECT_EQ(MeasureChangeDelay(kOtherKey), 0ms);
   const Duration delay = MeasureChangeDelay(kKey);
-  EXPECT_GT(delay, kUsableLeaseTerm);
-  EXPECT_LE(delay, kLeaseTerm);
+  EXPECT_GT(delay, kUsableLeaseDuration);
+  EXPECT_LE(delay, kLeaseDuration);
   is_client_cut_off_ = false;
   Renew();
   EXPECT_FALSE(client_.Holds(ticket));
@@ -123,7 +123,7 @@ TEST_F(LeaseTest, SecondChangeWaitsForTheRevocationOfTheFirst) {
   ASSERT_TRUE(client_.Holds(AcquireLease(kKey)));
   is_client_cut_off_ = true;
   EXPECT_FALSE(simulator_.Run(RunWithTimeout(runtime_, 10ms, ChangeKey(kKey))).ok());
-  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseTerm);
+  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseDuration);
 }
 
 TEST_F(LeaseTest, ClosedHolderDelaysNothing) {
@@ -153,7 +153,7 @@ TEST_F(LeaseTest, ClosingRelayGrantsNothingAndWaitsOutTheTermOfAnUnreachableClie
   simulator_.RunFor(10ms);
   const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {kOtherKey}));
   EXPECT_FALSE(relay_.PassOn({client_.id(), true, true}, relay_ticket));
-  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseTerm);
+  EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseDuration);
 }
 
 TEST_F(LeaseTest, QuietPeriodDoublesWhileRevocationsRepeat) {
@@ -264,16 +264,16 @@ TEST_F(LeaseTest, RelayKeepsAKeyThatAnotherClientHolds) {
 TEST_F(LeaseTest, NewLeaderWaitsOutEarlierLeasesAndEndsThem) {
   const LeaseTicket ticket = AcquireLease(kKey);
   authority_ = std::make_shared<LeaseAuthority>(runtime_, LeaseOptions{});
-  EXPECT_EQ(MeasureChangeDelay(kKey), kLeaseTerm);
+  EXPECT_EQ(MeasureChangeDelay(kKey), kLeaseDuration);
   Renew();
   EXPECT_FALSE(client_.Holds(ticket));
 }
 
 TEST_F(LeaseTest, RelayAnswersOnlyWithinATermThatItGave) {
   const auto ticket = relay_.Accept(authority_->Grant(relay_.id(), {kKey}));
-  EXPECT_TRUE(relay_.CanAnswer({client_.id(), /*is_in_term=*/true}, ticket));
-  EXPECT_FALSE(relay_.CanAnswer({client_.id(), /*is_in_term=*/false}, ticket));
-  EXPECT_FALSE(relay_.CanAnswer({client_.id() + 2, /*is_in_term=*/true}, ticket));
+  EXPECT_TRUE(relay_.CanAnswer({client_.id(), /*is_unexpired=*/true}, ticket));
+  EXPECT_FALSE(relay_.CanAnswer({client_.id(), /*is_unexpired=*/false}, ticket));
+  EXPECT_FALSE(relay_.CanAnswer({client_.id() + 2, /*is_unexpired=*/true}, ticket));
 }
 
 }  // namespace
