@@ -17,9 +17,14 @@ ten reads and writes, and lets a paused host's socket buffers fill, which is how
 **A blocked link retransmits with exponential backoff,** from 200 ms, and gives up after about 200 s. Releasing the data
 at the moment of healing would hide code that waits on a stalled connection instead of replacing it.
 
-**Time always advances.** An expired timer and a yield take 1 µs, so a polling loop cannot stop virtual time. Each clock
+**Time always advances.** A turn of an event loop takes 2 to 20 µs, so a polling loop cannot stop virtual time. Each clock
 starts at a random uptime, so comparing readings of two hosts fails at once. After a pause, the seed decides whether
 timers or completed I/O run first.
+
+**Loops have turns, in production's order.** At first each event ran alone, and waiting for the end of a turn was a yield. So
+batches formed differently than in production. Now the events that arrive while a loop is busy share its next turn. A host's
+loops take their turns independently, and using one loop's runtime from another aborts, which finds such races from a seed.
+The new order at once exposed an old fault: a power loss just after the first start could leave a cluster without founders.
 
 **Files are extent maps with a list of unsynced changes.** A power loss first draws how much survives (0, 1/3, 2/3 or all),
 and then keeps, drops or tears each change by sector. With an independent coin per change, keeping everything would almost
@@ -46,7 +51,7 @@ misses on connection state rather than the event queue.
 
 ## Not modelled
 
-- Computation takes no virtual time, and links have no bandwidth limit besides the window.
+- A turn takes the same time whatever it computes, and links have no bandwidth limit besides the window.
 - A cancelled disk operation has either taken effect or never will; a real one may still complete later.
 - Empty directories, a second open of one key-value store, and damage that prevents opening a store.
 - TLS itself. A host's certificate name and serial are its host name.
