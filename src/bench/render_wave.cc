@@ -213,6 +213,9 @@ Result<RenderReport> RunRenderWave(const RenderOptions& options) {
   ShotDirectory shots(options);
   Status status = shots.Create();
   if (status.ok() && options.start_time) status = WaitForStartTime(*options.start_time);
+  if (status.ok() && options.part_index != 0 && shots.CheckLiveCache(0).code == ErrorCode::kNotFound) {
+    status = MakeError(ErrorCode::kNotFound, "part 0 of wave {} was not ready at --start-at", *options.wave_id);
+  }
   if (!status.ok()) {
     std::ignore = shots.Remove();
     return status;

@@ -14,6 +14,7 @@ Command CreateRootCommand() {
   AddSnapshotCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);
+  AddWarmCommand(root);
   AddTransferCommands(root);
   AddFsckCommand(root);
   AddGcCommand(root);

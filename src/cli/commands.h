@@ -22,6 +22,7 @@ void AddReleaseCommands(Command& root);
 void AddServeCommand(Command& root);
 void AddSnapshotCommands(Command& root);
 void AddStatusCommand(Command& root);
+void AddWarmCommand(Command& root);
 void AddTransferCommands(Command& root);
 void AddUnfinishedCommand(Command& root);
 void AddVolumeCommands(Command& root);

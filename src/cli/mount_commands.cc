@@ -111,6 +111,7 @@ struct ReleaseMountArguments {
   ReleaseMountOptions mount;
   ClientServiceArguments service;
   std::optional<ByteSize> disk_cache_size;
+  bool disables_prefetching = false;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", mount.source_name, "The channel");
@@ -118,12 +119,14 @@ struct ReleaseMountArguments {
     service.Declare(command, NodeKind::kSite);
     command.AddParameter("--disk-cache-size SIZE", disk_cache_size,
                          "File data kept in the state directory (default 10G, at most a tenth of its file system)");
+    command.AddFlag("--no-prefetch", disables_prefetching, "Fetch only the file data that is read");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
   }
 };
 
 Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
   ReleaseMountOptions mount = arguments.mount;
+  mount.prefetches = !arguments.disables_prefetching;
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {

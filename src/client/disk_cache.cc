@@ -102,27 +102,34 @@ void DiskCache::AddEntry(const IndexRecord& record) {
   entries_.insert_or_assign({record.content, record.offset}, record.location);
 }
 
-Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange range) {
-  if (runtime_.Now() < read_resume_time_) co_return std::nullopt;
+std::vector<DiskCache::EntrySlice> DiskCache::FindEntries(const ContentKey& content, ByteRange range) const {
+  if (runtime_.Now() < read_resume_time_) return {};
   const uint64_t end_offset = range.offset + range.length;
-  std::vector<Task<std::optional<Buffer>>> reads;
-  std::vector<ByteRange> slices;
-  for (uint64_t offset = range.offset; offset < end_offset; offset += slices.back().length) {
+  std::vector<EntrySlice> slices;
+  for (uint64_t offset = range.offset; offset < end_offset; offset += slices.back().range.length) {
     // Entries may overlap, so any of those that start shortly before `offset` may have it.
     auto entry = entries_.lower_bound({content, offset - std::min<uint64_t>(offset, kMaxEntryBytes - 1)});
     const auto end = entries_.upper_bound({content, offset});
     const auto get_end_offset = [](const auto& candidate) { return candidate.first.second + candidate.second.length; };
     entry = std::max_element(entry, end,
                              [&](auto& left, auto& right) { return get_end_offset(left) < get_end_offset(right); });
-    if (entry == end || get_end_offset(*entry) <= offset) co_return std::nullopt;
-    slices.push_back({offset - entry->first.second, std::min(get_end_offset(*entry), end_offset) - offset});
-    reads.push_back(ReadEntry(entry->first, entry->second));
+    if (entry == end || get_end_offset(*entry) <= offset) return {};
+    const ByteRange part{offset - entry->first.second, std::min(get_end_offset(*entry), end_offset) - offset};
+    slices.push_back({entry->first, entry->second, part});
   }
+  return slices;
+}
+
+Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange range) {
+  const std::vector<EntrySlice> slices = FindEntries(content, range);
+  if (slices.empty()) co_return std::nullopt;
+  std::vector<Task<std::optional<Buffer>>> reads;
+  for (const EntrySlice& slice : slices) reads.push_back(ReadEntry(slice.key, slice.location));
   const std::vector<std::optional<Buffer>> parts = co_await RunAll(std::move(reads));
   BufferList data;
   for (size_t index = 0; index < parts.size(); ++index) {
     if (!parts[index]) co_return std::nullopt;
-    data.Append(parts[index]->Slice(slices[index].offset, slices[index].length));
+    data.Append(parts[index]->Slice(slices[index].range.offset, slices[index].range.length));
   }
   hit_bytes_ += data.size();
   co_return data;
@@ -149,10 +156,7 @@ Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location
 }
 
 void DiskCache::Insert(const ContentKey& content, uint64_t offset, const BufferList& data) {
-  if (capacity_bytes_ < segment_bytes_ || queued_bytes_ + data.size() > options_.max_queued_bytes ||
-      runtime_.Now() < write_resume_time_) {
-    return;
-  }
+  if (!AcceptsInsertions() || queued_bytes_ + data.size() > options_.max_queued_bytes) return;
   for (size_t start = 0; start < data.size(); start += kMaxEntryBytes) {
     queue_.push_back({{content, offset + start}, data.Slice(start, std::min(kMaxEntryBytes, data.size() - start))});
     queued_bytes_ += GetEntryCost(queue_.back().data.size());

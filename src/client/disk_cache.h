@@ -29,6 +29,11 @@ struct ContentKey {
   WallTime change_time{};
 
   auto operator<=>(const ContentKey&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const ContentKey& key) {
+    return Hash::combine(std::move(hash), key.volume, key.inode, key.content_version);
+  }
 };
 
 struct DiskCacheOptions {
@@ -46,6 +51,10 @@ class DiskCache {
 
   // All of `range`, or nullopt.
   Task<std::optional<BufferList>> Read(ContentKey content, ByteRange range);
+  // Whether Read would return `range`, unless an entry is damaged.
+  bool Contains(const ContentKey& content, ByteRange range) const { return !FindEntries(content, range).empty(); }
+  // False if the cache is off, or its disk has failed lately.
+  bool AcceptsInsertions() const { return capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_; }
   void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);
   // Completes once the queued insertions are written or dropped.
   Task<> Flush() { return writer_.Join(); }
@@ -73,6 +82,12 @@ class DiskCache {
     uint64_t cost = 0;
   };
 
+  struct EntrySlice {
+    EntryKey key;
+    Location location;
+    ByteRange range;  // Within the entry.
+  };
+
   struct Insertion {
     EntryKey key;
     BufferList data;
@@ -83,6 +98,8 @@ class DiskCache {
   Task<> Load();
   Task<Status> LoadSegment(uint64_t number);
   uint64_t ComputeEntryChecksum(const EntryKey& key, std::string_view data) const;
+  // The slices that make up `range`, or none if a part is missing.
+  std::vector<EntrySlice> FindEntries(const ContentKey& content, ByteRange range) const;
   Task<std::optional<Buffer>> ReadEntry(EntryKey key, Location location);
   void AddEntry(const IndexRecord& record);
 

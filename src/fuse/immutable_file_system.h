@@ -12,7 +12,7 @@
 
 #include <array>
 
-#include "fuse/directory_cache.h"
+#include "client/directory_cache.h"
 #include "fuse/file_system.h"
 #include "fuse/replies.h"
 
@@ -54,6 +54,7 @@ class ImmutableFileSystem : public FileSystem {
   // Counts one lookup, which the caller must then send to the kernel.
   fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
                              const std::shared_ptr<ViewReader>& reader);
+  DirectoryCache& directories() { return directories_; }
   static Status ReplyAbsent(fuse_req_t request);
   Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader);
 

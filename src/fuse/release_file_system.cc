@@ -47,7 +47,7 @@ ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client
     : ImmutableFileSystem(session),
       client_(client),
       sites_(sites),
-      disk_cache_(disk_cache),
+      content_(sites, disk_cache),
       mount_time_(runtime().GetWallTime()),
       pins_(runtime()),
       job_tag_(ComputeJobTag(session.options().mount_point)) {
@@ -188,12 +188,12 @@ Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const Ino
   if (file == nullptr) co_return MakeError(ErrorCode::kStale);
   if (range.offset >= file->attributes.size) co_return BufferList();
   range.length = std::min(range.length, file->attributes.size - range.offset);
-  const ContentKey content{location.reader->view().volume, location.inode, file->attributes.content_version,
-                           file->attributes.change_time};
-  if (std::optional<BufferList> data = co_await disk_cache_.Read(content, range)) co_return *std::move(data);
-  Result<BufferList> data = co_await ImmutableFileSystem::ReadRange(node, location, range);
-  if (data.ok()) disk_cache_.Insert(content, range.offset, *data);
-  co_return data;
+  ReleasedFile released_file(location.reader, file->attributes);
+  if (prefetcher_) {
+    const Node* directory = FindNode(file->parent);
+    prefetcher_->RecordRead(released_file, directory != nullptr ? directory->attributes.inode : InodeId(), range);
+  }
+  co_return co_await content_.Read(std::move(released_file), range);
 }
 
 Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {

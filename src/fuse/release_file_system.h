@@ -7,8 +7,8 @@
 
 #include <map>
 
-#include "client/disk_cache.h"
 #include "client/release_client.h"
+#include "client/release_prefetcher.h"
 #include "fuse/immutable_file_system.h"
 #include "fuse/process_pins.h"
 
@@ -19,6 +19,9 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
   ~ReleaseFileSystem() override;
 
+  void EnablePrefetching(std::string channel) {
+    prefetcher_.emplace(sites_, std::move(channel), content_, directories());
+  }
   // Takes over the pinned jobs of the previous mount. Call it before serving.
   Task<Status> RestorePins();
   fuse_lowlevel_ops GetOperations() const override;
@@ -56,7 +59,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
 
   ReleaseClient& client_;
   ServerPool& sites_;
-  DiskCache& disk_cache_;
+  ReleaseContent content_;
+  std::optional<ReleasePrefetcher> prefetcher_;
   WallTime mount_time_;
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;

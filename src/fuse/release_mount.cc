@@ -13,6 +13,7 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
                                 .is_read_only = true,
                                 .capabilities = ReleaseFileSystem::kCapabilities});
   ReleaseFileSystem file_system(session, client, sites, *disk_cache);
+  if (options.prefetches) file_system.EnablePrefetching(session.options().source_name);
   ROWAN_CO_RETURN_IF_ERROR(co_await file_system.RestorePins());
   const Status status = (co_await session.Serve(file_system, std::move(on_ready))).status();
   co_await disk_cache->Flush();

@@ -17,6 +17,7 @@ struct ReleaseMountOptions {
   std::string source_name;
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
+  bool prefetches = true;
   DiskCacheOptions disk_cache;
 };
 

@@ -1,5 +1,6 @@
 // Listings of immutable directories. The first access fetches a directory's first page, which for most is all of it,
 // so that absent names and siblings cost no further round trip. Beyond that page, requests go to the server.
+// A path walk usually continues below, so a bounded number of subdirectories is listed ahead.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,7 +23,10 @@ class DirectoryCache {
 
   DirectoryCache();
 
-  void Prefetch(std::shared_ptr<ViewReader> reader, InodeId directory);
+  // Also lists up to `descendant_count` directories below it, whole levels at a time.
+  void Prefetch(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count = 0);
+  // The first page if it is cached, and otherwise no entries. They are valid until the caller suspends.
+  std::span<const DirectoryEntry> FindEntries(View view, InodeId directory);
   Task<Result<Attributes>> Lookup(std::shared_ptr<ViewReader> reader, InodeId directory, std::string name);
   // Some of the entries that follow `after_cookie`; none only at the end of the directory.
   Task<Result<Entries>> List(std::shared_ptr<ViewReader> reader, InodeId directory, uint64_t after_cookie,
@@ -32,11 +36,14 @@ class DirectoryCache {
   struct Listing {
     DirectoryPage page;
     absl::flat_hash_map<std::string_view, const Attributes*> attributes_by_name;
+    // The highest `descendant_count` that Prefetch has been given for it.
+    mutable size_t prefetched_descendant_count = 0;
   };
   using Key = std::pair<View, InodeId>;
   using SharedListing = Result<std::shared_ptr<const Listing>>;
 
-  Task<SharedListing> GetListing(std::shared_ptr<ViewReader> reader, InodeId directory);
+  Task<SharedListing> GetListing(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count);
+  Task<> PrefetchDescendants(std::shared_ptr<ViewReader> reader, InodeId directory, size_t descendant_count);
   Task<> Fetch(std::shared_ptr<ViewReader> reader, InodeId directory);
 
   LruCache<Key, std::shared_ptr<const Listing>> listings_;

@@ -1,0 +1,216 @@
+#include "client/release_content.h"
+
+#include <algorithm>
+
+namespace rowan {
+namespace {
+
+// A host fetches at most this much, plus 1.5 bytes for each byte that the kernel reads.
+constexpr uint64_t kMaxCreditBytes = 256 * kMiB;
+constexpr uint64_t kHitCreditPercent = 150;
+// Lets a host whose guesses have failed notice when they would succeed again.
+constexpr uint64_t kMissCreditPercent = 12;
+
+constexpr uint64_t kMaxResidentBytes = 256 * kMiB;
+constexpr Duration kResidenceTime = 20s;
+constexpr size_t kMaxKnownBlockCount = 32 * 1024;
+constexpr size_t kMaxQueuedRangeCount = 4096;
+// Reads that miss share the host's link with this many prefetched bytes.
+constexpr size_t kWindowBytes = 4 * kMiB;
+constexpr size_t kMinRequestCostBytes = 16 * kKiB;
+// A read may be waiting for the block, so a prefetch gives up sooner than a read would.
+constexpr Duration kFetchTimeout = 1s;
+constexpr Duration kFetchSilenceTimeout = 250ms;
+constexpr Duration kFailedSourceDelay = 5s;
+
+uint64_t GetBlockOffset(uint64_t offset) { return offset - offset % ReleaseContent::kBlockBytes; }
+
+// The range from `offset` to the next block boundary, or to `end_offset` if that is nearer.
+ByteRange ClipToBlock(uint64_t offset, uint64_t end_offset) {
+  return {offset, std::min(GetBlockOffset(offset) + ReleaseContent::kBlockBytes, end_offset) - offset};
+}
+
+}  // namespace
+
+ReleaseContent::ReleaseContent(ServerPool& sites, DiskCache& disk_cache)
+    : sites_(sites),
+      runtime_(sites.runtime()),
+      disk_cache_(disk_cache),
+      credit_bytes_(kMaxCreditBytes),
+      blocks_(kMaxKnownBlockCount),
+      window_(kWindowBytes) {}
+
+std::shared_ptr<ReleaseContent::Block> ReleaseContent::FindBlock(const ReleasedFile& file, uint64_t offset) {
+  const std::shared_ptr<Block>* block = blocks_.Find({file.content, GetBlockOffset(offset)});
+  return block != nullptr ? *block : nullptr;
+}
+
+bool ReleaseContent::Contains(const ReleasedFile& file, ByteRange range) {
+  for (uint64_t offset = range.offset, end_offset = offset + range.length; offset < end_offset;) {
+    const ByteRange part = ClipToBlock(offset, end_offset);
+    const std::shared_ptr<Block> block = FindBlock(file, offset);
+    if (!(block && block->has_data()) && !disk_cache_.Contains(file.content, part)) return false;
+    offset += part.length;
+  }
+  return true;
+}
+
+Task<Result<BufferList>> ReleaseContent::Read(ReleasedFile file, ByteRange range) {
+  std::vector<Task<Result<BufferList>>> reads;
+  ByteRange missing;
+  const auto read_missing = [&] {
+    if (missing.length > 0) reads.push_back(ReadFromDiskOrSite(file, std::exchange(missing, {})));
+  };
+  for (uint64_t offset = range.offset, end_offset = offset + range.length; offset < end_offset;) {
+    const ByteRange part = ClipToBlock(offset, end_offset);
+    std::shared_ptr<Block> block = FindBlock(file, offset);
+    if (block) {
+      const uint64_t hit_bytes = std::min(block->unread_bytes, part.length);
+      block->unread_bytes -= hit_bytes;
+      AddCredit(hit_bytes * kHitCreditPercent / 100);
+    } else if (part == ClipToBlock(GetBlockOffset(offset), file.size)) {
+      // The kernel gets the whole block, so no prefetch needs to fetch it.
+      blocks_.Insert({file.content, offset}, std::make_shared<Block>())->is_in_flight = false;
+    }
+    if (block && block->has_data()) {
+      read_missing();
+      reads.push_back(ReadFromBlock(file, part, std::move(block)));
+    } else {
+      missing = {offset - missing.length, missing.length + part.length};
+    }
+    offset += part.length;
+  }
+  read_missing();
+
+  if (reads.size() == 1) co_return co_await reads.front();
+  BufferList data;
+  for (const Result<BufferList>& part : co_await RunAll(std::move(reads))) {
+    ROWAN_CO_RETURN_IF_ERROR(part);
+    data.Append(*part);
+  }
+  co_return data;
+}
+
+Task<Result<BufferList>> ReleaseContent::ReadFromBlock(ReleasedFile file, ByteRange range,
+                                                       std::shared_ptr<Block> block) {
+  while (block->is_in_flight) co_await block->arrived.Wait();
+  if (block->has_data()) co_return block->data.Slice(range.offset % kBlockBytes, range.length);
+  co_return co_await ReadFromDiskOrSite(std::move(file), range);
+}
+
+Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, ByteRange range) {
+  if (std::optional<BufferList> data = co_await disk_cache_.Read(file.content, range)) co_return *std::move(data);
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await file.reader->Read(file.content.inode, range));
+  if (data.size() != range.length) {
+    co_return MakeError(ErrorCode::kCorrupt, "a site returned {} of the {} bytes at offset {} of inode {}", data.size(),
+                        range.length, range.offset, file.content.inode);
+  }
+  AddCredit(range.length * kMissCreditPercent / 100);
+  disk_cache_.Insert(file.content, range.offset, data);
+  co_return data;
+}
+
+void ReleaseContent::AddCredit(uint64_t bytes) { credit_bytes_ = std::min(credit_bytes_ + bytes, kMaxCreditBytes); }
+
+Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
+  if (!disk_cache_.AcceptsInsertions()) co_return MakeError(ErrorCode::kNoSpace, "the disk cache is off or has failed");
+  if (Contains(file, range)) co_return {};
+  ROWAN_CO_RETURN_IF_ERROR(co_await ReadFromDiskOrSite(std::move(file), range));
+  prefetched_bytes_ += range.length;
+  co_await disk_cache_.Flush();
+  co_return {};
+}
+
+void ReleaseContent::Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind) {
+  if (range.offset >= file.size || range.length == 0) return;
+  const uint64_t end_offset = range.offset + std::min(range.length, file.size - range.offset);
+  queue_.insert(kind == PrefetchKind::kAdvised ? queue_.end() : queue_.begin(),
+                {std::move(file), GetBlockOffset(range.offset), end_offset, kind});
+  if (queue_.size() > kMaxQueuedRangeCount) queue_.pop_back();
+  if (queue_runner_.size() == 0) queue_runner_.Spawn(RunQueue());
+}
+
+Task<> ReleaseContent::RunQueue() {
+  // The read that caused the prefetch sends its own request first.
+  co_await runtime_.Yield();
+  while (!queue_.empty()) {
+    // The queue may change during the wait, so the block is chosen afterwards.
+    std::ignore = co_await window_.Acquire(kBlockBytes);
+    const auto [file, offset, end_offset, kind] = queue_.front();
+    queue_.front().offset += kBlockBytes;
+    if (offset + kBlockBytes >= end_offset) queue_.pop_front();
+
+    const ByteRange range = ClipToBlock(offset, file.size);
+    const uint64_t cost = kind == PrefetchKind::kStream ? 0 : range.length;
+    if (cost > credit_bytes_ || FindBlock(file, offset) || disk_cache_.Contains(file.content, range)) continue;
+    credit_bytes_ -= cost;
+    const auto block = blocks_.Insert({file.content, offset}, std::make_shared<Block>());
+    block->unread_bytes = cost;
+    fetches_.Spawn(
+        FetchBlock(file, range, block, co_await window_.Acquire(std::max(range.length, kMinRequestCostBytes))));
+  }
+}
+
+// The near site with the least work from this host, so that a slow site gets a small share.
+Address ReleaseContent::ChooseSource() {
+  const auto get_rank = [&, now = runtime_.Now()](const Address& address) {
+    const Source& source = sources_[address];
+    return std::pair(now < source.resume_time, source.in_flight_bytes);
+  };
+  const Address* best = &sites_.current_address();
+  for (const Address& address : sites_.near_addresses()) {
+    if (get_rank(address) < get_rank(*best)) best = &address;
+  }
+  return *best;
+}
+
+Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block,
+                                  Semaphore::Permit /*permit*/) {
+  const Address address = ChooseSource();
+  Source& source = sources_[address];
+  source.in_flight_bytes += range.length;
+  const ReadRequest request{.view = file.reader->view(), .inode = file.content.inode, .range = range};
+  const Result<ReadResponse> response =
+      co_await sites_.rpc_client().Call(address, request, kFetchTimeout, kFetchSilenceTimeout);
+  source.in_flight_bytes -= range.length;
+  block->is_in_flight = false;
+  block->arrived.NotifyAll();
+  if (!response.ok() || response->data.size() != range.length) {
+    // The site may be overloaded, and guesses are the first work to drop.
+    source.resume_time = runtime_.Now() + kFailedSourceDelay;
+    if (address == sites_.current_address()) {
+      queue_runner_.Cancel();
+      queue_.clear();
+    }
+    AddCredit(std::exchange(block->unread_bytes, 0));
+    blocks_.Erase({file.content, range.offset});
+    co_return;
+  }
+  // A short slice would keep the whole receive buffer alive.
+  block->data = range.length < kBlockBytes ? BufferList(Buffer::Copy(response->data.Flatten().view())) : response->data;
+  block->arrival_time = runtime_.Now();
+  prefetched_bytes_ += range.length;
+  disk_cache_.Insert(file.content, range.offset, block->data);
+  resident_bytes_ += range.length;
+  resident_blocks_.push_back(std::move(block));
+  while (resident_bytes_ > kMaxResidentBytes) EvictOldestBlock();
+  if (expiry_.size() == 0) expiry_.Spawn(RunExpiry());
+}
+
+void ReleaseContent::EvictOldestBlock() {
+  resident_bytes_ -= std::exchange(resident_blocks_.front()->data, {}).size();
+  resident_blocks_.pop_front();
+}
+
+Task<> ReleaseContent::RunExpiry() {
+  while (!resident_blocks_.empty()) {
+    const Duration remaining_time = resident_blocks_.front()->arrival_time + kResidenceTime - runtime_.Now();
+    if (remaining_time > 0s) {
+      co_await runtime_.Sleep(remaining_time + 1s);
+    } else {
+      EvictOldestBlock();
+    }
+  }
+}
+
+}  // namespace rowan

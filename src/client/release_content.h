@@ -1,0 +1,104 @@
+// The file data of releases on one host: prefetched blocks in memory, then the disk cache, then a site.
+//
+// Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed blocks
+// spend it, and reads earn it. A failed prefetch is invisible, because the read then asks the pool's site itself.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/lru_cache.h"
+#include "client/disk_cache.h"
+#include "client/view_reader.h"
+
+namespace rowan {
+
+struct ReleasedFile {
+  ReleasedFile(std::shared_ptr<ViewReader> tree_reader, const Attributes& attributes)
+      : reader(std::move(tree_reader)),
+        content{reader->view().volume, attributes.inode, attributes.content_version, attributes.change_time},
+        size(attributes.size) {}
+
+  std::shared_ptr<ViewReader> reader;
+  ContentKey content;
+  uint64_t size;
+};
+
+enum class PrefetchKind : uint8_t {
+  kStream,    // Continues a sequential read. It needs no credit, because the stream's own length bounds it.
+  kNeighbor,  // A guess from this host's latest miss.
+  kAdvised,   // A guess from other hosts' reads, or from an earlier release. It waits for the other kinds.
+};
+
+class ReleaseContent {
+ public:
+  static constexpr uint64_t kBlockBytes = 128 * kKiB;
+
+  ReleaseContent(ServerPool& sites, DiskCache& disk_cache);
+
+  // `range` lies within the file.
+  Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
+  // Whether Read would send no request of its own.
+  bool Contains(const ReleasedFile& file, ByteRange range);
+  // Queues the blocks that overlap `range`. The latest call's blocks are fetched first, except those of kAdvised.
+  void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
+  // Brings `range` into the disk cache, at the disk's pace and without credit.
+  Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
+
+  uint64_t credit_bytes() const { return credit_bytes_; }
+
+ private:
+  using BlockKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
+
+  struct Block {
+    bool has_data() const { return is_in_flight || !data.empty(); }
+
+    bool is_in_flight = true;
+    BufferList data;  // Empty after a failure or an eviction.
+    // How many of its bytes can still earn credit.
+    uint64_t unread_bytes = 0;
+    TimePoint arrival_time;
+    WaitQueue arrived;
+  };
+
+  struct QueuedRange {
+    ReleasedFile file;
+    uint64_t offset;
+    uint64_t end_offset;
+    PrefetchKind kind;
+  };
+
+  struct Source {
+    uint64_t in_flight_bytes = 0;
+    TimePoint resume_time = TimePoint::min();  // After a failure.
+  };
+
+  std::shared_ptr<Block> FindBlock(const ReleasedFile& file, uint64_t offset);
+  Task<Result<BufferList>> ReadFromBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
+  Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
+  void AddCredit(uint64_t bytes);
+
+  Task<> RunQueue();
+  Address ChooseSource();
+  Task<> FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block, Semaphore::Permit permit);
+  void EvictOldestBlock();
+  Task<> RunExpiry();
+
+  ServerPool& sites_;
+  Runtime& runtime_;
+  DiskCache& disk_cache_;
+  uint64_t& prefetched_bytes_ = runtime_.metrics().GetValue("client_prefetched_bytes_total");
+  uint64_t credit_bytes_;
+  // Also has evicted blocks, so that they are not fetched again, and earn credit when the disk cache serves them.
+  LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
+  std::deque<std::shared_ptr<Block>> resident_blocks_;  // Oldest first.
+  uint64_t resident_bytes_ = 0;
+  std::deque<QueuedRange> queue_;
+  std::map<Address, Source> sources_;
+  Semaphore window_;
+  TaskGroup fetches_;
+  TaskGroup queue_runner_;
+  TaskGroup expiry_;
+};
+
+}  // namespace rowan

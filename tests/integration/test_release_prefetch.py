@@ -1,0 +1,153 @@
+"""What a release mount fetches ahead, and how much it may waste. Stopped sites show what a host already has."""
+
+import os
+import random
+
+import pytest
+
+from harness import run_rowan, wait_until
+from harness.network import count_tcp_bytes
+
+MIB = 1 << 20
+
+
+class Show:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        cluster.run("volume", "create", "assets")
+        self.source = cluster.mount("assets").path
+        self.contents = {}
+
+    def write(self, name, size):
+        self.contents[name] = random.randbytes(size)
+        path = self.source / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.with_suffix(".new").write_bytes(self.contents[name])
+        path.with_suffix(".new").rename(path)
+
+    def publish_and_mount(self, *options):
+        self.cluster.run("release", "publish", "assets")
+        return self.mount(*options)
+
+    def mount(self, *options):
+        return self.cluster.mount_release("assets", "--io-timeout", 3, *options)
+
+    def check(self, host, *names):
+        return all((host.path / "current/assets" / name).read_bytes() == self.contents[name] for name in names)
+
+    def check_without_sites(self, directory, *names):
+        self.cluster.kill_nodes(*self.cluster.list_nodes("site"))
+        return all((directory / name).read_bytes() == self.contents[name] for name in names)
+
+
+def count_received_bytes(host):
+    return count_tcp_bytes("bytes_received", host.get_pid())
+
+
+def wait_for_bytes(host, byte_count):
+    """Also waits for the transfer to end, because the count includes the protocol's overhead."""
+    counts = []
+
+    def has_finished():
+        counts.append(count_received_bytes(host))
+        return len(counts) > 10 and counts[-1] >= byte_count and counts[-1] - counts[-10] < 2000
+
+    wait_until(has_finished, f"the host has received {byte_count} bytes")
+
+
+@pytest.fixture
+def show(create_cluster, fuse):
+    return Show(create_cluster("--sites", 1))
+
+
+def test_one_miss_brings_small_siblings_and_nearby_tiles(show):
+    for index in range(40):
+        show.write(f"lib/python/package/{index}.py", 9000)
+    show.write("wood.tx", 3 * MIB + 5)
+    host = show.publish_and_mount()
+    assert show.check(host, "lib/python/package/7.py")
+    with (host.path / "current/assets/wood.tx").open("rb") as texture:
+        assert os.pread(texture.fileno(), 100, MIB + 1) == show.contents["wood.tx"][MIB + 1:MIB + 101]
+    wait_for_bytes(host, sum(map(len, show.contents.values())))
+    assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
+
+
+def test_no_prefetch_fetches_only_what_is_read(show):
+    for index in range(40):
+        show.write(f"{index}.py", 100_000)
+    host = show.publish_and_mount("--no-prefetch")
+    assert show.check(host, "7.py", "8.py", "9.py")
+    assert count_received_bytes(host) < 400_000
+
+
+def test_new_host_gets_what_a_similar_host_has_read(show):
+    shots = {shot: [f"{shot}/{kind}/data" for kind in ("scene", "model", "texture")] for shot in ("a", "b")}
+    for name in [*shots["a"], *shots["b"]]:
+        show.write(name, MIB)
+    assert show.check(show.publish_and_mount(), *shots["a"])
+    assert show.check(show.mount(), *shots["b"])
+
+    def start_advised_host():
+        host = show.mount()
+        assert show.check(host, shots["a"][0])
+        wait_for_bytes(host, MIB)
+        return count_received_bytes(host) > 3 * MIB and host
+
+    # The first host reports its reads in the background.
+    host = wait_until(start_advised_host, "the site advises a new host")
+    assert count_received_bytes(host) < 4 * MIB
+    assert show.check_without_sites(host.path / "releases/1/assets", *shots["a"])
+
+
+def test_host_fetches_new_versions_before_activation_and_shows_none(create_cluster, fuse):
+    show = Show(create_cluster("--sites", 2, "--set", "meta.straggler_timeout=10m"))
+    cluster = show.cluster
+    show.write("used/wood.tx", 2 * MIB)
+    host = show.publish_and_mount("--site", "site-0", "--no-failover")
+    assert show.check(host, "used/wood.tx")
+    old_content = show.contents["used/wood.tx"]
+
+    cluster.stop_node("site-1")
+    config = cluster.get_node_directory("site-1") / "node.toml"
+    config.write_text(config.read_text().replace("[settings]", "[settings]\nsite.staging_rate = 1000"))
+    cluster.start_node("site-1")
+    cluster.wait_until_healthy()
+    show.write("used/wood.tx", 2 * MIB)
+    show.write("unused/stone.tx", 40 * MIB)
+    publish = cluster.spawn("release", "publish", "assets")
+    wait_for_bytes(host, 4 * MIB)
+    assert publish.poll() is None
+    assert (host.path / "current/assets/used/wood.tx").read_bytes() == old_content
+    assert os.listdir(host.path / "releases") == ["1"] and not (host.path / "releases/2").exists()
+
+    cluster.stop_node("site-1")
+    config.write_text(config.read_text().replace("site.staging_rate = 1000", ""))
+    cluster.start_node("site-1")
+    assert publish.wait() == 0
+    assert show.check(host, "used/wood.tx")
+    assert count_received_bytes(host) < 5 * MIB
+
+
+def test_useless_guesses_stop_at_the_credit(show):
+    file_bytes, stride = 4096 * MIB, 8 * MIB
+    with (show.source / "volume.vdb").open("wb") as file:
+        file.truncate(file_bytes)
+    host = show.publish_and_mount("--disk-cache-size", 0)
+    offsets = random.sample(range(0, file_bytes, stride), file_bytes // stride)
+    with (host.path / "current/assets/volume.vdb").open("rb") as file:
+        assert all(os.pread(file.fileno(), 4096, offset) == bytes(4096) for offset in offsets)
+    assert count_received_bytes(host) < 270 * MIB
+
+
+def test_warm_brings_a_tree_to_the_host(show):
+    for name, size in {"set/a/small": 10, "set/a/empty": 0, "set/b/c/large": 20 * MIB + 1, "single": 5000}.items():
+        show.write(name, size)
+    (show.source / "set/outside").symlink_to("/dev/zero")
+    os.mkfifo(show.source / "set/fifo")
+    host = show.publish_and_mount()
+    root = host.path / "current/assets"
+    report = show.cluster.run_json("release", "warm", root / "set", root / "single")
+    assert report == {"files": 4, "bytes": sum(map(len, show.contents.values()))}
+    result = run_rowan("release", "warm", root / "missing", check=False)
+    assert result.returncode == 1 and "missing" in result.stderr
+    assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
