@@ -59,3 +59,7 @@ add_dependencies(tests farm_benchmark)
 add_executable(fuse_request_benchmark benchmark/fuse_request_benchmark.cc)
 target_link_libraries(fuse_request_benchmark PRIVATE Threads::Threads)
 add_dependencies(tests fuse_request_benchmark)
+
+add_executable(caller_benchmark benchmark/caller_benchmark.cc)
+target_link_libraries(caller_benchmark PRIVATE rowan_base)
+add_dependencies(tests caller_benchmark)

@@ -1,44 +1,21 @@
 #include "cli/client_service.h"
 
-#include <pwd.h>
 #include <unistd.h>
 
-#include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "base/checksum.h"
 #include "base/log.h"
 #include "cli/output.h"
 #include "cli/pid_file.h"
 #include "cli/service.h"
+#include "cli/state_directory.h"
+#include "fuse/mount_supervisor.h"
+#include "fuse/supervisor_link.h"
 #include "node/config_fields.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
 namespace {
-
-// Not below /tmp or /run: version floors must survive a reboot (I11).
-Result<std::string> GetStateRoot() {
-  if (const char* state_home = std::getenv("XDG_STATE_HOME"); state_home != nullptr && *state_home == '/') {
-    return fmt::format("{}/rowan", state_home);
-  }
-  if (geteuid() == 0) return std::string("/var/lib/rowan/clients");
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home == '/') {
-    return fmt::format("{}/.local/state/rowan", home);
-  }
-  if (const passwd* user = getpwuid(geteuid())) return fmt::format("{}/.local/state/rowan", user->pw_dir);
-  return MakeError(ErrorCode::kNotFound, "user id {} has no home directory; pass --state-directory", geteuid());
-}
-
-Result<std::string> GetDefaultStateDirectory(ClusterId cluster_id, const std::filesystem::path& target_path) {
-  ROWAN_ASSIGN_OR_RETURN(const std::string root, GetStateRoot());
-  // Only the parent is resolved, because the target may be a mount whose process has died.
-  std::error_code error;
-  const std::string canonical_path =
-      std::filesystem::canonical(target_path.parent_path(), error) / target_path.filename();
-  return fmt::format("{}/{:016x}/{:.64}-{:016x}", root, cluster_id, target_path.filename().string(),
-                     ComputeChecksum(canonical_path));
-}
 
 Result<std::unique_ptr<ClusterConnection>> CreateConnection(const ClientConfig& config,
                                                             const std::string& state_directory,
@@ -48,6 +25,86 @@ Result<std::unique_ptr<ClusterConnection>> CreateConnection(const ClientConfig& 
   return MakeError(ErrorCode::kBusy, "another process already serves {:?}, or uses the state directory {:?}",
                    target_path, state_directory);
 }
+
+class ClientRunner {
+ public:
+  ClientRunner(const ClientConfig& config, const ClientServiceArguments& arguments, const ClientService& service,
+               std::string state_directory)
+      : config_(config),
+        arguments_(arguments),
+        service_(service),
+        state_directory_(std::move(state_directory)),
+        pid_path_(arguments.pid_file.empty() ? "" : MakeAbsolutePath(arguments.pid_file)) {}
+
+  Status RunService(const std::function<void(pid_t)>& on_ready) {
+    if (service_.serve) {
+      return RunWithPool(nullptr, [&](PosixRuntime& runtime, ServerPool& pool) {
+        return service_.serve(runtime, pool, [&] { on_ready(getpid()); });
+      });
+    }
+    const SupervisorOptions options{
+        .state_directory = state_directory_,
+        .mount_point = CanonicalizeTargetPath(service_.target_path),
+        .source = fmt::format("the {} {:?} of cluster {:016x}",
+                              service_.server_kind == NodeKind::kSite ? "channel" : "volume", service_.source_name,
+                              config_.cluster_id),
+        .serve = std::bind_front(&ClientRunner::ServeMount, this),
+        .check_access = std::bind_front(&ClientRunner::CheckAccess, this),
+        .vacate_state_directory = std::bind_front(&ClientRunner::VacateStateDirectory, this),
+        .on_ready = on_ready};
+    const Status status = RunMountSupervisor(options);
+    RemoveDetachedDirectories(options.state_directory);
+    return status;
+  }
+
+ private:
+  Status RunWithPool(SupervisorLink* supervisor, const std::function<Task<Status>(PosixRuntime&, ServerPool&)>& run) {
+    SetLogLevel(LogLevel::kWarning);
+    const HypervisorClock hypervisor_clock = arguments_.refuses_leases ? nullptr : OpenHypervisorClock();
+    SetLogLevel(LogLevel::kOff);  // A failed start prints one line: its error.
+    const auto pid_file = RetryWhileBusy([&] { return PidFile::Create(pid_path_); });
+    // A full disk must not end a mount that is in use.
+    if (supervisor == nullptr || !supervisor->is_resuming()) ROWAN_RETURN_IF_ERROR(pid_file);
+    ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config_, state_directory_, service_.target_path));
+    ServerPoolOptions options{.kind = service_.server_kind,
+                              .preferred_server = arguments_.preferred_server,
+                              .allows_failover = !arguments_.refuses_failover,
+                              .io_timeout = arguments_.io_timeout,
+                              .uses_leases = !arguments_.refuses_leases,
+                              .cache_bytes = arguments_.cache_size.bytes,
+                              .hypervisor_clock = hypervisor_clock};
+    if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
+    ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
+    SetLogLevel(LogLevel::kInfo);
+    if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");
+    if (!pid_file.ok()) LogWarning("{}", pid_file.status());
+    return connection->runtime->Run(run(*connection->runtime, *pool));
+  }
+
+  Status ServeMount(SupervisorLink& supervisor) {
+    return RunWithPool(&supervisor, [&](PosixRuntime& runtime, ServerPool& pool) {
+      return service_.serve_mount(runtime, config_, pool, supervisor);
+    });
+  }
+
+  // Runs in a process of its own, while the predecessor still has the files.
+  Status CheckAccess() {
+    pid_path_ = state_directory_ = "";
+    return RunWithPool(nullptr, [&](PosixRuntime&, ServerPool& pool) { return service_.check_access(pool); });
+  }
+
+  Status VacateStateDirectory() {
+    ROWAN_ASSIGN_OR_RETURN(state_directory_, CreateDetachedDirectory(state_directory_));
+    if (!pid_path_.empty()) unlink(std::exchange(pid_path_, "").c_str());
+    return {};
+  }
+
+  const ClientConfig& config_;
+  const ClientServiceArguments& arguments_;
+  const ClientService& service_;
+  std::string state_directory_;
+  std::string pid_path_;
+};
 
 }  // namespace
 
@@ -75,25 +132,9 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
                              ? GetDefaultStateDirectory(config.cluster_id, service.target_path)
                              : MakeAbsolutePath(arguments.state_directory));
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(state_directory, 0700));
-  const std::string pid_path = arguments.pid_file.empty() ? "" : MakeAbsolutePath(arguments.pid_file);
 
-  const Service serve = [&](const std::function<void()>& on_ready) -> Status {
-    SetLogLevel(LogLevel::kWarning);
-    const HypervisorClock hypervisor_clock = arguments.refuses_leases ? nullptr : OpenHypervisorClock();
-    SetLogLevel(LogLevel::kOff);  // A failed start prints one line: its error.
-    ROWAN_ASSIGN_OR_RETURN(const auto pid_file, RetryWhileBusy([&] { return PidFile::Create(pid_path); }));
-    ROWAN_ASSIGN_OR_RETURN(const auto connection, CreateConnection(config, state_directory, service.target_path));
-    ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool({.kind = service.server_kind,
-                                                                     .preferred_server = arguments.preferred_server,
-                                                                     .allows_failover = !arguments.refuses_failover,
-                                                                     .io_timeout = arguments.io_timeout,
-                                                                     .uses_leases = !arguments.refuses_leases,
-                                                                     .cache_bytes = arguments.cache_size.bytes,
-                                                                     .hypervisor_clock = hypervisor_clock}));
-    SetLogLevel(LogLevel::kInfo);
-    if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");
-    return connection->runtime->Run(service.serve(*connection, *pool, on_ready));
-  };
+  ClientRunner runner(config, arguments, service, state_directory);
+  const Service serve = std::bind_front(&ClientRunner::RunService, &runner);
   const auto announce = [&](pid_t process_id) {
     PrintResult(options,
                 {{"source", service.source_name},
@@ -103,7 +144,7 @@ Status RunClientService(const GlobalOptions& options, const ClientServiceArgumen
                 fmt::format("Serving {} at {} (process {}).", service.source_name, service.target_path, process_id));
   };
 
-  if (arguments.is_foreground) return serve([&] { announce(getpid()); });
+  if (arguments.is_foreground) return serve(announce);
   ROWAN_ASSIGN_OR_RETURN(const pid_t process_id, StartDetachedService(serve, state_directory + "/log"));
   announce(process_id);
   return {};

@@ -9,6 +9,8 @@
 
 namespace rowan {
 
+class SupervisorLink;
+
 struct ClientServiceArguments {
   std::string preferred_server;
   bool refuses_failover = false;
@@ -29,8 +31,11 @@ struct ClientService {
   std::string source_name;
   // The absolute path of the mount point or socket.
   std::string target_path;
-  // Calls `on_ready` once it serves.
-  std::function<Task<Status>(ClusterConnection& connection, ServerPool& pool, std::function<void()> on_ready)> serve;
+  // Of an NBD server. Calls `on_ready` once it serves.
+  std::function<Task<Status>(PosixRuntime&, ServerPool&, std::function<void()> on_ready)> serve;
+  // Of a mount, which runs under a supervisor: see SupervisorOptions.
+  std::function<Task<Status>(PosixRuntime&, const ClientConfig&, ServerPool&, SupervisorLink&)> serve_mount;
+  std::function<Task<Status>(ServerPool&)> check_access;
 };
 
 // Returns once the service is ready, or with --foreground once it has stopped.

@@ -2,11 +2,13 @@
 #include "catalog/names.h"
 #include "cli/client_service.h"
 #include "cli/commands.h"
+#include "cli/state_directory.h"
 #include "cli/volume_reference.h"
 #include "fuse/live_mount.h"
 #include "fuse/release_exec.h"
 #include "fuse/release_mount.h"
 #include "nbd/nbd_server.h"
+#include "rpc/schema/site.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -14,20 +16,27 @@ namespace {
 
 // Opens a Client, serves it and closes it. A session that cannot be closed expires by itself.
 template <typename Client, typename ClientOptions>
-Task<Status> ServeClient(ServerPool& pool, ClientOptions options, std::function<Task<Status>(Client&)> serve) {
+Task<Status> ServeClient(ServerPool& pool, ClientOptions options, const SupervisorLink* supervisor,
+                         std::function<Task<Status>(Client&)> serve) {
   options.host_name = GetHostName();
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, co_await Client::Open(pool, std::move(options)));
   Status status = co_await serve(*client);
+  if (supervisor != nullptr && supervisor->is_resuming()) co_return status;
   const Status close_status = co_await client->Close();
   if (status.ok() && !close_status.ok()) LogWarning("cannot close the session: {}", close_status);
   co_return status;
+}
+
+template <typename Request>
+auto MakeAccessCheck(Request request) {
+  return [request](ServerPool& pool) -> Task<Status> { co_return (co_await pool.Call(request)).status(); };
 }
 
 VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, bool is_read_only) {
   return {.volume_name = reference.volume_name,
           .snapshot_name = reference.snapshot_name,
           .is_writer = !is_read_only && reference.snapshot_name.empty(),
-          .state_path = "volume-" + reference.ToString()};
+          .state_path = kSessionFilePrefix + reference.ToString()};
 }
 
 struct MountArguments {
@@ -64,13 +73,14 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   }
   VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, mount.is_read_only);
   client_options.uses_write_back = arguments.uses_write_back;
-  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
-    return ServeClient<VolumeClient>(pool, client_options, [&, on_ready](VolumeClient& client) {
-      return ServeLiveMount(*connection.runtime, client, mount, on_ready);
+  const auto serve = [&](PosixRuntime& runtime, const ClientConfig&, ServerPool& pool, SupervisorLink& supervisor) {
+    return ServeClient<VolumeClient>(pool, client_options, &supervisor, [&](VolumeClient& client) {
+      return ServeLiveMount(runtime, client, mount, supervisor);
     });
   };
   return RunClientService(options, arguments.service,
-                          {NodeKind::kGateway, mount.source_name, mount.mount_point, serve});
+                          {NodeKind::kGateway, mount.source_name, mount.mount_point, nullptr, serve,
+                           MakeAccessCheck(FindVolumeRequest{arguments.volume.volume_name})});
 }
 
 struct NbdArguments {
@@ -98,9 +108,9 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   if (client_options.is_exclusive && !client_options.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
   }
-  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
-    return ServeClient<VolumeClient>(pool, client_options, [&, on_ready](VolumeClient& client) {
-      return ServeNbd(*connection.runtime, client, server, on_ready);
+  const auto serve = [&](PosixRuntime& runtime, ServerPool& pool, const std::function<void()>& on_ready) {
+    return ServeClient<VolumeClient>(pool, client_options, nullptr, [&, on_ready](VolumeClient& client) {
+      return ServeNbd(runtime, client, server, on_ready);
     });
   };
   return RunClientService(options, arguments.service,
@@ -129,17 +139,19 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
   mount.prefetches = !arguments.disables_prefetching;
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
-  const auto serve = [&](ClusterConnection& connection, ServerPool& pool, const std::function<void()>& on_ready) {
-    mount.disk_cache.cluster_id = connection.config.cluster_id;
+  const auto serve = [&](PosixRuntime& runtime, const ClientConfig& config, ServerPool& pool,
+                         SupervisorLink& supervisor) {
+    mount.disk_cache.cluster_id = config.cluster_id;
     if (arguments.disk_cache_size) mount.disk_cache.capacity_bytes = arguments.disk_cache_size->bytes;
-    const ReleaseClientOptions client_options{.channel = mount.source_name,
-                                              .state_path = "channel-" + mount.source_name,
-                                              .cluster_id = connection.config.cluster_id};
-    return ServeClient<ReleaseClient>(pool, client_options, [&, on_ready](ReleaseClient& client) {
-      return ServeReleaseMount(*connection.runtime, client, pool, mount, on_ready);
+    const ReleaseClientOptions client_options{
+        .channel = mount.source_name, .state_path = "channel-" + mount.source_name, .cluster_id = config.cluster_id};
+    return ServeClient<ReleaseClient>(pool, client_options, &supervisor, [&](ReleaseClient& client) {
+      return ServeReleaseMount(runtime, client, pool, mount, supervisor);
     });
   };
-  return RunClientService(options, arguments.service, {NodeKind::kSite, mount.source_name, mount.mount_point, serve});
+  return RunClientService(options, arguments.service,
+                          {NodeKind::kSite, mount.source_name, mount.mount_point, nullptr, serve,
+                           MakeAccessCheck(ReadChannelRequest{mount.source_name})});
 }
 
 struct ExecArguments {

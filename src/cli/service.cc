@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -34,7 +35,9 @@ constexpr Duration kProgressDelay = 2s;
   closefrom(kReportDescriptor + 1);
   std::ignore = chdir("/");
 
-  FileDescriptor report_descriptor(kReportDescriptor);
+  static FileDescriptor report_descriptor(kReportDescriptor);
+  // The command reads until the end of the pipe, so the service's own children must not keep it open.
+  pthread_atfork(nullptr, nullptr, [] { report_descriptor = FileDescriptor(); });
   const auto report = [&](const Result<pid_t>& result) {
     if (!report_descriptor.is_valid()) return;
     prctl(PR_SET_PDEATHSIG, 0);
@@ -42,7 +45,7 @@ constexpr Duration kProgressDelay = 2s;
     std::ignore = write(report_descriptor.get(), encoded.data(), encoded.size());
     report_descriptor = FileDescriptor();
   };
-  const Status status = service([&] { report(getpid()); });
+  const Status status = service(report);
   if (!status.ok()) {
     LogError("{}", status);
     report(status);

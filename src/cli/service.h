@@ -12,12 +12,12 @@
 
 namespace rowan {
 
-// Calls `on_ready` once it serves, and returns when it stops.
-using Service = std::function<Status(const std::function<void()>& on_ready)>;
+// Calls `on_ready` with the id of the serving process once that serves, and returns when it stops.
+using Service = std::function<Status(const std::function<void(pid_t)>& on_ready)>;
 
 // Runs `service` in a child process that has its own session, no inherited descriptors, "/" as its working directory
-// and `log_path` as its output. Returns its process id once it is ready, or the error that ended it before then. The
-// calling process must have a single thread.
+// and `log_path` as its output. Returns the serving process once it is ready, or the error that ended it before then.
+// The calling process must have a single thread.
 Result<pid_t> StartDetachedService(const Service& service, const std::string& log_path);
 
 // A predecessor that was just killed or unmounted keeps its locks until it has exited.

@@ -52,6 +52,11 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   const bool opens_file = creation != nullptr && creation->is_open_for_writing;
   const uint64_t fingerprint = MutationJournal::ComputeFingerprint(operation, data.size());
   const std::optional<MutationJournal::Handle> resumed = id() ? journal_.ResumeMutation(fingerprint) : std::nullopt;
+  // On a kernel that splits calls, the predecessor may have sent this append with another length.
+  if (const auto* write = std::get_if<WriteData>(&operation);
+      write && write->is_append && !resumed && journal_.HasInheritedMutation()) {
+    co_return MakeError(ErrorCode::kOutcomeUnknown, "the previous process may have appended to inode {}", write->inode);
+  }
   const auto handle = resumed ? *resumed
                               : journal_.BeginMutation({.fingerprint = fingerprint,
                                                         .session = id(),
@@ -79,6 +84,9 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   reader_.PrepareMutation(request);
   result = co_await MutateWithRetries(request, options.gateway_index, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
+  // The condition that has failed may be one that only the predecessor had set.
+  if (resumed && result.code() == ErrorCode::kConflict)
+    co_return co_await Mutate(std::move(request.mutation.operation), std::move(request.data), options);
   co_return std::as_const(result);  // `finish` still reads it.
 }
 

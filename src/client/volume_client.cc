@@ -27,6 +27,7 @@ struct RetainedState {
   Version floor;
   std::set<SessionId> expired_sessions;
   std::set<InodeId> inodes_with_lost_locks;
+  bool has_write_back_state = false;
 };
 
 class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
@@ -60,6 +61,11 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
     }
     tasks_.Spawn(pool_.StartBalancing(volume_.id));
     StartWriteBack();
+    // The predecessor's delegated locks and lost writes outlast the option.
+    if (state.has_write_back_state && !write_back_) {
+      tasks_.Spawn(write_back_.emplace(pool_, reader_, *this, volume_.is_root_squashed).StopBuffering());
+    }
+    RetainState();
     tasks_.Spawn(RunRenewals(/*is_resumed=*/true));
   }
 
@@ -225,7 +231,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
 
   void RetainState() {
     record_.Store(RetainedState{volume_, reader_.view().snapshot, session(), reader_.floor(), expired_sessions_,
-                                inodes_with_lost_locks_});
+                                inodes_with_lost_locks_, write_back_.has_value()});
   }
 
   Task<> RunRenewals(bool is_resumed) {

@@ -18,6 +18,15 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual fuse_lowlevel_ops GetOperations() const;
+  // On any thread, concurrently with the handlers. Returns the reply to a LOOKUP that needs no handler.
+  virtual std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t /*directory*/, std::string_view /*name*/,
+                                                              pid_t /*thread_id*/) {
+    return std::nullopt;
+  }
+  // Null for a file system that makes no mutations.
+  virtual MutationJournal* GetMutationJournal() { return nullptr; }
+  // Saves what a successor cannot inherit. The process exits afterwards.
+  virtual Task<> PrepareHandover() { co_return; }
 
  protected:
   struct InodeLocation {

@@ -2,16 +2,19 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 
 #include <cerrno>
+#include <climits>
 #include <fstream>
 #include <thread>
 
 #include "base/log.h"
 #include "fuse/file_system.h"
 #include "fuse/process_status.h"
+#include "fuse/reply_deadline.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/synchronization.h"
 
@@ -22,11 +25,27 @@ constexpr unsigned kCommonCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_ACL | FUSE_CAP_IOCTL_DIR;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr size_t kReadAheadBytes = kMiB;
-// The event loop gets a turn after this much input, so that replies are not starved.
-constexpr size_t kMaxBatchBytes = 4 * kMiB;
-constexpr size_t kMinRequestCostBytes = 16 * kKiB;
 constexpr Duration kSignalPollInterval = 100ms;
 constexpr Duration kShutdownTimeout = 3s;
+// The successor repeats the requests that take longer.
+constexpr Duration kHandoverDrainTimeout = 100ms;
+constexpr Duration kUnmountQueryTimeout = 500ms;
+
+enum class EndCause : uint8_t { kUnmount, kHandover };
+
+// The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
+std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) {
+  return {{"--read-only", fmt::to_string(options.is_read_only)},
+          {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
+          {"--kernel-cache", fmt::to_string(options.kernel_checks_permissions)},
+          {"the FUSE capabilities", fmt::to_string(options.capabilities)}};
+}
+
+// umount(8) examines the mount point first, and ignores an error.
+bool IsUnmountCommand(pid_t thread_id) {
+  std::string name;
+  return std::ifstream(fmt::format("/proc/{}/comm", thread_id)) >> name && name == "umount";
+}
 
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
 void RaiseReadAhead(dev_t device_number) {
@@ -35,14 +54,15 @@ void RaiseReadAhead(dev_t device_number) {
 }
 
 // Runs `function` on a thread that has no file descriptor but `device`, if that is not negative, and a clone of it at
-// that. The kernel ends a killed process's unanswered requests only once its device is closed. A thread that shared the
-// device, and waited in the kernel for such a request, would keep it open forever.
+// that. The thread may wait in the kernel for the reply to a request, even after SIGKILL. The process's descriptors
+// must be closed all the same, because only then does a successor start, or the kernel end the requests.
 void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
   std::thread([&] {
-    const unsigned first_closed = std::max(device, STDERR_FILENO) + 1;
-    if (close_range(first_closed, ~0U, CLOSE_RANGE_UNSHARE) != 0) return function();  // Before Linux 5.9.
+    // The first call needs Linux 5.9, and containers may forbid the second.
+    if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) != 0 && unshare(CLONE_FILES) != 0) return function();
+    closefrom(std::max(device, STDERR_FILENO) + 1);
     if (device >= 0) {
-      close_range(STDERR_FILENO + 1, device - 1, 0);
+      for (int descriptor = STDERR_FILENO + 1; descriptor < device; ++descriptor) close(descriptor);
       const FileDescriptor clone(open("/dev/fuse", O_RDWR));
       if (ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &device) == 0) dup2(clone.get(), device);
     }
@@ -64,43 +84,75 @@ void NotifySize(fuse_session* session, fuse_ino_t node, uint64_t size) {
   fuse_lowlevel_notify_inval_inode(session, node, last_offset, 1);
 }
 
-Task<> WaitForTermination(PosixRuntime& runtime, Future<Result<FuseSession::EndCause>> ended) {
-  co_await runtime.WaitForTerminationSignal();
-  ended.Set(FuseSession::EndCause::kDisconnected);
+Task<> EndAfter(Task<> event, EndCause cause, Future<Result<EndCause>> ended) {
+  co_await event;
+  ended.Set(cause);
 }
 
-template <typename T>
-Task<> SetFuture(Task<T> task, Future<T> future) {
-  future.Set(co_await task);
+Task<> WaitForTermination(PosixRuntime& runtime) { co_await runtime.WaitForTerminationSignal(); }
+
+Task<> EndAfterDisconnection(RequestDispatcher& dispatcher, Future<Result<EndCause>> ended) {
+  const Status status = co_await dispatcher.WaitForDisconnection();
+  ended.Set(status.ok() ? Result<EndCause>(EndCause::kUnmount) : status);
 }
 
 }  // namespace
 
-FuseSession::FuseSession(PosixRuntime& runtime, FuseOptions options)
-    : runtime_(runtime), options_(std::move(options)) {}
+FuseSession::FuseSession(PosixRuntime& runtime, SupervisorLink& supervisor, FuseOptions options)
+    : runtime_(runtime), supervisor_(supervisor), options_(std::move(options)) {}
 
-FuseSession::~FuseSession() { Unmount(); }
-
-Task<Result<FuseSession::EndCause>> FuseSession::Serve(FileSystem& file_system, std::function<void()> on_ready) {
+Task<Status> FuseSession::Serve(FileSystem& file_system, std::function<void()> on_negotiated) {
   file_system_ = &file_system;
   const Future<Result<EndCause>> ended;
   TaskGroup tasks;
-  tasks.Spawn(WaitForTermination(runtime_, ended));
-  co_await runtime_.Yield();  // From here on, a signal cannot leave a dead mount behind.
+  tasks.Spawn(EndAfter(WaitForTermination(runtime_), EndCause::kUnmount, ended));
+  tasks.Spawn(EndAfter(supervisor_.WaitForHandover(runtime_), EndCause::kHandover, ended));
+  co_await runtime_.Yield();  // Installs the signal handlers.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
+  ROWAN_CO_RETURN_IF_ERROR(CreateLibrarySession());
   runtime_.EnablePolling();
-  tasks.Spawn(SetFuture(ReceiveRequests(std::move(on_ready)), ended));
-  Result<EndCause> cause = co_await ended.Take();
-  co_await runtime_.Yield();  // Receives the RELEASE of a file that was closed just before the signal.
+  dispatcher_ = std::make_unique<RequestDispatcher>(runtime_, supervisor_, *session_, file_system);
+  dispatcher_->Start([&] {
+    RaiseReadAhead(supervisor_.mount().device_number);
+    on_negotiated();
+    supervisor_.ReportReady();
+  });
+  tasks.Spawn(EndAfterDisconnection(*dispatcher_, ended));
+  const Result<EndCause> cause = co_await ended.Take();
+  co_await dispatcher_->Stop();
+  if (cause.ok() && *cause == EndCause::kHandover) co_await HandOver();
   tasks.Cancel();
   co_await JoinWithTimeout(runtime_, handlers_, kShutdownTimeout);
   Unmount();
-  co_return cause;
+  co_return cause.status();
+}
+
+// Destructors would cancel the remaining handlers and erase the retained records.
+Task<> FuseSession::HandOver() {
+  co_await JoinWithTimeout(runtime_, handlers_, kHandoverDrainTimeout);
+  co_await file_system_->PrepareHandover();
+  _exit(EXIT_SUCCESS);
 }
 
 Status FuseSession::Mount() {
-  ROWAN_ASSIGN_OR_RETURN(mount_, AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
-                                              options_.is_read_only, options_.kernel_checks_permissions}));
+  auto fixed_options = ListFixedOptions(options_);
+  if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
+    for (const auto& [name, value] : *inherited_options) {
+      if (fixed_options[name] == value) continue;
+      return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
+                       fixed_options[name], options_.mount_point);
+    }
+    return {};
+  }
+  options_record_.Store(fixed_options);
+  ROWAN_ASSIGN_OR_RETURN(KernelMount mount,
+                         AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
+                                      options_.is_read_only, options_.kernel_checks_permissions}));
+  supervisor_.ReportMount(std::move(mount));
+  return {};
+}
+
+Status FuseSession::CreateLibrarySession() {
   fuse_lowlevel_ops operations = file_system_->GetOperations();
   operations.init = [](void* self, fuse_conn_info* connection) {
     static_cast<FuseSession*>(self)->Negotiate(*connection);
@@ -116,25 +168,23 @@ Status FuseSession::Mount() {
   fuse_opt_free_args(&arguments);
   if (session == nullptr) return MakeError(ErrorCode::kIoError, "cannot create a FUSE session");
   session_.reset(session, fuse_session_destroy);
-  const int descriptor = fcntl(mount_.device.get(), F_DUPFD_CLOEXEC, 0);
+  const int descriptor = fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0);
   const fuse_custom_io io{.writev = WriteReply, .read = [](int source, void* buffer, size_t size, void*) {
                             return read(source, buffer, size);
                           }};
   if (fuse_session_custom_io(session, &io, descriptor) != 0) {
     return MakeSystemError(errno, "cannot configure /dev/fuse");
   }
-  reply_writer_.emplace(descriptor);
   return {};
 }
 
 void FuseSession::Unmount() {
   handlers_.Cancel();
-  reply_writer_.reset();
-  if (!mount_.device.is_valid()) return;
-  DetachMount(std::exchange(mount_, {}), options_.mount_point);
+  dispatcher_.reset();
+  DetachMount(supervisor_.mount(), options_.mount_point);
+  supervisor_.ReportUnmount();
   // A blocked notification keeps `session_` alive, and ends only when the device is closed.
-  if (session_)
-    dup3(FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), fuse_session_fd(session_.get()), O_CLOEXEC);
+  dup3(FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), fuse_session_fd(session_.get()), O_CLOEXEC);
 }
 
 void FuseSession::Negotiate(fuse_conn_info& connection) {
@@ -147,7 +197,7 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
   connection.time_gran = 1;
   patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
-    kernel_features_.CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.kernel_checks_permissions);
+    kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.kernel_checks_permissions);
   };
 }
 
@@ -164,9 +214,23 @@ void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, boo
   }
 }
 
+void FuseSession::ReplyWithData(fuse_req_t request, BufferList data) {
+  next_reply_data_ = data.buffers().size() < IOV_MAX ? std::move(data) : data.Flatten();
+  absl::InlinedVector<iovec, 8> parts;
+  for (const Buffer& buffer : next_reply_data_.buffers())
+    parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  fuse_reply_iov(request, parts.data(), static_cast<int>(parts.size()));
+}
+
+void FuseSession::ArmReplyDeadline(uint32_t& timeout, TimePoint deadline) {
+  thread_local ReplyDeadline reply_deadline;
+  reply_deadline.Arm(timeout, deadline);
+  next_reply_deadline_ = &reply_deadline;
+}
+
 void FuseSession::ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const fuse_entry_param& entry) {
   patch_next_reply_ = [this, deadline](const iovec& payload) {
-    reply_deadline_.Arm(static_cast<fuse_entry_out*>(payload.iov_base)->entry_valid_nsec, deadline);
+    ArmReplyDeadline(static_cast<fuse_entry_out*>(payload.iov_base)->entry_valid_nsec, deadline);
   };
   fuse_reply_entry(request, &entry);
 }
@@ -174,7 +238,7 @@ void FuseSession::ReplyEntryBefore(TimePoint deadline, fuse_req_t request, const
 void FuseSession::ReplyAttributesBefore(TimePoint deadline, fuse_req_t request, const struct stat& attributes,
                                         Duration timeout) {
   patch_next_reply_ = [this, deadline](const iovec& payload) {
-    reply_deadline_.Arm(static_cast<fuse_attr_out*>(payload.iov_base)->attr_valid_nsec, deadline);
+    ArmReplyDeadline(static_cast<fuse_attr_out*>(payload.iov_base)->attr_valid_nsec, deadline);
   };
   fuse_reply_attr(request, &attributes, ConvertToSeconds(timeout));
 }
@@ -187,52 +251,21 @@ ssize_t FuseSession::WriteReply(int descriptor, iovec* parts, int part_count, vo
   }
   FuseSession& self = *static_cast<FuseSession*>(session);
   if (const auto patch = std::exchange(self.patch_next_reply_, nullptr)) patch(parts[part_count - 1]);
-  if (self.reply_writer_ && !self.reply_deadline_.is_armed()) {
-    return self.reply_writer_->Write({parts, static_cast<size_t>(part_count)}, self.handlers_.size(),
-                                     self.runtime_.Now());
-  }
-  const ssize_t size = writev(descriptor, parts, part_count);
-  self.reply_deadline_.Disarm();
-  return size;
-}
-
-Task<Result<FuseSession::EndCause>> FuseSession::ReceiveRequests(std::function<void()> on_ready) {
-  const int descriptor = fuse_session_fd(session_.get());
-  const auto watcher = runtime_.Watch(descriptor);
-  Buffer buffer = Buffer::Allocate(kMaxIoBytes + FUSE_MIN_READ_BUFFER);
-  uint64_t& request_count = runtime_.metrics().GetValue("fuse_requests_total");
-  // Handlers start when this task suspends, so the requests that are ready together share their messages.
-  for (size_t batch_bytes = 0;;) {
-    const ssize_t size = read(descriptor, buffer.mutable_span().data(), buffer.size());
-    if (size >= 0) {
-      const fuse_buf message{.size = static_cast<size_t>(size), .mem = buffer.mutable_span().data()};
-      if (on_ready) kernel_features_ = KernelFeatures(buffer.view().substr(0, size));
-      TranslateRequest(buffer.mutable_span());
-      fuse_session_process_buf(session_.get(), &message);
-      ++request_count;
-      if (on_ready) {  // The first request is INIT.
-        RaiseReadAhead(mount_.device_number);
-        std::exchange(on_ready, nullptr)();
-      }
-      batch_bytes += std::max(message.size, kMinRequestCostBytes);
-      if (batch_bytes < kMaxBatchBytes) continue;
-      co_await runtime_.Yield();
-    } else if (errno == EAGAIN) {
-      co_await watcher->WaitUntilReadable();
-    } else if (errno == ENODEV || errno == ECONNABORTED) {
-      co_return errno == ENODEV ? EndCause::kUnmounted : EndCause::kDisconnected;
-    } else if (errno != EINTR && errno != ENOENT) {
-      co_return MakeSystemError(errno, "cannot read /dev/fuse");
-    }
-    batch_bytes = 0;
-  }
+  ReplyDeadline* const deadline = std::exchange(self.next_reply_deadline_, nullptr);
+  self.dispatcher_->SendReply({parts, static_cast<size_t>(part_count)}, std::exchange(self.next_reply_data_, {}),
+                              /*is_immediate=*/deadline != nullptr);
+  if (deadline != nullptr) deadline->Disarm();
+  return 0;
 }
 
 void FuseSession::StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
-  handlers_.Spawn(RunHandler(request, kind, std::move(handler)));
+  const fuse_in_header& header = dispatcher_->GetCurrentRequest();
+  const bool may_precede_unmount =
+      header.nodeid == FUSE_ROOT_ID && (header.opcode == FUSE_GETATTR || header.opcode == FUSE_STATFS);
+  handlers_.Spawn(RunHandler(request, kind, may_precede_unmount, std::move(handler)));
 }
 
-Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler) {
+Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, bool may_precede_unmount, Task<Status> handler) {
   const TimePoint start_time = runtime_.Now();
   std::optional<Status> status;
   WaitQueue changed;
@@ -240,7 +273,12 @@ Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, Task<Status
   group.Spawn(internal::StoreResultAndNotify(std::move(handler), status, changed));
   fuse_req_interrupt_func(
       request, [](fuse_req_t, void* queue) { static_cast<WaitQueue*>(queue)->NotifyAll(); }, &changed);
-  if (fuse_req_interrupted(request) == 0) co_await changed.Wait();
+  if (may_precede_unmount && !co_await WaitUntil(runtime_, changed, start_time + kUnmountQueryTimeout) && !status &&
+      IsUnmountCommand(fuse_req_ctx(request)->pid)) {
+    fuse_reply_err(request, EIO);
+    co_return;
+  }
+  if (!status && fuse_req_interrupted(request) == 0) co_await changed.Wait();
   // The kernel reports only the first signal, so a later and fatal one is found by polling.
   while (!status) {
     if (co_await WaitUntil(runtime_, changed, runtime_.Now() + kSignalPollInterval) || status) continue;
@@ -274,7 +312,7 @@ Task<size_t> FuseSession::CountCachedBytes(fuse_ino_t node, ByteRange page) {
 }
 
 void FuseSession::InvalidateAttributes(fuse_ino_t node) {
-  if (reply_writer_) fuse_lowlevel_notify_inval_inode(session_.get(), node, /*off=*/-1, 0);
+  if (dispatcher_) fuse_lowlevel_notify_inval_inode(session_.get(), node, /*off=*/-1, 0);
 }
 
 Task<> FuseSession::InvalidateEntry(fuse_ino_t directory, std::string name) {

@@ -1,4 +1,4 @@
-// One kernel connection, served on the event loop: /dev/fuse is non-blocking, and each request is a coroutine.
+// One kernel connection. Each request is a coroutine of the event loop, whose turns may run on any of DeviceThreads.
 //
 // A handler either replies and returns success without suspending in between, or returns an error, which the session
 // sends. A handler may be cancelled at any suspension, by a signal to its caller or by the end of the session.
@@ -14,8 +14,7 @@
 #include "fuse/interrupt_policy.h"
 #include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
-#include "fuse/reply_deadline.h"
-#include "fuse/reply_writer.h"
+#include "fuse/request_dispatcher.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/posix_runtime.h"
 #include "runtime/synchronization.h"
@@ -23,6 +22,7 @@
 namespace rowan {
 
 class FileSystem;
+class ReplyDeadline;
 
 struct FuseOptions {
   std::string mount_point;
@@ -38,20 +38,16 @@ struct FuseOptions {
 
 class FuseSession {
  public:
-  enum class EndCause : uint8_t {
-    kUnmounted,     // Every file has been closed, though the kernel may not have said so.
-    kDisconnected,  // By a termination signal or a forced unmount: files may still be open.
-  };
+  FuseSession(PosixRuntime& runtime, SupervisorLink& supervisor, FuseOptions options);
 
-  FuseSession(PosixRuntime& runtime, FuseOptions options);
-  ~FuseSession();
-
-  // Mounts, serves and unmounts. No handler is running afterwards.
-  Task<Result<EndCause>> Serve(FileSystem& file_system, std::function<void()> on_ready);
+  // Mounts or takes the predecessor's mount over, serves and unmounts. No handler is running afterwards. At a handover
+  // it ends the process instead. `on_negotiated` is called before the first handler.
+  Task<Status> Serve(FileSystem& file_system, std::function<void()> on_negotiated = [] {});
 
   static FuseSession& FromRequest(fuse_req_t request) { return *static_cast<FuseSession*>(fuse_req_userdata(request)); }
   void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
 
+  void ReplyWithData(fuse_req_t request, BufferList data);
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
   void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages, const fuse_entry_param* entry);
 
@@ -77,29 +73,35 @@ class FuseSession {
   PosixRuntime& runtime() const { return runtime_; }
   FileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
-  // Valid from `on_ready` on.
-  const KernelFeatures& kernel_features() const { return kernel_features_; }
+  // Valid from `on_negotiated` on.
+  const KernelFeatures& kernel_features() const { return dispatcher_->kernel_features(); }
+  // As in SupervisorLink.
+  bool is_resuming() const { return supervisor_.is_resuming(); }
+  RetainedMemory& retained_memory() const { return supervisor_.retained_memory(); }
 
  private:
   Status Mount();
+  Status CreateLibrarySession();
   void Unmount();
+  Task<> HandOver();
   void Negotiate(fuse_conn_info& connection);
+  void ArmReplyDeadline(uint32_t& timeout, TimePoint deadline);
   static ssize_t WriteReply(int descriptor, iovec* parts, int part_count, void* session);
-  Task<Result<EndCause>> ReceiveRequests(std::function<void()> on_ready);
-  Task<> RunHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
+  Task<> RunHandler(fuse_req_t request, RequestKind kind, bool may_precede_unmount, Task<Status> handler);
   Task<> SendNotification(std::function<void(fuse_session*)> notify);
 
   PosixRuntime& runtime_;
+  SupervisorLink& supervisor_;
   FuseOptions options_;
+  RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
   FileSystem* file_system_ = nullptr;
-  KernelMount mount_;
-  KernelFeatures kernel_features_;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
-  std::optional<ReplyWriter> reply_writer_;  // Set while mounted.
+  std::unique_ptr<RequestDispatcher> dispatcher_;  // Set while mounted.
   // Edits the payload of the next reply, for the protocol features that libfuse 3.14 cannot express.
   std::function<void(const iovec&)> patch_next_reply_;
-  ReplyDeadline reply_deadline_;
+  BufferList next_reply_data_;
+  ReplyDeadline* next_reply_deadline_ = nullptr;
   // The results of the CountCachedBytes calls in progress. libfuse refers to them by address until the kernel replies.
   std::list<Future<size_t>> retrievals_;
   TaskGroup handlers_;

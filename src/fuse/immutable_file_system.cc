@@ -6,6 +6,19 @@
 #include "base/checksum.h"
 
 namespace rowan {
+namespace {
+
+struct RetainedNode {
+  uint64_t id = 0;
+  std::vector<uint64_t> key;
+  Attributes attributes;
+  uint64_t lookup_count = 0;
+  uint64_t parent = 0;
+  uint64_t request_id = 0;
+  std::vector<View> views;
+};
+
+}  // namespace
 
 // For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
 fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
@@ -18,13 +31,16 @@ fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
   operations.opendir = operations.open;
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-    static_cast<Self&>(FuseSession::FromRequest(request).file_system()).Forget(node, lookup_count);
+    static_cast<Self&>(FuseSession::FromRequest(request).file_system())
+        .Forget(node, static_cast<int64_t>(lookup_count));
     fuse_reply_none(request);
   };
   return operations;
 }
 
 Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader) {
+  InheritNodes([&](View) { return reader; });
+  if (FindNode(FUSE_ROOT_ID) != nullptr) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
   SetRoot(attributes, MakeDirectoryKey(reader->view().volume, kRootInode, ReleaseNumber()), reader);
   co_return Status{};
@@ -32,8 +48,52 @@ Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader
 
 void ImmutableFileSystem::SetRoot(const Attributes& attributes, const NodeKey& key,
                                   std::shared_ptr<ViewReader> reader) {
-  nodes_[FUSE_ROOT_ID] = {
-      .key = key, .attributes = attributes, .lookup_count = 1, .reader = reader, .readers = {reader}};
+  Node& root = FindOrAddNode(FUSE_ROOT_ID);
+  root = {.key = key,
+          .attributes = attributes,
+          .lookup_count = 1,
+          .reader = reader,
+          .readers = {reader},
+          .record = std::move(root.record)};
+  RetainNode(FUSE_ROOT_ID, root);
+}
+
+ImmutableFileSystem::Node& ImmutableFileSystem::FindOrAddNode(fuse_ino_t id) {
+  const auto [entry, is_new] = nodes_.try_emplace(id);
+  if (is_new) entry->second.record = {&session().retained_memory(), RecordKind::kImmutableNode};
+  return entry->second;
+}
+
+void ImmutableFileSystem::RetainNode(fuse_ino_t id, Node& node) {
+  RetainedNode retained{
+      id, {node.key.begin(), node.key.end()}, node.attributes, node.lookup_count, node.parent, current_task_context};
+  for (const auto& known : node.readers) {
+    if (const auto reader = known.lock()) retained.views.push_back(reader->view());
+  }
+  node.record.Store(retained);
+}
+
+void ImmutableFileSystem::InheritNodes(const std::function<std::shared_ptr<ViewReader>(View)>& create_reader) {
+  absl::flat_hash_map<View, std::shared_ptr<ViewReader>> readers;
+  for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kImmutableNode)) {
+    const auto retained = record.Load<RetainedNode>();
+    Node& node = nodes_[retained.id] = {.attributes = retained.attributes,
+                                        .lookup_count = retained.lookup_count,
+                                        .parent = retained.parent,
+                                        .record = std::move(record),
+                                        .counted_request_id = retained.request_id};
+    std::ranges::copy(retained.key, node.key.begin());
+    for (const View view : retained.views) {
+      std::shared_ptr<ViewReader>& reader = readers[view];
+      if (!reader) reader = create_reader(view);
+      node.readers.push_back(reader);
+      if (S_ISDIR(node.attributes.mode)) node.reader = reader;
+    }
+  }
+}
+
+bool ImmutableFileSystem::IsAlreadyCounted(Node& node) {
+  return node.counted_request_id == current_task_context && std::exchange(node.counted_request_id, 0) != 0;
 }
 
 // A lookup in the root is about to follow, so its listing is fetched in the same round trip.
@@ -64,8 +124,8 @@ const ImmutableFileSystem::Node* ImmutableFileSystem::FindNode(fuse_ino_t node) 
 fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
                                                 const std::shared_ptr<ViewReader>& reader) {
   const fuse_ino_t id = GetNodeId(key);
-  Node& node = nodes_[id];
-  if (node.lookup_count++ == 0) {
+  Node& node = FindOrAddNode(id);
+  if (!IsAlreadyCounted(node) && node.lookup_count++ == 0) {
     node.key = key;
     node.attributes = attributes;
     node.parent = parent;
@@ -75,14 +135,16 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
   const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
   node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
   node.readers.push_back(tree);
+  RetainNode(id, node);
   return MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
 }
 
-void ImmutableFileSystem::Forget(fuse_ino_t node, uint64_t lookup_count) {
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end() || node == FUSE_ROOT_ID) return;
-  if (found->second.lookup_count > lookup_count) {
+void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {
+  const auto found = nodes_.find(id);
+  if (found == nodes_.end() || id == FUSE_ROOT_ID || IsAlreadyCounted(found->second)) return;
+  if (std::cmp_greater(found->second.lookup_count, lookup_count)) {
     found->second.lookup_count -= lookup_count;
+    RetainNode(id, found->second);
   } else {
     nodes_.erase(found);
   }

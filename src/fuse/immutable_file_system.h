@@ -43,6 +43,9 @@ class ImmutableFileSystem : public FileSystem {
     std::shared_ptr<ViewReader> reader;
     // The trees in which the kernel has looked the node up.
     absl::InlinedVector<std::weak_ptr<ViewReader>, 2> readers;
+    RetainedRecord record;
+    // The last request that the predecessor has counted in `lookup_count`. It may be repeated.
+    uint64_t counted_request_id = 0;
   };
 
   static NodeKey MakeDirectoryKey(VolumeId volume, InodeId inode, ReleaseNumber release) {
@@ -51,6 +54,8 @@ class ImmutableFileSystem : public FileSystem {
   fuse_ino_t GetNodeId(const NodeKey& key) const;
   const Node* FindNode(fuse_ino_t node) const;
   void SetRoot(const Attributes& attributes, const NodeKey& key, std::shared_ptr<ViewReader> reader);
+  // Takes over the nodes that the kernel has from the predecessor.
+  void InheritNodes(const std::function<std::shared_ptr<ViewReader>(View)>& create_reader);
   // Counts one lookup, which the caller must then send to the kernel.
   fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
                              const std::shared_ptr<ViewReader>& reader);
@@ -58,6 +63,8 @@ class ImmutableFileSystem : public FileSystem {
   static Status ReplyAbsent(fuse_req_t request);
   Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader);
 
+  // A negative `lookup_count` adds lookups.
+  virtual void Forget(fuse_ino_t node, int64_t lookup_count);
   virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
 
@@ -65,7 +72,9 @@ class ImmutableFileSystem : public FileSystem {
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   bool MayHaveXattrs(fuse_ino_t node) const override;
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
-  void Forget(fuse_ino_t node, uint64_t lookup_count);
+  Node& FindOrAddNode(fuse_ino_t id);
+  static void RetainNode(fuse_ino_t id, Node& node);
+  static bool IsAlreadyCounted(Node& node);
 
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   template <bool kHasAttributes>

@@ -24,7 +24,8 @@ void LiveFileSystem::JoinSplitCalls(size_t request_page_count) {
         return ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset));
       },
       std::bind_front(&LiveFileSystem::FetchAttributes, this));
-  split_writes_.emplace(session().runtime(), request_page_count);
+  if (session().is_resuming()) split_reads_->ExpectUnknownFirstParts();
+  split_writes_.emplace(session().runtime(), session().retained_memory(), request_page_count);
 }
 
 Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {

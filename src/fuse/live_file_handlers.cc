@@ -38,8 +38,9 @@ struct flock ConvertToFlock(const FileLock& lock) {
 
 class LiveFileSystem::PendingHandle {
  public:
+  // A handle is its request's id, so a successor that repeats the request adds no second one.
   PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
-      : owner_(owner), inode_(inode), handle_(++owner.last_handle_) {
+      : owner_(owner), inode_(inode), handle_(current_task_context) {
     std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
     if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode);
     file->AddHandle(handle_, IsWritable(flags));
@@ -68,6 +69,15 @@ class LiveFileSystem::PendingHandle {
   uint64_t handle_;
   OpenFile* file_ = nullptr;
 };
+
+void LiveFileSystem::InheritOpenFiles() {
+  for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kOpenFile)) {
+    const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
+    for (const auto& [handle, is_writable] : file->handles())
+      page_cache_.RestoreHandle(file->inode(), handle, is_writable);
+    if (file->has_handles()) open_files_[file->inode()] = file;
+  }
+}
 
 std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
   const auto found = open_files_.find(InodeId(node));
@@ -161,6 +171,7 @@ Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_f
 
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindOpenFile(inode.value());
+  if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);
   co_await file->RemoveHandle(handle);
   if (!file->has_writable_handles()) {
@@ -210,6 +221,11 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
     ROWAN_CO_RETURN_IF_ERROR(
         co_await open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; }));
   }
+}
+
+Task<> LiveFileSystem::PrepareHandover() {
+  co_await client_.StopBuffering();
+  co_await client_.reader().ReturnLeases();
 }
 
 Task<Status> LiveFileSystem::Shutdown() {

@@ -27,12 +27,14 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
       client_(client),
       kernel_cache_(session, client.reader(), options.uses_kernel_cache),
       baselines_(
-          session.runtime(), getpagesize(), options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
+          session.runtime(), session.retained_memory(), getpagesize(),
+          options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
           [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
       page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
       permissions_(session.runtime(), client.reader(), recent_lookups_, session.options().kernel_checks_permissions),
       privileges_(client) {
+  InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
   client_.reader().EnableWriterLeases();
 }
@@ -72,8 +74,8 @@ fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
   operations.fallocate = kCallback<&Self::Allocate, kMutation>;
   operations.copy_file_range = kCallback<&Self::CopyFileRange, kMutation>;
   operations.flush = kCallback<&Self::Flush, kMutation>;
-  // Without write-back every write is durable already. The kernel stops sending FSYNC after the first ENOSYS.
-  if (client_.uses_write_back()) operations.fsync = kCallback<&Self::Sync, kMutation>;
+  // After ENOSYS the kernel would never send FSYNC again, not even to a successor that uses write-back.
+  operations.fsync = kCallback<&Self::Sync, kMutation>;
   operations.release = kCallback<&Self::Release, kMutation>;
   operations.getlk = kCallback<&Self::TestRangeLock>;
   operations.setlk = kCallback<&Self::SetRangeLock, kMutation>;
@@ -104,7 +106,8 @@ Task<Result<Attributes>> LiveFileSystem::RefreshPageCache(InodeId inode) {
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckMutation(caller, operation));
+  const Status permission = co_await permissions_.CheckMutation(caller, operation);
+  if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   recent_lookups_.ForgetThread(caller.thread_id());
   co_return co_await (caller.is_squashed() ? client_.MutateAsNobody(std::move(operation))
                                            : client_.Mutate(std::move(operation)));

@@ -26,6 +26,8 @@ class LiveFileSystem final : public FileSystem {
   ~LiveFileSystem() override;
 
   fuse_lowlevel_ops GetOperations() const override;
+  MutationJournal* GetMutationJournal() override { return &client_.mutation_journal(); }
+  Task<> PrepareHandover() override;
   // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
   void JoinSplitCalls(size_t request_page_count);
   // Commits the queued writes after the session has ended. Files that were still open stay unfinished.
@@ -71,6 +73,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name);
 
   // Open files: live_file_handlers.cc.
+  void InheritOpenFiles();
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   // Fresh attributes for an OPEN, at the cost of at most one validation together with the preceding lookup.
@@ -113,7 +116,6 @@ class LiveFileSystem final : public FileSystem {
   std::optional<SplitReads> split_reads_;
   std::optional<SplitWrites> split_writes_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
-  uint64_t last_handle_ = 0;
   TaskGroup handle_removals_;
 };
 

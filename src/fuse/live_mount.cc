@@ -48,20 +48,19 @@ void AdaptToKernel(LiveFileSystem& file_system, const KernelFeatures& features, 
   }
 }
 
-Task<Status> ServeSnapshot(PosixRuntime& runtime, ViewReader& reader, FuseOptions options,
-                           std::function<void()> on_ready) {
+Task<Status> ServeSnapshot(PosixRuntime& runtime, ViewReader& reader, FuseOptions options, SupervisorLink& supervisor) {
   options.is_read_only = true;
   options.capabilities = ImmutableFileSystem::kCapabilities;
-  FuseSession session(runtime, std::move(options));
+  FuseSession session(runtime, supervisor, std::move(options));
   ImmutableFileSystem file_system(session);
   ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(std::shared_ptr<ViewReader>(&reader, [](ViewReader*) {})));
-  co_return (co_await session.Serve(file_system, std::move(on_ready))).status();
+  co_return co_await session.Serve(file_system);
 }
 
 }  // namespace
 
 Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                            std::function<void()> on_ready) {
+                            SupervisorLink& supervisor) {
   if (client.volume().is_block) {
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a block volume: use `rowan nbd`",
                         client.volume().name);
@@ -76,19 +75,17 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
                            .is_read_only = options.is_read_only,
                            .capabilities = LiveFileSystem::kCapabilities};
   if (client.reader().view().snapshot) {
-    co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, std::move(on_ready));
+    co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, supervisor);
   }
   // A name that the kernel caches is passed without a request, so only the kernel can check it.
   fuse_options.kernel_checks_permissions = options.uses_kernel_cache || !CanInspectAllCallers();
   const unsigned page_limit = RaisePageLimit();
   // The kernel would send the parts of an asynchronous call all at once.
   if (page_limit < kMaxRequestPages) fuse_options.excluded_capabilities = FUSE_CAP_ASYNC_DIO;
-  FuseSession session(runtime, fuse_options);
+  FuseSession session(runtime, supervisor, fuse_options);
   LiveFileSystem file_system(session, client, options);
-  ROWAN_CO_RETURN_IF_ERROR(co_await session.Serve(file_system, [&] {
-    AdaptToKernel(file_system, session.kernel_features(), page_limit);
-    on_ready();
-  }));
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await session.Serve(file_system, [&] { AdaptToKernel(file_system, session.kernel_features(), page_limit); }));
   co_return co_await file_system.Shutdown();
 }
 

@@ -1,12 +1,11 @@
 // Mounts a file volume, or a snapshot of one, through FUSE.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
 #include "client/volume_client.h"
-#include "runtime/posix_runtime.h"
+#include "fuse/supervisor_link.h"
 
 namespace rowan {
 
@@ -30,9 +29,8 @@ struct LiveMountOptions {
   std::optional<uint64_t> mapping_memory_bytes;
 };
 
-// Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller
-// closes `client` afterwards.
+// Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller closes `client` afterwards.
 Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                            std::function<void()> on_ready);
+                            SupervisorLink& supervisor);
 
 }  // namespace rowan

@@ -26,6 +26,18 @@ bool MaySucceedLater(const Status& status) {
 OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode)
     : runtime_(runtime), client_(client), inode_(inode) {}
 
+OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record)
+    : OpenFile(runtime, client, record.Load<State>().inode) {
+  state_ = record.Load<State>();
+  record_ = std::move(record);
+  is_page_cached_ = true;
+}
+
+void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
+  state_.handles[handle] = is_writable;
+  RetainState();
+}
+
 bool OpenFile::has_writable_handles() const {
   return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
 }
@@ -37,11 +49,13 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   if (was_writable && state_.is_unfinished && !has_writable_handles()) {
     co_await client_.WaitForNextMutation(kMaxFinishDelay);
   }
-  while (was_writable && !has_writable_handles() && MaySucceedLater(co_await Finish())) {
+  // A successor that repeats the RELEASE finds the handle read-only.
+  while ((was_writable || state_.is_unfinished) && !has_writable_handles() && MaySucceedLater(co_await Finish())) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
   if (!has_handles()) client_.ForgetLocks(inode_);
+  RetainState();
 }
 
 Task<Status> OpenFile::ReleaseHandleLocks(uint64_t handle) {
@@ -64,13 +78,18 @@ Task<> OpenFile::BeginChange(pid_t thread_id) {
 void OpenFile::MarkUnfinished(pid_t thread_id) {
   state_.is_unfinished = true;
   if (thread_id != 0) state_.writers.AddWriter(thread_id);
+  RetainState();
 }
 
 void OpenFile::RecordFailure(UnfinishedCause cause) {
   if (state_.is_unfinished && cause > state_.failure) state_.failure = cause;
+  RetainState();
 }
 
-void OpenFile::ClearFailure() { state_.failure.reset(); }
+void OpenFile::ClearFailure() {
+  state_.failure.reset();
+  RetainState();
+}
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {
   if (state_.is_unfinished && state_.writers.IsKilledWriter(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
@@ -79,6 +98,7 @@ void OpenFile::RecordDescriptorClose(pid_t thread_id) {
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
   const auto found = state_.handles.find(handle);
   if (found != state_.handles.end() && found->second) state_.writers.AddMapper(thread_id);
+  RetainState();
 }
 
 Task<Status> OpenFile::Finish() {
@@ -92,6 +112,7 @@ Task<Status> OpenFile::Finish() {
   }
   state_.is_unfinished = false;
   state_.failure.reset();
+  RetainState();
   co_return Status{};
 }
 
@@ -130,6 +151,7 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
   // Recorded first, because a request that fails or is cancelled may still apply.
   state_.lock_handles[holder] = handle;
+  RetainState();
   const Status status = co_await CommitLock(lock);
   if (status.ok()) lock_changed_.NotifyAll();
   if (status.code == ErrorCode::kWouldBlock) {
@@ -192,6 +214,7 @@ Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
   ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
   state_.lock_handles.erase(holder);
   if (state_.lock_handles.empty()) client_.ForgetLocks(inode_);
+  RetainState();
   lock_changed_.NotifyAll();
   co_return Status{};
 }

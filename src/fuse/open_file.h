@@ -12,8 +12,12 @@ namespace rowan {
 class OpenFile {
  public:
   OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode);
+  // For a file that is open from the predecessor's time.
+  OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record);
 
-  void AddHandle(uint64_t handle, bool is_writable) { state_.handles[handle] = is_writable; }
+  InodeId inode() const { return inode_; }
+  const std::map<uint64_t, bool>& handles() const { return state_.handles; }
+  void AddHandle(uint64_t handle, bool is_writable);
   // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
   // else would end those locks or the file's mark while the session lives.
   Task<> RemoveHandle(uint64_t handle);
@@ -66,6 +70,7 @@ class OpenFile {
   using LockHolder = std::pair<uint64_t, bool>;
 
   struct State {
+    InodeId inode;
     std::map<uint64_t, bool> handles;  // To whether the handle can still write.
     bool is_unfinished = false;        // Whether the volume may have a mark of this session.
     std::optional<UnfinishedCause> failure;
@@ -74,6 +79,8 @@ class OpenFile {
     std::map<LockHolder, uint64_t> lock_handles;
   };
 
+  // Call it after each change of `state_`.
+  void RetainState() { record_.Store(state_); }
   Task<Status> ReleaseHandleLocks(uint64_t handle);
   // These require `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
@@ -82,7 +89,8 @@ class OpenFile {
   Runtime& runtime_;
   VolumeClient& client_;
   InodeId inode_;
-  State state_;
+  State state_{inode_};
+  RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};

@@ -37,13 +37,29 @@ void MergeMask(std::string_view source, char* target) {
 
 }  // namespace
 
-PageBaselines::PageBaselines(Runtime& runtime, size_t page_bytes, uint64_t capacity_bytes, Invalidator invalidate)
+PageBaselines::PageBaselines(Runtime& runtime, RetainedMemory& memory, size_t page_bytes, uint64_t capacity_bytes,
+                             Invalidator invalidate)
     : runtime_(runtime),
+      memory_(memory),
       page_bytes_(page_bytes),
       max_page_count_(capacity_bytes / page_bytes),
       invalidate_(std::move(invalidate)),
       missing_baseline_count_(runtime.metrics().GetValue("fuse_pages_without_baseline_total")),
-      evicted_page_count_(runtime.metrics().GetValue("fuse_evicted_pages_total")) {}
+      evicted_page_count_(runtime.metrics().GetValue("fuse_evicted_pages_total")) {
+  for (RetainedRecord& record : memory.TakeInheritedRecords(RecordKind::kPageBaseline)) {
+    const auto baseline = record.Load<Baseline>();
+    last_read_sequence_ = std::max(last_read_sequence_, baseline.read_sequence);
+    baselines_[baseline.key] = {baseline.read_sequence, std::move(record)};
+  }
+}
+
+void PageBaselines::ChangeBaseline(PageKey key, const std::function<void(Baseline&)>& change) {
+  const auto found = baselines_.find(key);
+  if (found == baselines_.end()) return;
+  auto baseline = found->second.record.Load<Baseline>();
+  change(baseline);
+  found->second.record.Store(baseline);
+}
 
 // The reader has locked its pages, so an eviction that includes them waits for the read.
 Task<> PageBaselines::PrepareRead(InodeId inode, ByteRange range) {
@@ -61,7 +77,11 @@ void PageBaselines::RecordRead(InodeId inode, ByteRange range, const BufferList&
   for (const PagePart& part : SplitIntoPages(range.offset, range.length, page_bytes_)) {
     std::string content(page_bytes_, '\0');
     bytes.view().copy(&content[part.offset_in_page], part.length, std::min(part.offset_in_write, bytes.size()));
-    baselines_[{inode, part.page_offset}] = {last_read_sequence_, std::move(content)};
+    const PageKey key{inode, part.page_offset};
+    StoredBaseline& stored =
+        baselines_.try_emplace(key, StoredBaseline{.record{&memory_, RecordKind::kPageBaseline}}).first->second;
+    stored.read_sequence = last_read_sequence_;
+    stored.record.Store(Baseline{key, last_read_sequence_, std::move(content)});
   }
   if (IsAboveCapacity() && evictions_.size() == 0) {
     evictions_.Spawn(EvictPages());
@@ -77,7 +97,7 @@ std::string PageBaselines::ComputeChangeMask(InodeId inode, uint64_t offset, std
       LogWarning("the page at offset {} of inode {} has no baseline, and is stored whole", part.page_offset, inode);
       continue;
     }
-    const Baseline& baseline = found->second;
+    const auto baseline = found->second.record.Load<Baseline>();
     const std::string_view written = data.substr(part.offset_in_write, part.length);
     char* const part_mask = &mask[part.offset_in_write];
     std::transform(written.begin(), written.end(), &baseline.content[part.offset_in_page], part_mask,
@@ -95,23 +115,21 @@ std::string PageBaselines::ComputeChangeMask(InodeId inode, uint64_t offset, std
 
 void PageBaselines::RecordWrite(InodeId inode, uint64_t offset, std::string_view data) {
   for (const PagePart& part : SplitIntoPages(offset, data.size(), page_bytes_)) {
-    if (const auto found = baselines_.find({inode, part.page_offset}); found != baselines_.end()) {
-      Baseline& baseline = found->second;
+    ChangeBaseline({inode, part.page_offset}, [&](Baseline& baseline) {
       data.copy(&baseline.content[part.offset_in_page], part.length, part.offset_in_write);
       baseline.end_of_file_offset = part.offset_in_page + part.length;
-      std::string().swap(baseline.unconfirmed_mask);
-    }
+      baseline.unconfirmed_mask.clear();
+    });
   }
 }
 
 void PageBaselines::RecordFailedWrite(InodeId inode, uint64_t offset, std::string_view change_mask) {
   for (const PagePart& part : SplitIntoPages(offset, change_mask.size(), page_bytes_)) {
-    if (const auto found = baselines_.find({inode, part.page_offset}); found != baselines_.end()) {
-      Baseline& baseline = found->second;
+    ChangeBaseline({inode, part.page_offset}, [&](Baseline& baseline) {
       baseline.end_of_file_offset = part.offset_in_page + part.length;
       baseline.unconfirmed_mask.resize(page_bytes_);
       MergeMask(change_mask.substr(part.offset_in_write, part.length), &baseline.unconfirmed_mask[part.offset_in_page]);
-    }
+    });
   }
 }
 
@@ -127,9 +145,9 @@ Task<> PageBaselines::RecordExtension(InodeId inode, std::function<Task<size_t>(
     const size_t cached_bytes = co_await count_cached_bytes({key.second, page_bytes_});
     page = baselines_.lower_bound(key);
     if (cached_bytes == 0) continue;
-    if (page != baselines_.end() && page->first == key) {
-      page->second.end_of_file_offset = std::min(page->second.end_of_file_offset, cached_bytes);
-    }
+    ChangeBaseline(key, [&](Baseline& baseline) {
+      baseline.end_of_file_offset = std::min(baseline.end_of_file_offset, cached_bytes);
+    });
     break;
   }
 }

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "client/retained_memory.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/synchronization.h"
 
@@ -21,7 +22,9 @@ class PageBaselines {
   // Completes once the kernel has written back and dropped the pages that it had in the range.
   using Invalidator = std::function<Task<>(InodeId, ByteRange)>;
 
-  PageBaselines(Runtime& runtime, size_t page_bytes, uint64_t capacity_bytes, Invalidator invalidate);
+  // The baselines are in `memory`, and include those of a predecessor.
+  PageBaselines(Runtime& runtime, RetainedMemory& memory, size_t page_bytes, uint64_t capacity_bytes,
+                Invalidator invalidate);
 
   // Call it before the kernel's read of `range`. It waits for a bounded time while the capacity is exceeded.
   Task<> PrepareRead(InodeId inode, ByteRange range);
@@ -45,6 +48,7 @@ class PageBaselines {
   // The inode, and the offset of the page.
   using PageKey = std::pair<InodeId, uint64_t>;
   struct Baseline {
+    PageKey key;
     uint64_t read_sequence = 0;
     std::string content;
     // The kernel's file size has ended at this offset in the page, so the kernel may have zeroed the remainder.
@@ -52,23 +56,30 @@ class PageBaselines {
     // Empty, or the change mask of the writes that failed since the last success.
     std::string unconfirmed_mask;
   };
+  struct StoredBaseline {
+    uint64_t read_sequence = 0;
+    RetainedRecord record;  // Of the Baseline.
+  };
   struct Eviction {
     InodeId inode;
     ByteRange range;
   };
 
+  // Does nothing if the page has no baseline.
+  void ChangeBaseline(PageKey key, const std::function<void(Baseline&)>& change);
   bool IsAboveCapacity() const { return baselines_.size() > max_page_count_; }
   bool IsBeingEvicted(InodeId inode, ByteRange range) const;
   Eviction SelectEviction() const;
   Task<> EvictPages();
 
   Runtime& runtime_;
+  RetainedMemory& memory_;
   size_t page_bytes_;
   size_t max_page_count_;
   Invalidator invalidate_;
   uint64_t& missing_baseline_count_;
   uint64_t& evicted_page_count_;
-  std::map<PageKey, Baseline> baselines_;
+  std::map<PageKey, StoredBaseline> baselines_;
   uint64_t last_read_sequence_ = 0;
   // Evictions sweep the keys cyclically, so they trail a sequential writer.
   PageKey next_evicted_key_;

@@ -40,17 +40,18 @@ FileDescriptor OpenProcessDirectory(pid_t id) {
 
 bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
 
-ProcessPins::ProcessPins(Runtime& runtime) : known_threads_(kMaxKnownThreadCount), file_(runtime, kStatePath) {}
+ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory)
+    : known_threads_(kMaxKnownThreadCount), file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
 
-Task<Status> ProcessPins::Load() {
+Task<> ProcessPins::Load() {
   const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
-  co_await file_.Save(saved_pins);  // Reserves the disk space.
   for (const SavedPin& pin : saved_pins) {
     const auto root_id = static_cast<pid_t>(pin.root_id);
     Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
     if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
   }
-  co_return {};
+  has_pins_ = !pins_.empty();
+  tasks_.Spawn(SavePins());  // Reserves the disk space.
 }
 
 Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
@@ -61,17 +62,36 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
   // The id is 0 for a process outside this one's PID namespace.
   if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
   pins_.insert_or_assign(root_id, std::move(binding));
-  known_threads_.Erase(root_id);
-  std::vector<SavedPin> saved_pins;
-  for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
-  co_await file_.Save(saved_pins);
+  has_pins_ = true;
+  {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Erase(root_id);
+  }
+  co_await SavePins();
   co_return {};
 }
 
+Task<> ProcessPins::SavePins() {
+  std::vector<SavedPin> saved_pins;
+  for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
+  co_await file_.Save(saved_pins);
+}
+
+std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
+  if (!has_pins_) return ReleaseNumber();
+  std::unique_lock lock(mutex_);
+  const auto* found = known_threads_.Find(thread_id);
+  const std::shared_ptr<const Binding> known = found != nullptr ? *found : nullptr;
+  lock.unlock();
+  return known && known->IsAlive() ? std::optional(known->release) : std::nullopt;
+}
+
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
-  if (pins_.empty()) return {};
-  if (const Binding* known = known_threads_.Find(thread_id); known && known->IsAlive()) return known->release;
-  return known_threads_.Insert(thread_id, {OpenProcessDirectory(thread_id), SearchAncestors(thread_id)}).release;
+  if (const std::optional<ReleaseNumber> release = FindKnownRelease(thread_id)) return *release;
+  const auto binding =
+      std::make_shared<const Binding>(Binding{OpenProcessDirectory(thread_id), SearchAncestors(thread_id)});
+  const std::lock_guard lock(mutex_);
+  return known_threads_.Insert(thread_id, binding)->release;
 }
 
 ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
@@ -92,7 +112,10 @@ ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
 
 std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {
   std::erase_if(pins_, [](const auto& pin) { return !pin.second.IsAlive(); });
-  if (pins_.empty()) known_threads_.Clear();
+  if (pins_.empty() && has_pins_.exchange(false)) {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Clear();
+  }
   std::vector<ReleaseNumber> releases;
   for (const auto& [id, pin] : pins_) releases.push_back(pin.release);
   return releases;

@@ -6,7 +6,10 @@
 #include <sys/ioctl.h>
 #include <sys/types.h>
 
+#include <atomic>
 #include <map>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +17,7 @@
 #include "base/status.h"
 #include "client/state_file.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/spin_mutex.h"
 
 namespace rowan {
 
@@ -23,13 +27,15 @@ inline constexpr unsigned kPinReleaseIoctl = _IO('r', 0xa1);
 
 class ProcessPins {
  public:
-  explicit ProcessPins(Runtime& runtime);
+  ProcessPins(Runtime& runtime, RetainedMemory* memory);
 
   // Restores the saved pins whose roots are still running.
-  Task<Status> Load();
+  Task<> Load();
   Task<Status> AddPin(pid_t root_id, ReleaseNumber release);
   // The release of the nearest pinned ancestor, or ReleaseNumber().
   ReleaseNumber FindPinnedRelease(pid_t thread_id);
+  // The same for any thread. Empty if only FindPinnedRelease can tell.
+  std::optional<ReleaseNumber> FindKnownRelease(pid_t thread_id);
   std::vector<ReleaseNumber> ListPinnedReleases();
 
  private:
@@ -43,10 +49,14 @@ class ProcessPins {
   };
 
   ReleaseNumber SearchAncestors(pid_t thread_id) const;
+  Task<> SavePins();
 
   std::map<pid_t, Binding> pins_;
-  LruCache<pid_t, Binding> known_threads_;
+  std::atomic<bool> has_pins_ = false;
+  SpinMutex mutex_;  // Guards `known_threads_`.
+  LruCache<pid_t, std::shared_ptr<const Binding>> known_threads_;
   StateFile file_;
+  TaskGroup tasks_;
 };
 
 }  // namespace rowan

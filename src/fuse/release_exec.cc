@@ -6,9 +6,11 @@
 
 #include <cerrno>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 
 #include "fuse/job_tag.h"
+#include "fuse/pinned_namespace.h"
 #include "fuse/process_pins.h"
 
 namespace rowan {
@@ -34,6 +36,24 @@ Status PinDescendants(const FileDescriptor& release_directory, const std::string
   AddJobTag(job_tag);
   if (prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return MakeSystemError(errno, "cannot become a child subreaper");
   return {};
+}
+
+std::filesystem::path ReadLink(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error);
+}
+
+Result<std::optional<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
+                                                      const std::string& mount_point) {
+  // While the mount invalidates a retiring release, " (deleted)" follows the number.
+  const std::string name = ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get())).filename();
+  const std::string link_target = "releases/" + name.substr(0, name.find(' '));
+  std::optional<PinnedNamespace> entered = PinnedNamespace::TryEnter(mount_point, link_target);
+  const std::string actual_target = ReadLink(mount_point + "/current");
+  if (actual_target == link_target) return entered;
+  return MakeError(ErrorCode::kNotPermitted,
+                   "cannot pin {:?} without CAP_SYS_ADMIN: an enclosing job has fixed `current` to {:?}", link_target,
+                   actual_target);
 }
 
 Result<pid_t> StartCommand(const std::vector<std::string>& command, const sigset_t& signal_mask) {
@@ -136,7 +156,9 @@ Result<int> RunPinnedCommand(const std::string& mount_point, std::optional<Relea
 
   prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
   ROWAN_RETURN_IF_ERROR(PinDescendants(directory, mount_point));
+  ROWAN_ASSIGN_OR_RETURN(const auto pinned_namespace, EnterNamespace(directory, mount_point));
   ROWAN_ASSIGN_OR_RETURN(const pid_t command_id, StartCommand(command, previous_mask));
+  if (pinned_namespace) pinned_namespace->FollowUnmount();
   setpgid(0, 0);  // A SIGKILL for the job's process group must not reach both.
   return SuperviseCommand(command_id, outer_id, signals);
 }

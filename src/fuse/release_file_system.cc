@@ -49,21 +49,25 @@ ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client
       sites_(sites),
       content_(sites, disk_cache),
       mount_time_(runtime().GetWallTime()),
-      pins_(runtime()),
-      job_tag_(ComputeJobTag(session.options().mount_point)) {
-  SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
-  client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
-}
+      pins_(runtime(), &session.retained_memory()),
+      job_tag_(ComputeJobTag(session.options().mount_point)) {}
 
 // Pinned jobs outlive the mount, and continue on its successor.
 ReleaseFileSystem::~ReleaseFileSystem() {
   client_.SetUsedReleaseLister([pinned_releases = pins_.ListPinnedReleases()](const auto&) { return pinned_releases; });
 }
 
-Task<Status> ReleaseFileSystem::RestorePins() {
-  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.Load());
+Task<> ReleaseFileSystem::RestoreState() {
+  InheritNodes([this](View view) { return std::make_shared<ViewReader>(sites_, view); });
+  if (const Node* root = FindNode(FUSE_ROOT_ID)) mount_time_ = root->attributes.change_time;
+  SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
+  for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kRelease)) {
+    const auto release = record.Load<Release>();
+    releases_[release.number] = {release, std::move(record), runtime().Now()};
+  }
+  co_await pins_.Load();
   for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
-  co_return {};
+  client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
 }
 
 fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
@@ -108,7 +112,24 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
   const Attributes attributes = MakeAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
   entry.entry_timeout = 0;
+  current_links_.AddLink(number, entry);
   co_return ReplyEntry(request, entry);
+}
+
+// It need not set `last_lookup_time`: only LookUpCurrent extends FindLeasedCurrent, by less than kLookupHoldTime.
+std::optional<fuse_entry_out> ReleaseFileSystem::TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                                       pid_t thread_id) {
+  if (directory != FUSE_ROOT_ID || name != kCurrentName) return std::nullopt;
+  const std::optional<ReleaseNumber> pinned_release = pins_.FindKnownRelease(thread_id);
+  if (!pinned_release || (!*pinned_release && HasJobTag(thread_id, job_tag_))) return std::nullopt;
+  return current_links_.LookUpLink(*pinned_release ? *pinned_release : client_.FindLeasedCurrent());
+}
+
+void ReleaseFileSystem::Forget(fuse_ino_t node, int64_t lookup_count) {
+  if (const auto description = DescribeNode(node); description && description->first == NodeKind::kCurrentLink) {
+    lookup_count -= static_cast<int64_t>(current_links_.RemoveLink(description->second));
+  }
+  ImmutableFileSystem::Forget(node, lookup_count);
 }
 
 // An absent release may appear later, so the kernel must not cache that answer.
@@ -123,8 +144,12 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
     // `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
     const bool was_current = FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr;
     if (release.code() == ErrorCode::kNotFound && (is_pinned || was_current)) co_return MakeError(ErrorCode::kStale);
-    ROWAN_CO_ASSIGN_OR_RETURN(releases_[number].release, std::move(release));
-    releases_[number].last_lookup_time = runtime().Now();
+    ROWAN_CO_RETURN_IF_ERROR(release);
+    ReleaseUse& use = releases_[number];
+    if (!use.release) use.record = {&session().retained_memory(), RecordKind::kRelease};
+    use.record.Store(*release);
+    use.release = *std::move(release);
+    use.last_lookup_time = runtime().Now();
   }
   const Attributes attributes = MakeDirectoryAttributes(releases_.at(number).release->creation_time);
   co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));

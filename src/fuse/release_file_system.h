@@ -9,6 +9,7 @@
 
 #include "client/release_client.h"
 #include "client/release_prefetcher.h"
+#include "fuse/current_links.h"
 #include "fuse/immutable_file_system.h"
 #include "fuse/process_pins.h"
 
@@ -19,12 +20,14 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   ReleaseFileSystem(FuseSession& session, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
   ~ReleaseFileSystem() override;
 
+  // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
+  Task<> RestoreState();
   void EnablePrefetching(std::string channel) {
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
-  // Takes over the pinned jobs of the previous mount. Call it before serving.
-  Task<Status> RestorePins();
   fuse_lowlevel_ops GetOperations() const override;
+  std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                      pid_t thread_id) override;
 
  private:
   // The second part of the NodeKey of a node above the volumes; the third is its release.
@@ -33,6 +36,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   struct ReleaseUse {
     // Absent until releases/N is looked up.
     std::optional<Release> release;
+    RetainedRecord record;  // Of `release`.
     TimePoint last_lookup_time;
     TimePoint next_invalidation_time;
     Duration invalidation_interval{};
@@ -42,6 +46,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   // Empty for a node of a volume.
   std::optional<std::pair<NodeKind, ReleaseNumber>> DescribeNode(fuse_ino_t node) const;
 
+  void Forget(fuse_ino_t node, int64_t lookup_count) override;
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpCurrent(fuse_req_t request);
   Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
@@ -64,7 +69,8 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   WallTime mount_time_;
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;
-  uint32_t job_tag_;
+  const uint32_t job_tag_;
+  CurrentLinks current_links_;
   TaskGroup invalidations_;
 };
 

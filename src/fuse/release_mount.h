@@ -1,12 +1,11 @@
 // Mounts a channel through FUSE, as releases/N/VOLUME/... and the symlink `current`.
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "client/disk_cache.h"
 #include "client/release_client.h"
-#include "runtime/posix_runtime.h"
+#include "fuse/supervisor_link.h"
 
 namespace rowan {
 
@@ -21,9 +20,8 @@ struct ReleaseMountOptions {
   DiskCacheOptions disk_cache;
 };
 
-// Calls `on_ready` once the mount serves. Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller
-// closes `client` afterwards.
+// Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller closes `client` afterwards.
 Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
-                               ReleaseMountOptions options, std::function<void()> on_ready);
+                               ReleaseMountOptions options, SupervisorLink& supervisor);
 
 }  // namespace rowan

@@ -1,10 +1,9 @@
 #include "fuse/replies.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cerrno>
-#include <climits>
+
+#include "fuse/fuse_session.h"
 
 namespace rowan {
 namespace {
@@ -62,10 +61,7 @@ Status ReplyAttributes(fuse_req_t request, const Attributes& attributes, fuse_in
 }
 
 Status ReplyData(fuse_req_t request, const BufferList& data) {
-  if (data.buffers().size() >= IOV_MAX) return ReplyData(request, data.Flatten());
-  absl::InlinedVector<iovec, 8> parts;
-  for (const Buffer& buffer : data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
-  fuse_reply_iov(request, parts.data(), static_cast<int>(parts.size()));
+  FuseSession::FromRequest(request).ReplyWithData(request, data);
   return {};
 }
 

@@ -32,11 +32,25 @@ std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuat
 
 }  // namespace
 
-SplitWrites::SplitWrites(PosixRuntime& runtime, size_t request_page_count)
-    : runtime_(runtime), request_page_count_(request_page_count), continuations_(kMaxThreadCount) {}
+SplitWrites::SplitWrites(PosixRuntime& runtime, RetainedMemory& memory, size_t request_page_count)
+    : runtime_(runtime), memory_(memory), request_page_count_(request_page_count), continuations_(kMaxThreadCount) {
+  for (RetainedRecord& record : memory.TakeInheritedRecords(RecordKind::kSplitWrite)) {
+    const auto continuation = record.Load<Continuation>();
+    continuations_.Insert(continuation.thread_id, {continuation, std::move(record)});
+  }
+}
+
+void SplitWrites::SetContinuation(const Continuation& continuation) {
+  RetainedContinuation* const previous = continuations_.Find(continuation.thread_id);
+  RetainedRecord record = previous ? std::move(previous->record) : RetainedRecord(&memory_, RecordKind::kSplitWrite);
+  record.Store(continuation);
+  continuations_.Insert(continuation.thread_id, {continuation, std::move(record)});
+}
 
 Task<Status> SplitWrites::Write(CallPart part, Buffer data, std::function<Task<Status>(Buffer)> commit) {
   const Continuation* const expected = continuations_.Find(part.thread_id);
+  // The predecessor has done everything but reply.
+  if (expected && expected->request_id == current_task_context) co_return Status{};
   const bool may_be_continuation = expected && expected->handle == part.handle && expected->offset == part.range.offset;
   std::optional<uint64_t> later_bytes;
   if (may_be_continuation && expected->committed_bytes >= data.size()) {
@@ -56,10 +70,11 @@ Task<Status> SplitWrites::Write(CallPart part, Buffer data, std::function<Task<S
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await commit(whole_data.Flatten()));
   }
-  continuations_.Erase(part.thread_id);
-  if (later_bytes != 0) {
-    continuations_.Insert(part.thread_id,
-                          {part.handle, part.range.offset + part.range.length, later_bytes.value_or(0)});
+  if (later_bytes != 0 || may_be_continuation) {
+    SetContinuation({part.thread_id, current_task_context, later_bytes != 0 ? part.handle : 0,
+                     part.range.offset + part.range.length, later_bytes.value_or(0)});
+  } else {
+    continuations_.Erase(part.thread_id);
   }
   co_return Status{};
 }

@@ -6,13 +6,14 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "client/retained_memory.h"
 #include "fuse/call_layout.h"
 
 namespace rowan {
 
 class SplitWrites {
  public:
-  SplitWrites(PosixRuntime& runtime, size_t request_page_count);
+  SplitWrites(PosixRuntime& runtime, RetainedMemory& memory, size_t request_page_count);
 
   // Calls `commit` with `data` and the later parts of its call, unless an earlier part has included `data`.
   Task<Status> Write(CallPart part, Buffer data, std::function<Task<Status>(Buffer)> commit);
@@ -20,14 +21,23 @@ class SplitWrites {
  private:
   // What may follow a thread's last request.
   struct Continuation {
-    uint64_t handle = 0;
+    pid_t thread_id = 0;
+    uint64_t request_id = 0;
+    uint64_t handle = 0;  // 0 after the last part.
     uint64_t offset = 0;
     uint64_t committed_bytes = 0;  // From `offset` on. 0 if the last request's call is unknown.
   };
 
+  struct RetainedContinuation : Continuation {
+    RetainedRecord record;
+  };
+
+  void SetContinuation(const Continuation& continuation);
+
   PosixRuntime& runtime_;
+  RetainedMemory& memory_;
   size_t request_page_count_;
-  LruCache<pid_t, Continuation> continuations_;
+  LruCache<pid_t, RetainedContinuation> continuations_;
 };
 
 }  // namespace rowan

@@ -230,6 +230,7 @@ def test_mapped_and_open_files_keep_their_bytes_when_their_pages_are_reclaimed(c
             assert path.read_bytes() == new_content
         channel.wait_until_retired(2)
         channel.cluster.run("gc")
+        channel.client.start()  # Empties the process's own cache.
         initial_count = channel.count_received_bytes()
         for read_file in (lambda: mapping[:], lambda: os.pread(file.fileno(), len(mapping), 0)):
             mapping.madvise(MADV_PAGEOUT)

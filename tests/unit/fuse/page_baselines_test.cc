@@ -35,7 +35,9 @@ class PageBaselinesTest : public testing::Test {
   Simulator simulator_{1};
   std::vector<uint64_t> invalidated_offsets_;
   WaitQueue invalidation_completed_;
-  PageBaselines baselines_{simulator_.runtime(), kPageBytes, 4 * kPageBytes,
+  const FileDescriptor memory_file_ = *SharedMemory::CreateFile("test");
+  RetainedMemory memory_{memory_file_.get()};
+  PageBaselines baselines_{simulator_.runtime(), memory_, kPageBytes, 4 * kPageBytes,
                            [this](InodeId inode, ByteRange range) { return Invalidate(inode, range); }};
 };
 

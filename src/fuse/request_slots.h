@@ -1,0 +1,61 @@
+// The buffers into which the kernel copies FUSE requests. A request stays in its slot until its reply has been written.
+//
+// Slots are in shared memory, and there is no moment at which a request is in neither the kernel's queue nor a slot. So
+// the successor of a killed process finds every request that awaits a reply, although the kernel never resends one.
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <span>
+#include <vector>
+
+#include "rpc/schema/file_types.h"
+#include "runtime/shared_memory.h"
+#include "runtime/spin_mutex.h"
+
+namespace rowan {
+
+// Its layout is a part of kRetainedFormatVersion.
+struct RequestSlot {
+  static constexpr size_t kCapacity = kMaxIoBytes + FUSE_MIN_READ_BUFFER;
+
+  std::span<char> GetBuffer() { return {reinterpret_cast<char*>(&header), kCapacity}; }
+  std::span<char> GetMessage() { return GetBuffer().first(header.len); }
+  void Clear() {
+    header.opcode = 0;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    is_complete = is_interrupted = false;
+  }
+
+  // The size of the largest request since the slot's pages were last discarded.
+  uint32_t resident_bytes;
+  // Set once read(2) has returned.
+  bool is_complete;
+  // The kernel sends a request's INTERRUPT only once.
+  bool is_interrupted;
+  // The opcode of an empty slot is 0.
+  fuse_in_header header;
+  char arguments[kCapacity - sizeof(fuse_in_header)];
+};
+
+// Thread-safe.
+class RequestSlots {
+ public:
+  // `file` is as for SharedMemory.
+  explicit RequestSlots(int file);
+
+  // The slots that were in use at construction, in the order of their requests.
+  std::vector<RequestSlot*> TakeInheritedSlots() { return std::move(inherited_slots_); }
+  RequestSlot& Allocate();
+  void Free(RequestSlot& slot);
+
+ private:
+  SpinMutex mutex_;  // Guards the members below.
+  SharedMemory memory_;
+  std::vector<RequestSlot*> inherited_slots_;
+  // The most recently used is last.
+  std::vector<RequestSlot*> free_slots_;
+  size_t free_resident_bytes_ = 0;
+};
+
+}  // namespace rowan

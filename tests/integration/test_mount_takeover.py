@@ -1,0 +1,306 @@
+"""A mount outlives its serving process, whether that is replaced, is killed or crashes."""
+
+import errno
+import fcntl
+import json
+import mmap
+import os
+import random
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import ROWAN_BINARY, Client, stop_process, wait_until
+from mount_support import MIB, expect_errno, start_python, try_lock
+
+SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
+RESTARTS = pytest.mark.parametrize("restart", [Client.start, Client.kill_server], ids=["replaced", "killed"])
+
+# Each step fails, or leaves a wrong file, if it applies twice or not at all.
+CHANGING_SCRIPT = """
+import os, select, sys
+os.mkdir(sys.argv[1])
+os.chdir(sys.argv[1])
+log = os.open("log", os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+print("started", flush=True)
+count = 0
+while not select.select([0], [], [], 0)[0]:
+    os.write(log, b"%d\\n" % count * int(sys.argv[2]))
+    os.mkdir("directory")
+    os.close(os.open("directory/a", os.O_CREAT | os.O_EXCL | os.O_WRONLY))
+    os.link("directory/a", "directory/b")
+    os.rename("directory/a", "c")
+    for path in ("directory/b", "c"):
+        os.unlink(path)
+    os.rmdir("directory")
+    count += 1
+print(count)
+"""
+
+
+def is_locked(path):
+    with open(path, "r+b") as file:
+        return [not try_lock(lock, file, fcntl.LOCK_EX | fcntl.LOCK_NB) for lock in (fcntl.flock, fcntl.lockf)]
+
+
+def wait_until_blocked(process):
+    """Returns once `process`, which has announced its next call, waits in that call."""
+    assert process.stdout.readline() == "calling\n"
+    wait_until(lambda: open(f"/proc/{process.pid}/stat").read().split()[2] != "R", "the process waits")
+    time.sleep(0.3)
+
+
+@RESTARTS
+def test_open_files_and_locks_stay(shots_cluster, restart):
+    client, other = (shots_cluster.mount("shots") for _ in range(2))
+    old_pids = [client.get_pid(), client.find_supervisor_pid()]
+    with open(client.path / "frame", "w+b", buffering=0) as file, open(client.path / "gone", "w+b", 0) as unlinked:
+        file.write(b"before ")
+        unlinked.write(b"unlinked")
+        os.unlink(unlinked.name)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        restart(client)
+        assert client.get_pid() != old_pids[0]
+        assert (client.find_supervisor_pid() == old_pids[1]) == (restart is Client.kill_server)
+        file.write(b"after")
+        assert os.pread(unlinked.fileno(), 100, 0) == b"unlinked"
+        assert is_locked(other.path / "frame") == [True, True]
+    wait_until(lambda: is_locked(other.path / "frame") == [False, False], "closing has ended the locks")
+    assert (other.path / "frame").read_bytes() == b"before after"
+    wait_until(lambda: not shots_cluster.try_json("volume", "unfinished", "shots"), "closing has finished the file")
+
+
+@RESTARTS
+def test_dirty_mapping_stores_only_its_own_changes(shots_cluster, restart):
+    client, other = (shots_cluster.mount("shots") for _ in range(2))
+    (other.path / "table").write_bytes(bytes(8192))
+    with open(client.path / "table", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0:1] = b"a"
+        restart(client)
+        with open(other.path / "table", "r+b") as other_file:
+            os.pwrite(other_file.fileno(), b"b", 1)
+        mapping[2:3] = b"c"
+        mapping.flush()
+    assert (other.path / "table").read_bytes() == b"abc" + bytes(8189)
+
+
+def test_changes_apply_once_across_many_restarts(shots_cluster):
+    client = shots_cluster.mount("shots")
+    repeat_counts = [1, 1, 1, 1000, 100_000]
+    processes = [start_python(CHANGING_SCRIPT, client.path / str(index), count)
+                 for index, count in enumerate(repeat_counts)]
+    assert all(process.stdout.readline() == "started\n" for process in processes)
+    for index in range(40):
+        time.sleep(random.uniform(0, 0.1) if index % 4 else 1)
+        client.start() if index % 8 == 0 else client.kill_server()
+    for index, (process, repeat_count) in enumerate(zip(processes, repeat_counts)):
+        output = process.communicate("\n", 120)[0]
+        assert process.returncode == 0 and int(output) > 1
+        expected = b"".join(b"%d\n" % number * repeat_count for number in range(int(output)))
+        assert (client.path / str(index) / "log").read_bytes() == expected
+    wait_until(lambda: not shots_cluster.try_json("volume", "unfinished", "shots"), "all files are finished")
+
+
+@RESTARTS
+def test_lock_waiter_continues(shots_cluster, restart):
+    client, other = (shots_cluster.mount("shots") for _ in range(2))
+    script = "import fcntl, sys; f = open(sys.argv[1]); print('calling', flush=True); fcntl.flock(f, fcntl.LOCK_EX)"
+    with open(other.path / "lock", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        waiter = start_python(script, client.path / "lock")
+        wait_until_blocked(waiter)
+        restart(client)
+        os.listdir(client.path)
+        assert waiter.poll() is None
+    assert waiter.wait(60) == 0
+
+
+def test_successor_serves_during_an_outage(shots_cluster):
+    client = shots_cluster.mount("shots", "--io-timeout", 0)
+    script = "import os, sys; f = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_APPEND); print(flush=True); " \
+             "input(); print('calling', flush=True); os.write(f, b'once')"
+    writer, victim = (start_python(script, client.path / name) for name in ("log", "other"))
+    assert writer.stdout.readline() == victim.stdout.readline() == "\n"
+    gateways = shots_cluster.list_nodes("gateway")
+    for gateway in gateways:
+        shots_cluster.pause_node(gateway)
+    for process in (writer, victim):
+        process.stdin.write("\n")
+        wait_until_blocked(process)
+    client.kill_server()
+    # The kernel ends a request that was read only when a server answers it.
+    victim.kill()
+    victim.wait(60)
+    for gateway in gateways:
+        shots_cluster.resume_node(gateway)
+    assert writer.wait(120) == 0
+    assert (client.path / "log").read_bytes() == b"once"
+
+
+def test_buffered_writes_are_saved_by_a_takeover_and_reported_after_a_kill(shots_cluster):
+    client = shots_cluster.mount("shots", "--write-back")
+    content = random.Random(1).randbytes(4 * MIB)
+    # In processes of their own: starting a command closes copies of this one's descriptors, which flushes them.
+    script = "import os, random, sys; f = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY); os.write(f, b'x'); " \
+             "os.fsync(f); print(flush=True); input(); os.pwrite(f, random.Random(1).randbytes(4 << 20), 0); " \
+             "print(flush=True); input()\ntry: os.fsync(f)\nexcept OSError as error: sys.exit(error.errno)"
+    saved, lost = (start_python(script, client.path / name) for name in ("saved", "lost"))
+
+    def write_content(process):
+        process.stdin.write("\n")
+        assert process.stdout.readline() == "\n"
+
+    assert saved.stdout.readline() == lost.stdout.readline() == "\n"
+    stores = shots_cluster.list_nodes("store")
+    for store in stores:
+        shots_cluster.pause_node(store)
+    write_content(lost)
+    client.kill_server()
+    for store in stores:
+        shots_cluster.resume_node(store)
+    lost.communicate("\n", 120)
+    assert lost.returncode == errno.EIO
+
+    write_content(saved)
+    client.start()
+    saved.communicate("\n", 120)
+    assert saved.returncode == 0 and (client.path / "saved").read_bytes() == content
+    wait_until(lambda: [entry["path"].lstrip("/") for entry in shots_cluster.try_json("volume", "unfinished", "shots")]
+               == ["lost"], "only the file with lost writes is unfinished")
+
+
+def test_takeover_may_end_and_begin_write_back(shots_cluster):
+    client, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
+    with open(client.path / "frame", "wb", buffering=0) as file:
+        # A host that locks repeatedly grants the locks itself.
+        for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 10 + [fcntl.LOCK_EX]:
+            fcntl.lockf(file, operation)
+        for options in ([], ["--write-back"]):
+            client.arguments = ["mount", *options, "shots", client.path]
+            client.start()
+            assert is_locked(other.path / "frame") == [False, True]
+            file.write(b"saved ")
+            os.fsync(file.fileno())
+        client.kill_server()
+    assert (other.path / "frame").read_bytes() == b"saved saved "
+
+
+def test_crash_is_logged_and_survived(shots_cluster):
+    client = shots_cluster.mount("shots")
+    with open(client.path / "frame", "wb", buffering=0) as file:
+        client.kill_server(signal.SIGABRT)
+        file.write(b"content")
+    assert (client.path / "frame").read_bytes() == b"content"
+    log_path = client.state_directory / "log"
+    assert "SIGABRT received" in log_path.read_text()
+    log_path.write_text("")
+
+
+def test_refused_takeover_leaves_the_mount_serving(shots_cluster):
+    shots_cluster.run("volume", "create", "other")
+    client = shots_cluster.mount("shots")
+    with open(client.path / "frame", "wb", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        for arguments, message in ((["other"], "already serves"), (["shots", "--read-only"], "--read-only"),
+                                   (["shots", "--gateway", "absent"], "absent"),
+                                   (["shots", "--mapping-memory", "1K"], "--mapping-memory")):
+            result = shots_cluster.run("mount", *arguments, client.path, "--state-directory", client.state_directory,
+                                       check=False)
+            assert result.returncode == 1 and message in result.stderr
+            file.write(b"x")
+        assert is_locked(shots_cluster.mount("shots").path / "frame")[0]
+    assert (client.path / "frame").read_bytes() == b"xxxx"
+
+
+def test_mount_ends_if_no_server_can_start(shots_cluster):
+    client = shots_cluster.mount("shots")
+    supervisor_pid, server_pid = client.find_supervisor_pid(), client.get_pid()
+    hidden_directory = (shots_cluster.directory / "tls").rename(shots_cluster.root / "hidden")
+    try:
+        stop_process(server_pid)
+        with pytest.raises(OSError) as raised:
+            os.listdir(client.path)
+        assert raised.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
+        with expect_errno(errno.ENOTCONN):
+            os.listdir(client.path)
+    finally:
+        hidden_directory.rename(shots_cluster.directory / "tls")
+    client.start()
+    assert client.find_supervisor_pid() != supervisor_pid and os.listdir(client.path) == []
+
+
+def test_foreground_command_ends_at_a_takeover_and_at_sigterm(shots_cluster):
+    path = shots_cluster.root / "mount"
+    path.mkdir()
+    processes = []
+    for _ in range(2):
+        processes.append(shots_cluster.spawn("mount", "shots", path, "--foreground", "--state-directory",
+                                             shots_cluster.root / "state"))
+        assert processes[-1].stdout.readline().startswith(b"Serving")
+    assert processes[0].wait(60) == 0 and path.is_mount()
+    processes[1].terminate()
+    assert processes[1].wait(60) == 0 and os.listdir(path) == [] and not path.is_mount()
+
+
+@RESTARTS
+def test_release_mount_keeps_files_mappings_pins_and_releases(cluster, fuse, restart):
+    cluster.run("volume", "create", "assets")
+    source = cluster.mount("assets").path
+    (source / "textures").mkdir()
+    contents = {number: random.Random(number).randbytes(MIB) for number in range(1, 5)}
+    for content in contents.values():
+        for name in ("mapped", "unseen"):
+            (source / "textures" / name).write_bytes(content)
+        cluster.run("release", "publish", "assets")
+    client = cluster.mount_release("assets")
+    releases = client.path / "releases"
+    job = subprocess.Popen([ROWAN_BINARY, "release", "exec", client.path, "--release", "2", "--", "sh", "-c",
+                            f"echo; read line; cat {client.path}/current/assets/textures/unseen"],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert job.stdout.readline() == b"\n"
+    directory = os.open(releases / "1/assets/textures", os.O_RDONLY)
+    with open(releases / "1/assets/textures/mapped", "rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    assert (releases / "3/assets/textures/mapped").exists()
+
+    restart(client)
+    cluster.run("release", "retain", "assets", 1)
+    wait_until(lambda: sorted(os.listdir(releases)) == ["1", "2", "4"], "the unused release is retired", 180)
+    assert mapping[:] == contents[1]
+    with open(os.open("unseen", os.O_RDONLY, dir_fd=directory), "rb") as file:
+        assert file.read() == contents[1]
+    assert job.communicate(b"\n", 60)[0] == contents[2]
+    assert (client.path / "current/assets/textures/unseen").read_bytes() == contents[4]
+    mapping.close()
+    os.close(directory)
+    wait_until(lambda: os.listdir(releases) == ["4"], "the other releases are retired", 180)
+
+
+def test_render_wave_continues_while_every_mount_is_replaced_and_killed(cluster, fuse):
+    for volume in ("assets", "shots"):
+        cluster.run("volume", "create", volume)
+    cluster.run("bench", "assets", cluster.mount("assets").path, 1, *SMALL_ASSETS)
+    cluster.run("release", "publish", "assets")
+    hosts = [(cluster.mount_release("assets"), cluster.mount("shots")) for _ in range(2)]
+    options = [word for assets, shots in hosts
+               for word in ("--assets", assets.path / "current/assets", "--shots", shots.path)]
+    restarts = [(restart, client) for restart in (Client.start, Client.kill_server)
+                for client in (*hosts[0], *hosts[1])]
+    # A restart counts only if a wave has run throughout, so a slow machine needs several waves.
+    while restarts:
+        wave = cluster.spawn("bench", "render", "--json", *options, "--through-current", "--tasks", 4,
+                             "--duration", 10, "--frame-size", "1M")
+        wait_until(lambda: wave.poll() is not None or os.listdir(hosts[0][1].path), "the wave has started")
+        while restarts and wave.poll() is None:
+            time.sleep(0.5)
+            restart, client = restarts[-1]
+            restart(client)
+            if wave.poll() is None:
+                restarts.pop()
+        output, error_output = wave.communicate(timeout=300)
+        assert wave.returncode == 0, error_output
+        report = json.loads(output)
+        assert (report["errors"], report["wrong_answers"]) == (0, 0) and report["verified_tasks"] > 0

@@ -1,0 +1,57 @@
+#!/usr/bin/python3
+"""Measures how the warm calls of one mount scale with their callers, and prints a Markdown table of calls per second.
+
+It needs `ninja -C build/release caller_benchmark`. In brackets is the mount's CPU time per call, in microseconds.
+"""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from benchmark import start_cluster
+from harness import ROWAN_BINARY, Client
+
+CALLER_COUNTS = [1, 4, 16, 32]
+PROGRAM = Path(__file__).resolve().parents[1] / "build/release/tests/caller_benchmark"
+MIB = 1 << 20
+
+
+def read_cpu_seconds(client: Client) -> float:
+    fields = Path(f"/proc/{client.get_pid()}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def print_row(name: str, client: Client, directory: str, read_bytes: int = 0, is_pinned: bool = False) -> None:
+    prefix = [str(ROWAN_BINARY), "release", "exec", str(client.path), "--"] if is_pinned else []
+    cells = []
+    # The first run fills the caches.
+    for caller_count in [max(CALLER_COUNTS), *CALLER_COUNTS]:
+        initial_cpu_seconds = read_cpu_seconds(client)
+        call_count = int(subprocess.check_output(
+            [*prefix, PROGRAM, client.path / directory, str(caller_count), str(read_bytes)]))
+        cells.append(f"{call_count:,} ({(read_cpu_seconds(client) - initial_cpu_seconds) * 1e6 / call_count:.0f})")
+    print(f"| {name} | {' | '.join(cells[1:])} |", flush=True)
+
+
+def main() -> None:
+    with start_cluster() as cluster:
+        cluster.run("volume", "create", "assets")
+        live = cluster.mount("assets")
+        (live.path / "textures").mkdir()
+        for index in range(max(CALLER_COUNTS)):
+            (live.path / "textures" / str(index)).write_bytes(os.urandom(MIB))
+        cluster.run("release", "publish", "assets")
+        release = cluster.mount_release("assets")
+        time.sleep(3)  # Only an unchanged file is leased.
+        print(f"| Callers | {' | '.join(map(str, CALLER_COUNTS))} |\n|---|{'---|' * len(CALLER_COUNTS)}")
+        print_row("`stat` through `current`", release, "current/assets/textures")
+        print_row("The same under `release exec`", release, "current/assets/textures", is_pinned=True)
+        print_row("`stat` below `releases/1`", release, "releases/1/assets/textures")
+        print_row("Live `stat` at depth 2", live, "textures")
+        print_row("Live read of 4 KiB", live, "textures", 4096)
+        print_row("Live read of 1 MiB", live, "textures", MIB)
+
+
+if __name__ == "__main__":
+    main()
