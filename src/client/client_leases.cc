@@ -4,6 +4,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kRenewalInterval = kLeaseDuration / 4;
+constexpr Duration kMaxRenewalInterval = 5s;
 constexpr Duration kIdleTimeout = 60s;
 
 Task<> DoNothing() { co_return; }
@@ -41,6 +42,7 @@ std::optional<LeaseTicket> ClientLeases::Accept(const std::optional<LeaseGrant>&
 bool ClientLeases::CanAnswer(LeaseClaim claim, const LeaseTicket& ticket) {
   const bool is_fresh = claim.is_unexpired && claim.holder == holder_.id() && holder_.Holds(ticket);
   was_used_ |= is_fresh;
+  has_answered_ |= is_fresh;
   return is_fresh;
 }
 
@@ -64,8 +66,15 @@ Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {
   return pool_.rpc_client().Call(grantor_address_, SyncClientLeasesRequest{volume_, sync}, timeout);
 }
 
+// Renewals do not wait for admission. At an overloaded server, those that save no request must not crowd out the work.
+Duration ClientLeases::GetRenewalInterval() const {
+  if (has_answered_ || external_cache_ != nullptr) return kRenewalInterval;
+  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(grantor_address_), kRenewalInterval, kMaxRenewalInterval);
+}
+
 Task<> ClientLeases::RunRenewals() {
   Runtime& runtime = pool_.runtime();
+  has_answered_ = false;
   for (TimePoint use_time = runtime.Now(); runtime.Now() - use_time < kIdleTimeout;) {
     const TimePoint send_time = runtime.Now();
     const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
@@ -78,7 +87,7 @@ Task<> ClientLeases::RunRenewals() {
       co_await DropFromExternalCache({kAllLeaseKeys});
       pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
     }
-    co_await runtime.Sleep(std::max(send_time + kRenewalInterval - runtime.Now(), Duration::zero()));
+    co_await runtime.Sleep(std::max(send_time + GetRenewalInterval() - runtime.Now(), Duration::zero()));
   }
   expiry_ = {};
   co_await holder_.Close();

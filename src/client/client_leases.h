@@ -42,6 +42,7 @@ class ClientLeases {
 
  private:
   Task<Result<LeaseUpdate>> Send(LeaseSync sync, Duration timeout);
+  Duration GetRenewalInterval() const;
   Task<> RunRenewals();
   Task<> DropFromExternalCache(std::vector<LeaseKey> keys);
 
@@ -51,6 +52,8 @@ class ClientLeases {
   Address grantor_address_;
   LeaseExpiry expiry_;
   bool was_used_ = false;
+  // Whether a read has been answered from the cache since the renewals began.
+  bool has_answered_ = false;
   ExternalCache* external_cache_ = nullptr;
   LeaseHolder holder_;
   TaskGroup renewals_;

@@ -97,7 +97,11 @@ void ClientChannel::Enqueue(Lane lane, QueuedRequest queued) {
 void ClientChannel::RemoveCall(PendingCall& call) {
   calls_by_id_.erase(call.id_);
   call.channel_ = nullptr;
-  if (call.link_ != nullptr) return;
+  if (call.link_ != nullptr) {
+    // The request may still wait for admission, where it would compete with its own retry.
+    if (call.needs_cancellation_) call.link_->Send({.type = FrameType::kCancel, .call_id = call.id_});
+    return;
+  }
   QueuedRequest& queued = GetQueue(call.lane_)[call.queue_index_];
   queued_bytes_ -= queued.request.body.size();
   queued = {};
@@ -188,7 +192,7 @@ Task<> ClientChannel::MaintainLink() {
     reconnect_time_ = runtime_.Now() + reconnect_delay / 2 + runtime_.GetRandomDuration(reconnect_delay / 2);
     reconnect_delay = std::min(2 * reconnect_delay, options_.max_reconnect_delay);
     if (status.code == ErrorCode::kOutcomeUnknown) {
-      connect_timeout = std::min(2 * connect_timeout, options_.max_connect_timeout);
+      connect_timeout = std::min(4 * connect_timeout, options_.max_connect_timeout);
     }
   }
 }
@@ -307,6 +311,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
     FrameHeader header{.type = is_one_way ? FrameType::kMessage : FrameType::kRequest, .method_id = request.method.id};
     if (call != nullptr) {
       call->link_ = &link;
+      call->needs_cancellation_ = request.method.kind == MethodKind::kHostIo && link.wire_version() > kWireVersion1;
       CountBulkBytes(request.body.size());
       header.call_id = call->id_;
       header.time = server_clock_.ConvertDeadline(call->deadline_, call->start_time_);
@@ -330,8 +335,10 @@ Status ClientChannel::HandleFrame(Link& link, size_t /*stream_index*/, Frame fra
     case FrameType::kResponse:
       CountBulkBytes(frame.body.size());
       // The call is absent if it has timed out or been cancelled.
-      if (const auto call = calls_by_id_.find(header.call_id); call != calls_by_id_.end()) {
-        if (call->second->link_ == &link) CompleteCall(*call->second, ConvertToResult(std::move(frame)));
+      if (const auto call = calls_by_id_.find(header.call_id);
+          call != calls_by_id_.end() && call->second->link_ == &link) {
+        call->second->needs_cancellation_ = false;
+        CompleteCall(*call->second, ConvertToResult(std::move(frame)));
       }
       return {};
     case FrameType::kReconnect:
@@ -370,9 +377,14 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
       continue;
     }
     SendPing();
-    if (!co_await WaitForReceive(options_.ping_interval, options_.ping_interval + options_.ping_timeout)) {
-      co_return link.Fail(MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
-                                    ConvertToSeconds(options_.ping_timeout)));
+    for (int ping_count = 1;; ++ping_count) {
+      const Duration max_silence = options_.ping_interval + ping_count * options_.ping_timeout;
+      if (co_await WaitForReceive(max_silence - options_.ping_timeout, max_silence)) break;
+      if (ping_count == options_.max_ping_count || link.primary_connection().HasUnacknowledgedData()) {
+        co_return link.Fail(MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
+                                      ConvertToSeconds(ping_count * options_.ping_timeout)));
+      }
+      link.Send({.type = FrameType::kPing});
     }
     quiet_since = last_receive_time_;
   }

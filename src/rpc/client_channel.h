@@ -42,6 +42,7 @@ class ClientChannel final : private Link::Owner {
   void Send(EncodedRequest message);
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
+  Duration server_queueing_delay() const { return server_queueing_delay_; }
 
   // Closes the links whose server the context's PeerDirectory no longer accepts.
   void RecheckIdentity();

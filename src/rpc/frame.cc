@@ -65,7 +65,7 @@ std::optional<Frame> FrameParser::ParseFrame() {
   FrameHeader header;
   if (end_ - begin_ < header_size_) return std::nullopt;
   std::memcpy(&header, chunk_.data() + begin_, header_size_);
-  if (header.type < FrameType::kRequest || header.type > FrameType::kReconnect) {
+  if (header.type < FrameType::kRequest || header.type > FrameType::kCancel) {
     status_ = MakeError(ErrorCode::kCorrupt, "unknown frame type {}", static_cast<int>(header.type));
     return std::nullopt;
   }

@@ -17,6 +17,7 @@ enum class FrameType : uint8_t {
   kPing,       // From the client.
   kPong,       // It may also be unsolicited.
   kReconnect,  // Asks the client to send further requests over a new link. Since wire version 2.
+  kCancel,     // Withdraws a request, unless the server has started it. Since wire version 2.
 };
 
 struct FrameHeader {

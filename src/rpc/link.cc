@@ -158,7 +158,10 @@ Task<> Link::RunProbe(Duration timeout) {
   // Two steps, so that one pause of this process is not taken for the peer's silence.
   co_await runtime_.Sleep(timeout / 2);
   co_await runtime_.Sleep(timeout / 2);
-  if (std::ranges::none_of(streams_, &Stream::has_unanswered_probe)) co_return;
+  const auto is_broken = [](const auto& stream) {
+    return stream->has_unanswered_probe && stream->frames.connection().HasUnacknowledgedData();
+  };
+  if (std::ranges::none_of(streams_, is_broken)) co_return;
   Fail(MakeError(ErrorCode::kUnavailable, "no answer on a bulk connection for {:g} s", ConvertToSeconds(timeout)));
 }
 

@@ -31,9 +31,11 @@ class PendingCall : public std::suspend_always {
   ClientChannel* channel_ = nullptr;
   uint64_t id_ = 0;
   // The link that has sent the request. While it is null, the request is at `queue_index_` in the queue of `lane_`.
-  const Link* link_ = nullptr;
+  Link* link_ = nullptr;
   Lane lane_{};
   uint32_t queue_index_ = 0;
+  // Whether the server is to be told if the call ends without a response.
+  bool needs_cancellation_ = false;
   TimePoint start_time_;
   TimePoint deadline_;
   Duration silence_timeout_{};

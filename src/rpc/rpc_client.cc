@@ -102,6 +102,11 @@ TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
   return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->GetLastReceiveTime();
 }
 
+Duration RpcClient::GetQueueingDelay(const Address& address) const {
+  const auto channel = state_->channels_by_address.find(address);
+  return channel == state_->channels_by_address.end() ? Duration() : channel->second->server_queueing_delay();
+}
+
 Runtime& RpcClient::runtime() const { return state_->context.runtime; }
 const RpcClientOptions& RpcClient::options() const { return state_->context.options; }
 

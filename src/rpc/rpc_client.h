@@ -70,6 +70,8 @@ class RpcClient {
 
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
+  // How long hosts' requests wait for admission at `address`, as that server last announced it.
+  Duration GetQueueingDelay(const Address& address) const;
 
   Runtime& runtime() const;
   const RpcClientOptions& options() const;

@@ -10,17 +10,20 @@
 namespace rowan {
 
 struct RpcClientOptions {
-  // Includes the TLS handshake. It doubles after a timeout, so that an overloaded server can still be reached.
+  // Includes the TLS handshake. It quadruples after a timeout, because a server that is busy with abandoned handshakes
+  // would never complete one.
   Duration connect_timeout = 1s;
-  Duration max_connect_timeout = 3s;
+  Duration max_connect_timeout = 16s;
   // After a failed connection attempt, calls fail at once for up to this long. It doubles with each failure.
   Duration reconnect_delay = 5ms;
   Duration max_reconnect_delay = 100ms;
   // How long a connection that is in use may receive nothing before it is pinged, and the same for an idle one.
   Duration ping_interval = 100ms;
   Duration keepalive_interval = 15s;
-  // A connection that receives nothing for this long after a ping is closed.
+  // A link that receives nothing for this long after a ping is closed, unless the server's kernel has acknowledged the
+  // ping. The server is then busy or paused, and a new link is tried only after `max_ping_count` pings.
   Duration ping_timeout = 3s;
+  int max_ping_count = 10;
   // Per address: requests that wait for the connection.
   size_t max_queued_bytes = 128 * kMiB;
   // The simulation lowers it to run a node or host as the previous release would.

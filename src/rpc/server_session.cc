@@ -68,18 +68,25 @@ AdmissionQueue ServerContext::CreateAdmissionQueue(Lane lane) const {
 
 void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
   if (queue_.CanStartAtOnce(waiting.arrival_time)) return StartRequest(waiting, waiting.arrival_time);
-  waiting_requests_.push_back(std::move(waiting));
+  const uint64_t call_id = waiting.request.header.call_id;
+  waiting_requests_.emplace_hint(waiting_requests_.end(), call_id, std::move(waiting));
   ++session_.context_.waiting_request_count;
   queue_.Add(*this);
 }
 
+void ServerSession::HostFlow::CancelRequest(uint64_t call_id) {
+  const auto found = waiting_requests_.find(call_id);
+  if (found == waiting_requests_.end()) return;
+  session_.FinishRequest(TakeRequest(found).request, CountExpiredRequest(session_.context_.runtime.metrics()));
+  if (waiting_requests_.empty()) queue_.Remove(*this);
+}
+
 void ServerSession::HostFlow::DropRequests() {
-  queue_.Remove(*this);
-  while (!waiting_requests_.empty()) session_.FinishRequest(TakeRequest().request, MakeError(ErrorCode::kUnavailable));
+  while (!waiting_requests_.empty()) CancelRequest(waiting_requests_.begin()->first);
 }
 
 bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
-  WaitingRequest waiting = TakeRequest();
+  WaitingRequest waiting = TakeRequest(waiting_requests_.begin());
   if (now + std::min(now - waiting.arrival_time, kMaxDeadlineMargin) <= waiting.deadline) {
     StartRequest(waiting, now);
   } else {
@@ -88,9 +95,9 @@ bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
   return !waiting_requests_.empty();
 }
 
-ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest() {
-  WaitingRequest waiting = std::move(waiting_requests_.front());
-  waiting_requests_.pop_front();
+ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest(Requests::iterator position) {
+  WaitingRequest waiting = std::move(position->second);
+  waiting_requests_.erase(position);
   --session_.context_.waiting_request_count;
   return waiting;
 }
@@ -158,7 +165,8 @@ void ServerSession::HandleInput(size_t stream_index, bool is_inside_frame) {
 }
 
 bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
-  return !HasResponseBacklog() && (header.type == FrameType::kPing || is_shedding_ || HasBudget());
+  return !HasResponseBacklog() &&
+         (header.type == FrameType::kPing || header.type == FrameType::kCancel || is_shedding_ || HasBudget());
 }
 
 Task<> ServerSession::WaitForCapacity(size_t stream_index) {
@@ -177,6 +185,9 @@ Status ServerSession::HandleFrame(Link& /*link*/, size_t stream_index, Frame fra
   const FrameHeader header = frame.header;
   if (header.type == FrameType::kPing) {
     SendPong(stream_index);
+  } else if (header.type == FrameType::kCancel) {
+    short_flow_.CancelRequest(header.call_id);
+    bulk_flow_.CancelRequest(header.call_id);
   } else if (header.type != FrameType::kRequest && header.type != FrameType::kMessage) {
     return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(header.type));
   } else if (Status refusal = AcceptRequest(std::move(frame)); !refusal.ok()) {

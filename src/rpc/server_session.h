@@ -3,7 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <list>
+#include <map>
 
 #include "rpc/admission_queue.h"
 #include "rpc/link.h"
@@ -86,16 +86,20 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     HostFlow(ServerSession& session, AdmissionQueue& queue) : session_(session), queue_(queue) {}
 
     void AddRequest(WaitingRequest waiting);
+    void CancelRequest(uint64_t call_id);
     void DropRequests();
 
    private:
+    // By call id, which is the order of the calls.
+    using Requests = std::multimap<uint64_t, WaitingRequest>;
+
     bool DequeueRequest(TimePoint now) override;
-    WaitingRequest TakeRequest();
+    WaitingRequest TakeRequest(Requests::iterator position);
     void StartRequest(WaitingRequest& waiting, TimePoint now);
 
     ServerSession& session_;
     AdmissionQueue& queue_;
-    std::list<WaitingRequest> waiting_requests_;
+    Requests waiting_requests_;
   };
 
   void PrepareWrite(Link& link, Lane lane) override;

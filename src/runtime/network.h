@@ -38,6 +38,8 @@ class Connection {
   virtual const PeerIdentity& peer() const = 0;
   // The shortest that the transport has measured, so without queueing in either process.
   virtual Duration GetRoundTripTime() const = 0;
+  // False if the peer's kernel has received all that was written, whether or not its process is reading.
+  virtual bool HasUnacknowledgedData() const = 0;
 
   // Optional before Read. It lets the caller choose the destination once there is input, and may complete early.
   virtual Task<> WaitForInput() { co_return; }
@@ -60,8 +62,12 @@ class Listener {
 
 class Network {
  public:
+  // Just below the first retransmission of a SYN, so that the caller decides when to try again.
+  static constexpr Duration kTransportConnectTimeout = 900ms;
+
   virtual ~Network() = default;
-  // Includes the handshake, and fails unless the peer has Role::kServer. The caller applies a timeout.
+  // Includes the handshake, and fails unless the peer has Role::kServer. It fails if the peer's kernel
+  // does not answer within kTransportConnectTimeout; the caller applies a timeout for the peer's process.
   virtual Task<Result<std::unique_ptr<Connection>>> Connect(Address address) = 0;
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address) = 0;
 };

@@ -46,6 +46,7 @@ class SimulatedNetwork::Socket {
   }
 
   const PeerIdentity& peer_identity() const { return peer_->host_.identity_; }
+  bool HasUnacknowledgedData() const { return !outgoing_.empty() || !peer_->host_.CanReach(host_); }
   Duration GetMaxRoundTripTime() const { return 2 * host_.fabric_.max_latency; }
 
   Task<Status> SendHandshake() {
@@ -202,6 +203,7 @@ class SimulatedNetwork::SocketConnection final : public Connection {
 
   Task<Status> CompleteHandshake() override { return socket_->SendHandshake(); }
   const PeerIdentity& peer() const override { return socket_->peer_identity(); }
+  bool HasUnacknowledgedData() const override { return socket_->HasUnacknowledgedData(); }
   Duration GetRoundTripTime() const override { return socket_->GetMaxRoundTripTime(); }
   Task<Result<size_t>> Read(std::span<char> destination) override { return socket_->Read(destination); }
   Task<Status> Write(BufferList data) override {
@@ -258,7 +260,10 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address addr
   const auto found = fabric_.hosts.find(misroute == fabric_.misroutes.end() ? GetHostName(address) : misroute->second);
   if (found == fabric_.hosts.end()) co_return MakeError(ErrorCode::kUnavailable, "unknown host in {:?}", address);
   SimulatedNetwork& server = *found->second;
-  while (!CanReach(server) || !server.CanReach(*this)) co_await clock_.Delay(kInitialRetransmissionDelay);
+  for (Duration elapsed{}; !CanReach(server) || !server.CanReach(*this); elapsed += kTransportConnectTimeout / 4) {
+    if (elapsed >= kTransportConnectTimeout) co_return MakeError(ErrorCode::kUnavailable, "{} is unreachable", address);
+    co_await clock_.Delay(kTransportConnectTimeout / 4);
+  }
 
   const auto listener = server.listeners_.find(GetPort(address));
   if (listener == server.listeners_.end()) {

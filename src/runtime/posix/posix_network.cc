@@ -1,8 +1,10 @@
 #include "runtime/posix/posix_network.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -131,7 +133,16 @@ class PosixNetwork final : public TlsNetwork {
     if (connect(socket, endpoint.ai_addr, endpoint.ai_addrlen) == 0) co_return 0;
     if (errno != EINPROGRESS) co_return errno;
     const auto watcher = environment_.loop.Watch(socket);
+    bool has_timed_out = false;
+    const Runtime::TimerId timer = environment_.loop.StartTimer(EventLoop::Now() + kTransportConnectTimeout, [&] {
+      // After a stall of this loop, the timer may run although the socket has long been connected.
+      pollfd request{.fd = socket, .events = POLLOUT};
+      has_timed_out = poll(&request, 1, 0) == 0;
+      if (has_timed_out) shutdown(socket, SHUT_RDWR);  // Ends the wait below.
+    });
+    const absl::Cleanup cancel_timer = [&] { environment_.loop.CancelTimer(timer); };
     co_await watcher->WaitUntilWritable();
+    if (has_timed_out) co_return ETIMEDOUT;
     int error_number = 0;
     socklen_t size = sizeof(error_number);
     co_return getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number : errno;

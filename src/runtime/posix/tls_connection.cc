@@ -1,9 +1,11 @@
 #include "runtime/posix/tls_connection.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -126,6 +128,11 @@ class TlsConnection final : public Connection {
     socklen_t size = sizeof(info);
     getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
     return info.tcpi_min_rtt * 1us;
+  }
+
+  bool HasUnacknowledgedData() const override {
+    int byte_count = 0;
+    return ioctl(socket_.get(), SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
   }
 
   Task<> WaitForInput() override {

@@ -105,6 +105,16 @@ TEST_F(AdmissionTest, StalledRequestsDoNotKeepOthersOut) {
   EXPECT_GT(unaffected.success_count, 8000);
 }
 
+TEST_F(AdmissionTest, AbandonedCallsLeaveTheQueue) {
+  service_time_ = 1ms;
+  Host& host = AddHost(3000);
+  simulator_.RunFor(2s);
+  EXPECT_GT(server_->GetWaitingRequestCount(), 2000);
+  host.callers.Cancel();
+  simulator_.RunFor(10ms);
+  EXPECT_EQ(server_->GetWaitingRequestCount(), 0);
+}
+
 TEST_F(AdmissionTest, ThroughputHoldsWhenMostRequestsMissTheirDeadlines) {
   service_time_ = 1ms;
   const Host& host = AddHost(10'000, {}, /*timeout=*/1s);

@@ -96,8 +96,32 @@ TEST_F(RpcTest, SilenceTimeoutTellsABusyServerFromAPausedOne) {
   const Status status = simulator_.Run(call()).status();
   EXPECT_EQ(status, MakeError(ErrorCode::kOutcomeUnknown, "no data from server:1 within 0.2 s"));
   EXPECT_LE(client_.GetLastReceiveTime(kServerAddress), pause_time);
-  simulator_.RunFor(10s);
+  simulator_.RunFor(40s);
   EXPECT_EQ(simulator_.Run(call()).status(), MakeError(ErrorCode::kUnavailable, "no data from server:1 within 0.2 s"));
+}
+
+TEST_F(RpcTest, KeepsItsConnectionToAServerThatIsOnlyBusy) {
+  StartServer();
+  ASSERT_TRUE(Call().ok());
+  server_host_.Pause(false);
+  const auto& result = StartCall();
+  simulator_.RunFor(20s);
+  server_host_.Resume();
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(result.value().ok());
+  EXPECT_EQ(GetClientMetric("rpc_connections_opened_total"), 1);
+}
+
+TEST_F(RpcTest, AbandonsFewHandshakesWithABusyServer) {
+  StartServer();
+  server_host_.Pause(false);
+  for (int index = 0; index < 300; ++index) {
+    StartCall({}, 100ms);
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_EQ(GetClientMetric("rpc_connect_failures_total"), 3);
+  server_host_.Resume();
+  EXPECT_TRUE(Call({}, 100ms).ok());
 }
 
 TEST_F(RpcTest, DoesNotTakeItsOwnPauseForSilence) {

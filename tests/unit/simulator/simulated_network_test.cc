@@ -114,7 +114,9 @@ TEST_F(SimulatedNetworkTest, PowerLossIsSilentUntilTheReboot) {
   EXPECT_TRUE(Write(*client_, "x").ok());
   ReadAll(*client_);
   EXPECT_EQ(last_error_, kTimeout);
-  EXPECT_EQ(Connect("server:1"), kTimeout);
+  const TimePoint connect_time = simulator_.runtime().Now();
+  EXPECT_EQ(Connect("server:1"), ErrorCode::kUnavailable);
+  EXPECT_GE(simulator_.runtime().Now() - connect_time, Network::kTransportConnectTimeout);
   server_host_.Start([](Runtime& runtime) { return runtime.Sleep(1h); });
   simulator_.RunFor(5s);
   ReadAll(*client_);

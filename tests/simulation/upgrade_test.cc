@@ -1,0 +1,69 @@
+// Mixed wire versions and the change of the feature version, under load. A node of wire version 1 stands in for the
+// previous release: it gets no added field and reports none. tests/upgrade runs the real one.
+#include "rpc/schema/upgrade.h"
+
+#include "node/directory_identity.h"
+#include "runtime/record_file.h"
+#include "simulation/cluster_load.h"
+
+namespace rowan {
+namespace {
+
+using testing::HasSubstr;
+
+void SetWireVersion(NodeConfig& config, uint16_t wire_version) {
+  config.rpc_client.max_wire_version = config.rpc_server.max_wire_version = wire_version;
+}
+
+class UpgradeTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void RestartNode(const std::string& name, uint16_t wire_version) {
+    std::ignore = cluster_.Run(cluster_.StopNode(name));
+    SetWireVersion(cluster_.config(), wire_version);
+    cluster_.StartNode(name);
+    cluster_.RunFor(700ms);
+    ASSERT_THAT(cluster_.WaitUntilHealthy(), IsOk());
+  }
+  void RestartInRandomOrder(uint16_t wire_version) {
+    for (std::vector<std::string> names = cluster_.ListNodes(); !names.empty();) {
+      const std::string name = random_.Choose(names);
+      std::erase(names, name);
+      RestartNode(name, wire_version);
+    }
+  }
+  Status Upgrade() { return cluster_.Run(cluster_.CallCatalog(UpgradeClusterRequest{kFeatureVersion2})).status(); }
+  uint32_t GetDirectoryFormat(const std::string& name) {
+    Disk& disk = cluster_.GetHost(name).runtime().disk();
+    return cluster_.Run(LoadRecord<DirectoryIdentity>(disk, kDirectoryIdentityPaths[0]))->format_version;
+  }
+
+  RandomSource random_{GetParam()};
+  SimulatedCluster cluster_{
+      {.seed = GetParam(), .store_count = 5, .site_count = 2, .configure = [](NodeConfig& config) {
+         SetWireVersion(config, kWireVersion1);
+         config.meta.catalog.initial_feature_version = kFeatureVersion1;
+       }}};
+};
+
+TEST_P(UpgradeTest, RollingUpgradeAndDowngradeGiveNoError) {
+  ClusterLoad load(cluster_, {.seed = GetParam(), .uses_default_clients = true});
+  load.context().expects_success = true;
+  RestartInRandomOrder(kWireVersion);
+  RestartInRandomOrder(kWireVersion1);
+  RestartInRandomOrder(kWireVersion);
+
+  RestartNode("store-1", kWireVersion1);
+  EXPECT_THAT(Upgrade().message, HasSubstr("too old for feature version 2: store-1;"));
+  RestartNode("store-1", kWireVersion);
+  EXPECT_EQ(GetDirectoryFormat("meta-0"), 1);
+  EXPECT_THAT(Upgrade(), IsOk());
+  EXPECT_THAT(Upgrade(), IsOk());
+  cluster_.RunFor(5s);
+  for (const std::string& name : cluster_.ListNodes()) EXPECT_EQ(GetDirectoryFormat(name), 2) << name;
+  load.Finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UpgradeTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace rowan
