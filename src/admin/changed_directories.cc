@@ -9,7 +9,8 @@ namespace {
 // Beyond this many inodes, a lookup for each costs more than listing a typical tree.
 constexpr size_t kMaxChangedInodes = 50'000;
 
-// Adds the directories above `inode`. Returns false if its record does not name its only link.
+// Adds the directories above `inode` to `directories`. Returns false if they are unknown, because `inode` has several
+// links or no longer has the one that it records.
 Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::set<InodeId>& directories) {
   if (!inode.IsDirectory() && inode.id() != kRootInode) {
     if (inode.attributes.link_count > 1) co_return false;

@@ -37,7 +37,7 @@ Status WriteBootstrapMarker(const std::string& data_directory) {
   return runtime->Run(MarkForBootstrap(runtime->disk()));
 }
 
-bool Exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
+bool PathExists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
 }  // namespace
 
@@ -51,7 +51,9 @@ Result<ClusterDirectory> ClusterDirectory::FromConfigPath(const std::string& con
                    config_path);
 }
 
-bool ClusterDirectory::IsInitialized() const { return Exists(GetAdminConfigPath()) && Exists(path_ + "/nodes"); }
+bool ClusterDirectory::IsInitialized() const {
+  return PathExists(GetAdminConfigPath()) && PathExists(path_ + "/nodes");
+}
 
 Result<std::vector<std::string>> ClusterDirectory::ListNodes() const {
   if (!IsInitialized()) {
@@ -60,7 +62,7 @@ Result<std::vector<std::string>> ClusterDirectory::ListNodes() const {
   std::vector<std::string> names;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_ + "/nodes", error)) {
-    if (const std::string name = entry.path().filename(); Exists(GetNodeConfigPath(name))) names.push_back(name);
+    if (const std::string name = entry.path().filename(); PathExists(GetNodeConfigPath(name))) names.push_back(name);
   }
   if (error) return MakeSystemError(error.value(), fmt::format("cannot list {:?}", path_ + "/nodes"));
   std::ranges::sort(names);
@@ -75,7 +77,7 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes) const {
   }
   ROWAN_RETURN_IF_ERROR(ValidateInitialNodes(infos));
   for (const std::string& entry : {GetAdminConfigPath(), path_ + "/nodes", path_ + "/tls"}) {
-    if (!Exists(entry)) continue;
+    if (!PathExists(entry)) continue;
     return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster in {:?}: {:?} exists", path_, entry);
   }
   // Of two concurrent calls, only one can create this directory.
@@ -113,7 +115,7 @@ Status ClusterDirectory::AddNode(const PlannedNode& node, ClusterId cluster_id, 
 }
 
 Status ClusterDirectory::ArchiveNode(const NodeInfo& node) const {
-  if (!Exists(GetNodeConfigPath(node.name))) return {};
+  if (!PathExists(GetNodeConfigPath(node.name))) return {};
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(path_ + "/removed", 0700));
   const std::string target = fmt::format("{}/removed/{}-{}", path_, node.name, node.id);
   if (rename(GetNodePath(node.name).c_str(), target.c_str()) == 0) return {};

@@ -20,9 +20,9 @@ struct GcArguments {
   }
 };
 
-class Collection {
+class GarbageCollection {
  public:
-  Collection(AdminSession& session, Duration timeout) : session_(session), timeout_(timeout) {}
+  GarbageCollection(AdminSession& session, Duration timeout) : session_(session), timeout_(timeout) {}
 
   Task<> Run() {
     TaskGroup tasks;
@@ -93,7 +93,7 @@ class Collection {
 
 Status RunGc(const GlobalOptions& options, const GcArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  Collection collection(*session, arguments.timeout);
+  GarbageCollection collection(*session, arguments.timeout);
   session->runtime().Run(collection.Run());
   PrintResult(options, collection.ConvertToJson(), collection.FormatTotals());
   if (collection.problems().empty()) return {};

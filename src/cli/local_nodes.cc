@@ -81,7 +81,7 @@ struct StartedNode {
 };
 using StartedNodes = std::map<std::string, StartedNode>;
 
-// Called repeatedly, because a node that was killed a moment ago may still have looked alive.
+// Called repeatedly, because a node that was killed a moment ago may still have held its pid file's lock.
 Status StartMissingNodes(const ClusterDirectory& directory, const std::vector<std::string>& names, Runtime& runtime,
                          StartedNodes& started) {
   for (const std::string& name : names) {
@@ -97,7 +97,7 @@ Status StartMissingNodes(const ClusterDirectory& directory, const std::vector<st
   return {};
 }
 
-// What is still missing; empty if nothing is. A heartbeat counts only if the new process has sent it.
+// Returns why `condition` does not hold yet, or "" if it does. A heartbeat from before a node's start does not count.
 std::string FindStartProblem(AdminSession& session, const StartedNodes& started, StartCondition condition) {
   const TimePoint request_time = session.runtime().Now();
   const Result<ClusterStatus> status = session.CallCatalog(GetClusterStatusRequest{}, 500ms);

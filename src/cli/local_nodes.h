@@ -30,7 +30,7 @@ enum class StartCondition : uint8_t { kNodesReport, kClusterIsHealthy };
 // if one exits, with the last line of its log.
 Result<size_t> StartLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names,
                                StartCondition condition, Duration timeout);
-// Sends SIGTERM, and SIGKILL to those that outlast a grace period. Returns how many were running, once all have exited.
+// Sends SIGTERM, and SIGKILL to those still running after 10 s. Returns how many were running, once all have exited.
 Result<size_t> StopLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names);
 
 }  // namespace rowan

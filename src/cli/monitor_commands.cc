@@ -27,7 +27,7 @@ struct TopArguments {
 
 std::vector<std::string> FormatLoadRow(const std::string& name, const Json& load) {
   const auto format_count = [&](const char* key) { return fmt::format("{:.0f}", load[key].get<double>()); };
-  // A certificate's name is any text, and must not control the terminal.
+  // A certificate's name may contain control characters, which must not reach the terminal.
   const std::string quoted_name = fmt::format("{:?}", name);
   std::vector<std::string> row{quoted_name.size() == name.size() + 2 ? name : quoted_name,
                                format_count("reads_per_second"),
@@ -75,7 +75,7 @@ Result<std::unique_ptr<ClusterSampler>> StartSampler(AdminSession& session) {
   for (const Endpoint& endpoint : session.connection().config.catalog) addresses.push_back(endpoint.address);
   auto sampler = std::make_unique<ClusterSampler>(*session.connection().rpc_client, std::move(addresses));
   session.runtime().Run(sampler->Update());
-  // A server that is down is a state to show, but a refused certificate is not.
+  // An outage is displayed and polled again, but an error such as a refused certificate ends the command.
   const Status& error = sampler->sample().catalog_error;
   if (!error.ok() && !IsRetryable(error.code)) return error;
   return sampler;
@@ -109,7 +109,7 @@ struct DashboardArguments {
 };
 
 Status RunDashboard(const GlobalOptions& options, const DashboardArguments& arguments) {
-  // It starts also while the cluster is down, and then shows that.
+  // Unlike Open, Create does not contact the cluster, so the dashboard can start during an outage.
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Create(std::move(config)));
   PosixRuntime& runtime = session->runtime();

@@ -3,7 +3,7 @@
 namespace rowan {
 namespace {
 
-// Covers an election.
+// Long enough for the catalog to elect a new leader.
 constexpr Duration kCatalogTimeout = 3s;
 constexpr Duration kLoadTimeout = 900ms;
 

@@ -19,7 +19,7 @@ struct ClusterSample {
   ClusterStatus status;
   std::vector<ChannelOverview> channels;
   std::map<VolumeId, std::string> volume_names;
-  // Since the previous sample. It lacks the servers that have not answered twice, or not this time.
+  // The rates since the previous sample. It omits a server that did not answer this poll, or has no earlier report.
   ClusterRates load;
 };
 
@@ -27,7 +27,7 @@ class ClusterSampler {
  public:
   ClusterSampler(RpcClient& rpc_client, std::vector<Address> catalog_addresses);
 
-  // Takes a few seconds at most. sample() may be read meanwhile.
+  // Completes within a few seconds, even if servers are down. sample() may be called while it runs.
   Task<> Update();
   const ClusterSample& sample() const { return sample_; }
 

@@ -20,7 +20,7 @@ HttpResponse CreateJsonResponse(const Json& json) {
   return {.content_type = "application/json", .body = json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
-// The releases that are staging, and the current one.
+// Includes only the current release and those that are staging.
 Json ConvertToJson(const ChannelOverview& channel) {
   Json releases = Json::array();
   for (const ReleaseOverview& overview : channel.releases) {

@@ -121,7 +121,7 @@ Task<> HttpServer::AcceptConnections() {
 }
 
 Task<> HttpServer::ServeConnection(FileDescriptor socket, Semaphore::Permit /*permit*/) {
-  // A failure concerns only that client.
+  // An error only closes this connection.
   std::ignore = co_await RunWithTimeout(runtime_, kConnectionTimeout, ExchangeMessages(socket.get()));
 }
 
@@ -150,7 +150,7 @@ Task<Status> HttpServer::ExchangeMessages(int socket) {
 }
 
 Task<HttpResponse> HttpServer::Route(std::string_view host, std::string_view target) const {
-  // Otherwise any web page could read a loopback server, through a host name that resolves to 127.0.0.1.
+  // Prevents DNS rebinding: any web page could read a loopback server through a name that resolves to 127.0.0.1.
   if (is_loopback_ && !host.empty() && !IsLoopbackHost(SplitAddress(host).first)) {
     co_return {.status_code = 403, .body = "this server listens on loopback, so the Host header must name loopback\n"};
   }

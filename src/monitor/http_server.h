@@ -28,7 +28,7 @@ class HttpServer {
 
   void AddHandler(std::string path, std::function<HttpResponse()> handler);
   void AddAsynchronousHandler(std::string path, std::function<Task<HttpResponse>()> handler);
-  // Numeric, with the actual port.
+  // The bound address, with a numeric host and the port that the kernel has selected.
   const Address& address() const { return address_; }
   PosixRuntime& runtime() const { return runtime_; }
 

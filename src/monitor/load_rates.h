@@ -10,7 +10,7 @@
 
 namespace rowan {
 
-// Per second.
+// Every field is a rate per second.
 struct LoadRates {
   double reads = 0;
   double read_bytes = 0;
@@ -26,7 +26,7 @@ struct ServerLoad {
   LoadRates rates;
   std::array<std::array<uint64_t, kLatencyBucketCount>, kLoadKindNames.size()> bucket_counts{};
 
-  // Interpolated within its bucket. Absent if there was no such request.
+  // A latency percentile, interpolated within its histogram bucket. nullopt if the histogram is empty.
   std::optional<Duration> GetPercentile(LoadKind kind, double percent) const;
 };
 
@@ -36,7 +36,7 @@ struct ClusterRates {
   std::map<VolumeId, LoadRates> volumes;
   std::map<std::string, LoadRates> clients;
 
-  // Adds what the server did between two of its reports, or since its restart.
+  // Adds the server's rates between two of its reports, or since its start if it restarted between them.
   void AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current);
 };
 

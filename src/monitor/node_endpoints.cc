@@ -29,7 +29,7 @@ std::vector<std::string> ListProblems(ClusterView& cluster, const NodeReport& re
   return problems;
 }
 
-// A key is NAME or NAME{LABEL="VALUE"}, and comes from the source code.
+// A key is NAME or NAME{LABEL="VALUE"}, and is a constant, so it needs no validation.
 void AddRuntimeMetrics(const Metrics::Values& values, MetricSet& metrics) {
   for (const auto& [key, value] : values) {
     const std::vector<std::string> words = absl::StrSplit(key, absl::ByAnyChar("{=\",}"), absl::SkipEmpty());
@@ -76,7 +76,7 @@ Task<HttpResponse> CreateMetricsResponse(PosixRuntime& runtime, ClusterView& clu
   co_return metrics.CreateResponse();
 }
 
-// Others reach a wildcard address at the node's own host.
+// Replaces a wildcard host, to which other machines cannot connect, with the host of the node's own address.
 Address GetAdvertisedAddress(const Address& bound_address, const Address& node_address) {
   if (!bound_address.starts_with("0.0.0.0:") && !bound_address.starts_with("[::]:")) return bound_address;
   return node_address.substr(0, node_address.rfind(':')) + bound_address.substr(bound_address.rfind(':'));

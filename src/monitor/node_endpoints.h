@@ -1,4 +1,4 @@
-// A node's HTTP endpoints: /metrics, /health (the event loop runs) and /ready (the node can do its job).
+// A node's HTTP endpoints: /metrics, /health (the event loop runs) and /ready (the node serves requests).
 #pragma once
 
 #include "cluster/cluster_view.h"

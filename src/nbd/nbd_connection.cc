@@ -16,8 +16,8 @@ constexpr Duration kNegotiationTimeout = 60s;
 // A request above kMaxIoBytes becomes several, each of which is atomic.
 std::vector<ByteRange> SplitRange(ByteRange range) {
   std::vector<ByteRange> parts;
-  for (uint64_t done = 0; done < range.length; done += kMaxIoBytes) {
-    parts.push_back({range.offset + done, std::min<uint64_t>(range.length - done, kMaxIoBytes)});
+  for (uint64_t part_offset = 0; part_offset < range.length; part_offset += kMaxIoBytes) {
+    parts.push_back({range.offset + part_offset, std::min<uint64_t>(range.length - part_offset, kMaxIoBytes)});
   }
   return parts;
 }
@@ -58,7 +58,7 @@ Task<Status> NbdConnection::Negotiate(Negotiation& negotiation) {
   co_return Status{};
 }
 
-// Succeeds at NBD_CMD_DISC.
+// Returns success when the client sends NBD_CMD_DISC.
 Task<Status> NbdConnection::ReceiveRequests() {
   for (std::array<char, kRequestHeaderBytes> header{};;) {
     ROWAN_CO_RETURN_IF_ERROR(co_await stream_.Read(header));
@@ -72,25 +72,25 @@ Task<Status> NbdConnection::ReceiveRequests() {
       QueueReply(EncodeFailure(request, settings_, status), {co_await memory_.Acquire(kMinRequestCostBytes)});
       continue;
     }
-    const bool moves_data = request.command == Command::kRead || (request.flags & kCommandNoHole) != 0;
-    const size_t data_size = moves_data ? std::min(request.length, kMaxPayloadBytes) : payload_size;
-    Admission admission{.token = activity_.request_token};
-    admission.memory = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
+    const bool needs_data_buffer = request.command == Command::kRead || (request.flags & kCommandNoHole) != 0;
+    const size_t data_size = needs_data_buffer ? std::min(request.length, kMaxPayloadBytes) : payload_size;
+    RequestResources resources{.token = activity_.request_token};
+    resources.memory = co_await memory_.Acquire(std::max(data_size, kMinRequestCostBytes));
     ROWAN_CO_ASSIGN_OR_RETURN(Buffer payload, co_await stream_.ReadBuffer(payload_size));
-    tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(admission)));
+    tasks_.Spawn(HandleRequest(request, std::move(payload), std::move(resources)));
   }
 }
 
-Task<> NbdConnection::HandleRequest(Request request, Buffer payload, Admission admission) {
-  const Result<BufferList> reply = co_await Execute(request, std::move(payload));
+Task<> NbdConnection::HandleRequest(Request request, Buffer payload, RequestResources resources) {
+  const Result<BufferList> reply = co_await ExecuteRequest(request, std::move(payload));
   if (!reply.ok()) {
     LogWarning("NBD command {} of {} bytes at offset {} failed: {}", static_cast<uint16_t>(request.command),
                request.length, request.offset, reply.status());
   }
-  QueueReply(reply.ok() ? *reply : EncodeFailure(request, settings_, reply.status()), std::move(admission));
+  QueueReply(reply.ok() ? *reply : EncodeFailure(request, settings_, reply.status()), std::move(resources));
 }
 
-Task<Result<BufferList>> NbdConnection::Execute(const Request& request, Buffer payload) {
+Task<Result<BufferList>> NbdConnection::ExecuteRequest(const Request& request, Buffer payload) {
   const ByteRange range{request.offset, request.length};
   // Every write that has been answered is durable, so a flush has nothing to wait for.
   if (request.command == Command::kFlush || range.length == 0) co_return EncodeSuccess(request, settings_);
@@ -140,28 +140,28 @@ Task<Status> NbdConnection::Write(uint64_t offset, Buffer payload) {
   co_return Status{};
 }
 
-// Stored zeros count towards the quota, so a later write to them cannot exceed it.
+// For NBD_CMD_FLAG_NO_HOLE. Written zeros count towards the quota, so a later write to `range` cannot exceed it.
 Task<Status> NbdConnection::WriteZeros(ByteRange range) {
   Buffer zeros = Buffer::Allocate(std::min<uint64_t>(range.length, kMaxPayloadBytes));
   std::ranges::fill(zeros.mutable_span(), '\0');
-  for (uint64_t done = 0; done < range.length; done += zeros.size()) {
+  for (uint64_t part_offset = 0; part_offset < range.length; part_offset += zeros.size()) {
     ROWAN_CO_RETURN_IF_ERROR(
-        co_await Write(range.offset + done, zeros.Slice(0, std::min(zeros.size(), range.length - done))));
+        co_await Write(range.offset + part_offset, zeros.Slice(0, std::min(zeros.size(), range.length - part_offset))));
   }
   co_return Status{};
 }
 
 // The sender starts after the tasks that are ready now, so the replies of one batch share a system call.
-void NbdConnection::QueueReply(const BufferList& reply, Admission admission) {
+void NbdConnection::QueueReply(const BufferList& reply, RequestResources resources) {
   replies_.Append(reply);
-  reply_admissions_.push_back(std::move(admission));
+  reply_resources_.push_back(std::move(resources));
   if (!std::exchange(is_sending_, true)) tasks_.Spawn(SendReplies());
 }
 
 // A failed write means that the client is gone, which ReceiveRequests notices.
 Task<> NbdConnection::SendReplies() {
   while (!replies_.empty()) {
-    const auto admissions = std::exchange(reply_admissions_, {});
+    const auto resources = std::exchange(reply_resources_, {});
     std::ignore = co_await stream_.Write(std::exchange(replies_, {}));
   }
   is_sending_ = false;

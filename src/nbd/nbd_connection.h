@@ -13,9 +13,9 @@ namespace rowan::nbd {
 
 // Shared by a server's connections.
 struct ServerActivity {
-  // Requests that arrive from then on fail with NBD_ESHUTDOWN.
+  // While this is set, new requests fail with NBD_ESHUTDOWN.
   bool is_stopping = false;
-  // Each request holds a copy until its reply has been sent.
+  // Counts the requests in progress: each holds a copy until its reply has been sent.
   std::shared_ptr<Empty> request_token = std::make_shared<Empty>();
 
   bool has_requests() const { return request_token.use_count() > 1; }
@@ -29,20 +29,20 @@ class NbdConnection {
   Task<Status> Serve(Export served);
 
  private:
-  // What a request holds until its reply has been sent.
-  struct Admission {
+  // The resources that a request holds until its reply has been sent.
+  struct RequestResources {
     Semaphore::Permit memory;
     std::shared_ptr<Empty> token;
   };
 
   Task<Status> Negotiate(Negotiation& negotiation);
   Task<Status> ReceiveRequests();
-  Task<> HandleRequest(Request request, Buffer payload, Admission admission);
-  Task<Result<BufferList>> Execute(const Request& request, Buffer payload);
+  Task<> HandleRequest(Request request, Buffer payload, RequestResources resources);
+  Task<Result<BufferList>> ExecuteRequest(const Request& request, Buffer payload);
   Task<Result<BufferList>> Read(ByteRange range);
   Task<Status> Write(uint64_t offset, Buffer payload);
   Task<Status> WriteZeros(ByteRange range);
-  void QueueReply(const BufferList& reply, Admission admission);
+  void QueueReply(const BufferList& reply, RequestResources resources);
   Task<> SendReplies();
 
   PosixRuntime& runtime_;
@@ -52,7 +52,7 @@ class NbdConnection {
   NegotiatedSettings settings_;
   Semaphore memory_;
   BufferList replies_;
-  std::vector<Admission> reply_admissions_;
+  std::vector<RequestResources> reply_resources_;
   bool is_sending_ = false;
   TaskGroup tasks_;
 };

@@ -48,7 +48,7 @@ Status Negotiation::AcceptClientFlags(uint32_t flags) {
   return {};
 }
 
-// Connections share no cache and every reply follows its commit, which is all that multi-conn, FLUSH and FUA ask.
+// Multi-conn, FLUSH and FUA need no extra work: no connection has its own cache, and every reply follows its commit.
 uint16_t Negotiation::GetExportFlags() const {
   constexpr uint16_t kWriteFlags = kExportFua | kExportTrim | kExportWriteZeroes | kExportFastZero;
   return kExportHasFlags | kExportFlush | kExportMultiConnection |

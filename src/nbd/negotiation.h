@@ -15,7 +15,7 @@ struct Export {
   bool is_read_only = false;
 };
 
-// What the transmission phase needs to know.
+// The outcome of the handshake, which determines how requests are validated and replies are encoded.
 struct NegotiatedSettings {
   uint64_t size = 0;
   bool is_read_only = false;

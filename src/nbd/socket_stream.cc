@@ -10,9 +10,9 @@ namespace rowan::nbd {
 namespace {
 
 constexpr size_t kInputBufferBytes = 128 * kKiB;
-// A client that never lets the socket run dry must not starve the event loop.
+// A read yields after this much input, so that a client whose socket is always readable cannot starve the event loop.
 constexpr size_t kMaxBytesPerTurn = kMiB;
-// The kernel caps it at net.core.wmem_max.
+// The kernel limits the send buffer to net.core.wmem_max.
 constexpr int kSendBufferBytes = 4 * kMiB;
 
 Status MakeDisconnectError() { return MakeError(ErrorCode::kUnavailable, "the client has disconnected"); }

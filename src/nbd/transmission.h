@@ -17,13 +17,13 @@ struct Request {
 
 // After an error the stream has no known message boundary, so the connection must be closed.
 Result<Request> ParseRequest(std::string_view header);
-// An error is the reply to that request alone.
+// An error fails only `request`; the connection stays usable.
 Status ValidateRequest(const Request& request, const NegotiatedSettings& settings);
 
-// `data` is that of a read.
+// `data` is the payload of a read, and empty for any other command.
 BufferList EncodeSuccess(const Request& request, const NegotiatedSettings& settings, const BufferList& data = {});
 BufferList EncodeFailure(const Request& request, const NegotiatedSettings& settings, const Status& status);
-// Describes a prefix of the request's range.
+// The reply may describe only a prefix of the request's range, as the protocol allows.
 BufferList EncodeBlockStatus(const Request& request, const DataRanges& data);
 
 }  // namespace rowan::nbd

@@ -14,14 +14,15 @@
 namespace rowan {
 namespace {
 
-// A hop to a worker thread costs as much as dozens of cached system calls.
+// Jobs are batched, because a switch to a worker thread costs as much as dozens of cached system calls. The cost of a
+// job in a batch is kJobCost plus the bytes that it transfers.
 constexpr size_t kJobCost = 16 * kKiB;
 constexpr BatcherOptions kBatching{.max_in_flight = 8, .max_batch_cost = 64 * kJobCost, .timeout = 24h};
 constexpr BatcherOptions kFlushBatching{.max_in_flight = 1, .max_batch_cost = 1 << 20, .timeout = 24h};
 constexpr size_t kListingBytes = 16 * kKiB;
 constexpr size_t kMaxRangesPerSearch = 1024;
 
-// Names come from the network.
+// An entry name comes from a server, and must not lead outside its directory.
 Status ValidateName(const std::string& name) {
   if (!name.empty() && name != ".." && name.find_first_of({"/\0", 2}) == name.npos) return {};
   return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a valid file name", name);

@@ -120,7 +120,7 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   } else if (IsDirectory(target) || options.volume_path.ends_with('/')) {
     path.push_back(tree->root_name());
   }
-  // The mark names what is copied, so that importing one file does not finish the import of its directory.
+  // MarkImport gets the full target path, so that importing one file does not end the mark of its directory's import.
   const std::string target_path = JoinPath(path);
   const std::string name = path.empty() ? "." : path.back();
   if (!path.empty()) path.pop_back();

@@ -38,7 +38,7 @@ class TreeInode {
 
   virtual ~TreeInode() = default;
 
-  // As of the lookup or creation.
+  // The values at the time of the lookup or creation.
   const InodeMetadata& metadata() const { return metadata_; }
   const Attributes& attributes() const { return metadata_.attributes; }
 
@@ -55,7 +55,7 @@ class TreeInode {
 
   // Regular files.
 
-  // The data ranges from `offset`, which is below the size, on.
+  // The data ranges that start at or after `offset`, which must be below the size. It may stop before the end.
   virtual Task<Result<DataRanges>> FindData(uint64_t offset) = 0;
   // Exactly `range`, which is within the size and at most kMaxIoBytes long.
   virtual Task<Result<BufferList>> Read(ByteRange range) = 0;

@@ -106,7 +106,7 @@ class VolumeInode final : public TreeInode {
     const auto get_fields = [](const Attributes& value) {
       return std::tie(value.mode, value.user_id, value.group_id, value.modification_time);
     };
-    // An unchanged directory must stay out of the next release's difference.
+    // Setting equal attributes would still count as a change in the next release's difference.
     if (!is_modified_ && !needs_resize && get_fields(attributes()) == get_fields(expected)) co_return Status();
     co_return co_await Modify(SetAttributes{.inode = id(),
                                             .mode = expected.mode & ALLPERMS,
@@ -118,7 +118,7 @@ class VolumeInode final : public TreeInode {
                                             .closes_file = is_open_ || written_size_ > 0});
   }
 
-  // Most files get their mode and owner from their creation.
+  // If the creation has already set mode, owner and xattrs, as it usually has, one mutation writes and finishes.
   Task<Status> FinishWithData(BufferList data, const InodeMetadata& expected_metadata) override {
     const Attributes& expected = expected_metadata.attributes;
     const auto get_fields = [](const Attributes& value) { return std::tie(value.mode, value.user_id, value.group_id); };
