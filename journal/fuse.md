@@ -30,7 +30,7 @@ is not the owner. Requests on a live mount for `x/y/f`, in directories owned by 
 
 Checks in the daemon would roughly halve the requests, and were still rejected: the kernel opens FIFOs and connects to
 sockets without any request, so their modes would go unenforced, and FUSE passes neither capabilities nor supplementary
-groups. They remain the largest known gain for path walks, and are safe for a mount that only its owner can use.
+groups. They were built later all the same: see [permissions.md](permissions.md).
 
 Also rejected, by reasoning:
 

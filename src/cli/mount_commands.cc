@@ -44,6 +44,7 @@ struct MountArguments {
   LiveMountOptions mount;
   bool uses_write_back = false;
   std::optional<ByteSize> mapping_memory;
+  bool allows_split_io = false;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
@@ -59,8 +60,7 @@ struct MountArguments {
     command.AddFlag(
         "--kernel-cache", mount.uses_kernel_cache,
         "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
-    command.AddFlag("--allow-split-io", mount.allows_split_io,
-                    "Mount even if the kernel splits unaligned 1 MiB calls, which are then not atomic");
+    command.AddFlag("--allow-split-io", allows_split_io, "Has no effect; existing fstab entries may have it");
   }
 };
 

@@ -18,8 +18,6 @@ struct LiveMountOptions {
   bool allows_other_users = false;
   // A snapshot is read-only regardless.
   bool is_read_only = false;
-  // Mounts even if the kernel will split an unaligned 1 MiB call into two requests, which are not atomic together.
-  bool allows_split_io = false;
   // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at
   // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose

@@ -1,0 +1,47 @@
+# Kernels that split calls
+
+## Problem
+
+Before Linux 6.13 a request holds 256 pages. A default mount refused such kernels, and with `--allow-split-io` about half of
+the racing reads of an unaligned 1 MiB buffer were torn. The second part of a call looks exactly like a new call: from the
+first part's version it may be stale, and from a newer one it may tear.
+
+## Reads
+
+All but the last two by reasoning.
+
+| Option | Problem |
+|---|---|
+| End every full request one byte short | Never torn, but programs take a short read of a regular file for its end. |
+| Keep one page more for the next contiguous request | Stale for a new call. It also misses `readv`, whose full request may have only 256 bytes. |
+| Read afresh, and fail with EINTR if the file has changed | A growing log would fail every sequential reader. |
+| The same, but after a change read the earlier parts again and compare their checksums | Built, for calls that `/proc` does not show. It costs a second validation per sequential read of an unleased file. |
+| Compute the kernel's split from `/proc/TID/syscall` and the caller's iovecs, and read the whole call at its first request | Built. It costs a thread hop, so for a leased file only a nearly full request pays it. |
+
+The promise stops at 1 MiB because the parts of a longer, aligned `read` are all equal: without its first request, a part
+cannot be told from a new call.
+
+## Writes
+
+The first part must be committed before its reply, and the second is sent only after that reply. Holding other hosts off
+between the two would need a lock and would still leave half a write after a crash. So the mount copies the later parts from
+the caller with `process_vm_readv`, commits all at once, and only acknowledges their requests. A caller that is killed in
+between has written more than it was told, but is told nothing anyway.
+
+## `MAP_SHARED` before 6.6
+
+It needs a handle that reads through the page cache. A read that has copied some pages can lose the others to another
+thread's invalidation and continue in newer ones without any request, so the mount could not even detect the tear. Caching
+only files without write permission fails for root and after `chmod`. Caching only `O_DIRECT` handles fails after `fcntl`
+clears that flag. No sound way was found.
+
+## Mounts below a live mount
+
+`fuse_dentry_revalidate` takes any error but ENOMEM and, on recent kernels, EINTR for a removed name, and `d_invalidate` then
+detaches the mounts below it. EINTR would make programs retry for ever. So a failed lookup searches `/proc` for a mount
+point with that component, and answers ENOMEM only then.
+
+## The guest
+
+`/dev/kvm` existed on the development machine, but a kernel under it printed nothing in 40 s. So the test probes with a real
+boot, and otherwise emulates.

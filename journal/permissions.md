@@ -1,0 +1,48 @@
+# Permission checks in the mount
+
+## Problem
+
+With `default_permissions` and zero timeouts, the kernel sends a GETATTR for every directory that it passes or changes. The
+mount cannot tell it from a `stat`, so it must answer with fresh times, and in a directory that hosts share that is a
+validation. The kernel holds the directory's lock during several of them. On the reference cluster a rename took 27 ms, about
+three commits.
+
+## What each change removes
+
+Validations per call in a directory that another host keeps changing, counted at the gateway by
+`test_mount_request_counts.py`:
+
+| | Create | Rename | Unlink | Open |
+|---|---|---|---|---|
+| Checks in the mount | 1 | 2 | 1 | 1 |
+| A create or rename brings back a lease on its name | 1 | 1 | 0, or 1 for another host's new file | 1 |
+
+A lookup's lease used to depend on the file's content, so any write ended it. A file that is not quiet now gets a lease on
+its name and permissions alone. The reply then has a stale size, which is harmless: `stat` asks again, and an open raises the
+kernel's size. Only a lookup can lower it, so an open that finds the file smaller fails with ESTALE, and that file gets no more
+partial replies.
+
+An open needs fresh attributes, and its own lookup has usually just fetched them. But an open through `/proc/self/fd` has no
+lookup. A time limit would make the answer depend on a timeout, so the mount compares the name with the path in the caller's
+memory, which costs a thread hop instead of a quorum round.
+
+A rename of a file that this host has neither created nor looked up still needs two validations, because the kernel names the
+target only after the source has been answered.
+
+## Rejected, by reasoning
+
+- Answering "absent" for the target of a create or rename without asking, and letting the commit decide. It would remove the
+  last validation. But a lookup does not say whether it is the last component: a symlink can make the same name an inner one,
+  and the call would fail with a false ENOENT.
+- Sending the caller's groups with each mutation, so that the state machine checks. It needs `/proc` for every call, and lookups
+  need the mount's check anyway.
+- Refusing every lookup of another user's FIFO without read and write permission. `ls -l` and `rm` would fail. The mount looks
+  at the system call instead, and refuses only those that may open the file.
+
+## Surprises
+
+- A refused lookup makes the kernel forget the name for everyone. One user's `stat` in a private directory would have detached
+  its owner's mounts and broken `getcwd` there. Such names fail with ENOMEM ([old-kernels.md](old-kernels.md)).
+- The rename race detector relied on the GETATTR that began each path walk. It now asks `/proc` whether the thread is in a rename,
+  and looks the source up again, which also covers files with several links.
+- Both need the right to trace the caller, so a mount that is not root's leaves the checks to the kernel.

@@ -1,0 +1,81 @@
+"""What calls on a default live mount cost, in FUSE requests and in round trips to the metadata quorum."""
+
+import os
+import re
+import statistics
+import subprocess
+import urllib.request
+
+import pytest
+
+from mount_support import acquire_leases, requires_root, run_as_user
+
+# Only a mount made by root checks permissions itself.
+pytestmark = requires_root
+
+ROUND_COUNT = 15
+
+
+@pytest.fixture
+def shots_cluster(create_cluster, fuse):
+    cluster = create_cluster("--sites", 0, "--set", "http_address=127.0.0.1:0")
+    cluster.run("volume", "create", "shots")
+    return cluster
+
+
+def count_round_trips(metrics_url):
+    """Returns how many queries a gateway has had to validate, and how many mutations it has committed."""
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(metrics_url) as response:
+        counts = {name: float(value)
+                  for name, value in re.findall(r"^rowan_gateway_(\w+)_total (\S+)", response.read().decode(), re.M)}
+    return counts["queries"] - counts["leased_answers"], counts["metadata_mutations"] + counts["writes"]
+
+
+def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(shots_cluster, mounts):
+    metrics_url = re.search(r"http://\S+/metrics", "\n".join(shots_cluster.read_logs()["gateway-0"]))[0]
+    directory, other_host_directory = (mount / "shot/frames" for mount in mounts)
+    other_host_directory.mkdir(parents=True)
+    (other_host_directory / "log").touch()
+    acquire_leases((directory / "log").stat)
+    descriptors = []
+    # The expected validations and commits. The descriptors stay open, because the commit of a close is asynchronous.
+    calls = {"create": (lambda: descriptors.append(os.open(directory / "new", os.O_CREAT | os.O_WRONLY)), (1, 1)),
+             "write": (lambda: os.write(descriptors[-1], b"pixels"), (0, 1)),
+             "fsync": (lambda: os.fsync(descriptors[-1]), (0, 0)),
+             "rename": (lambda: os.rename(directory / "new", directory / "frame"), (1, 1)),
+             "stat": (lambda: os.stat(directory / "log"), (1, 0)),
+             "unlink": (lambda: os.unlink(directory / "frame"), (0, 1)),
+             "unlink of another host's file": (lambda: os.unlink(directory / "other"), (1, 1)),
+             "open": (lambda: descriptors.append(os.open(directory / "log", os.O_APPEND | os.O_WRONLY)), (1, 0)),
+             "append": (lambda: os.write(descriptors[-1], b"line"), (0, 1))}
+    samples = {name: [] for name in calls}
+    with open(other_host_directory / "log", "ab", 0) as other_host_log:
+        for _ in range(ROUND_COUNT):
+            for name, (call, _) in calls.items():
+                other_host_log.write(b"line")
+                os.mknod(other_host_directory / "temporary")
+                os.rename(other_host_directory / "temporary", other_host_directory / "other")
+                old_counts = count_round_trips(metrics_url)
+                call()
+                samples[name].append([new - old for new, old in zip(count_round_trips(metrics_url), old_counts)])
+    for descriptor in descriptors:
+        os.close(descriptor)
+    # The median, because a lease lapses whenever its renewal is late.
+    for name, (_, (max_validation_count, commit_count)) in calls.items():
+        medians = [statistics.median(counts) for counts in zip(*samples[name])]
+        assert medians[0] <= max_validation_count and medians[1] == commit_count, (name, samples)
+
+
+def test_path_walk_costs_one_request_per_component(shots_cluster, tmp_path):
+    mount = shots_cluster.mount("shots")
+    (mount.path / "a/b/c").mkdir(parents=True)
+    (mount.path / "a/b/c/f").touch()
+    walk_count = 100
+    tracer = subprocess.Popen(["strace", "-f", "-e", "trace=write,writev", "-P", "/dev/fuse",
+                               "-o", tmp_path / "replies", "-p", str(mount.get_pid())],
+                              stderr=subprocess.PIPE, text=True)
+    assert "attached" in tracer.stderr.readline()
+    assert run_as_user(f"for index in $(seq {walk_count}); do test -f a/b/c/f || exit; done", mount.path)
+    tracer.terminate()
+    tracer.communicate()
+    assert round(len(re.findall(r"writev?\(", (tmp_path / "replies").read_text())) / walk_count) == 5
