@@ -72,7 +72,6 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   const VolumeInfo& volume() const override { return volume_; }
   SessionId session() const override { return session_ ? session_->id() : SessionId(); }
   ViewReader& reader() override { return reader_; }
-  bool uses_write_back() const override { return write_back_.has_value(); }
   RetainedMemory* retained_memory() const override { return pool_.options().retained_memory; }
   MutationJournal& mutation_journal() override { return journal_; }
   FeatureVersion feature_version() const override { return pool_.feature_version(); }
@@ -231,7 +230,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
 
   void RetainState() {
     record_.Store(RetainedState{volume_, reader_.view().snapshot, session(), reader_.floor(), expired_sessions_,
-                                inodes_with_lost_locks_, write_back_.has_value()});
+                                inodes_with_lost_locks_, options_.uses_write_back || write_back_});
   }
 
   Task<> RunRenewals(bool is_resumed) {

@@ -42,7 +42,6 @@ class VolumeClient {
   virtual const VolumeInfo& volume() const = 0;
   virtual SessionId session() const = 0;
   virtual ViewReader& reader() = 0;
-  virtual bool uses_write_back() const = 0;
   // As in ServerPoolOptions.
   virtual RetainedMemory* retained_memory() const = 0;
   virtual MutationJournal& mutation_journal() = 0;
