@@ -20,8 +20,9 @@ Task<Status> CheckNodeSupports(RpcClient& rpc_client, NodeInfo node, FeatureVers
 Task<Status> CheckAllNodesSupport(CatalogReplica& replica, FeatureVersion version) {
   std::vector<Task<Status>> checks;
   for (const auto& [id, node] : replica.state().topology.nodes) {
-    if (node.state != NodeState::kRemoved)
+    if (node.state != NodeState::kRemoved) {
       checks.push_back(CheckNodeSupports(replica.context().rpc_client, node, version));
+    }
   }
   std::vector<std::string> names;
   for (const Status& status : co_await RunAll(std::move(checks))) {

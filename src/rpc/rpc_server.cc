@@ -188,8 +188,9 @@ Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
 std::vector<RpcServer::SessionInfo> RpcServer::ListSessions() const {
   std::vector<SessionInfo> sessions;
   for (const ServerSession& session : state_->sessions) {
-    if (const Link* link = session.link())
+    if (const Link* link = session.link()) {
       sessions.push_back({link->id(), session.peer(), session.total_request_count(), session.total_byte_count()});
+    }
   }
   return sessions;
 }

@@ -127,6 +127,7 @@ def test_rolling_upgrade_and_downgrade_give_no_error(old_cluster, old_release):
         # This order mixes the releases within every role.
         farm.restart_nodes(sorted(names, key=lambda name: name[::-1]), NEW_RELEASE)
         assert cluster.run_json("cluster", "upgrade") == {"previous_feature_version": 1, "feature_version": 2}
+        cluster.run("volume", "set", "files", "--redundancy", "auto")
         farm.restart_nodes(["gateway-0", "gateway-1", "site-0", "meta-0"], NEW_RELEASE)
     # The old hosts come back as new ones, with their state directories.
     for client in cluster.clients:
