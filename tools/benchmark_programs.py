@@ -1,14 +1,14 @@
 #!/usr/bin/python3
 """Times real programs on a mount of each system, on new local clusters, and prints a table of seconds per run.
 
-A second mount checks each result, untimed. The systems take turns. The clusters are below $TMPDIR.
+A second mount checks each result, untimed. The systems take turns. The clusters are below $TMPDIR. Run it as root; the
+programs run as an ordinary user. `maketx` and `exr` need the package openimageio-tools.
 """
 
 import argparse
 import os
 import random
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,7 +16,9 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from benchmark import ROWAN, print_row, start_two_mounts
@@ -25,6 +27,10 @@ from harness.peers import PEERS
 LOCAL = "local"
 WRITE_BACK = "rowan-write-back"
 FILES_PER_DIRECTORY = 20
+USER_ID = 1000
+MIB = 1 << 20
+# Between writing an input and reading it, so that the second mount does not measure the first one's background work.
+SETTLING_SECONDS = 1
 DBENCH_LOAD_PATH = Path("/usr/share/dbench/client.txt")
 ENVIRONMENT = {"PATH": os.environ["PATH"], "GIT_CONFIG_GLOBAL": "/dev/null"}
 SQLITE_SCRIPT = """import sqlite3, sys
@@ -36,7 +42,12 @@ for _ in range(int(sys.argv[1])):
 
 def run_command(*command: object, directory: Path) -> str:
     return subprocess.run([str(word) for word in command], cwd=directory, env=ENVIRONMENT, check=True, text=True,
-                          stdout=subprocess.PIPE, timeout=3600).stdout
+                          stdout=subprocess.PIPE, timeout=3600, user=USER_ID, group=USER_ID, extra_groups=[]).stdout
+
+
+def create_user_directory(path: Path) -> None:
+    path.mkdir()
+    os.chown(path, USER_ID, USER_ID)
 
 
 def check_equal(actual: object, expected: object) -> None:
@@ -49,7 +60,10 @@ class Programs:
 
     def __init__(self, directory: Path, file_count: int) -> None:
         self.file_count = file_count
+        create_user_directory(directory)
         self.tree = directory / "tree"
+        self.stream = directory / "stream"
+        self.image = directory / "image.exr"
         self.archive = directory / "tree.tar"
         generator = random.Random(file_count)
         self.modules = [f"package{index // FILES_PER_DIRECTORY}.module{index}" for index in range(file_count)]
@@ -59,7 +73,9 @@ class Programs:
             text = generator.randbytes(round(generator.lognormvariate(7.5, 1))).hex()
             path.write_text(f"INDEX = {index}\nTEXT = '{text}'\n")
         run_command("tar", "-cf", self.archive, "tree", directory=directory)
-        self.repository = Path(shutil.copytree(self.tree, directory / "repository"))
+        self.stream.write_bytes(generator.randbytes(MIB) * (file_count // 4))
+        self.repository = directory / "repository"
+        run_command("cp", "-r", self.tree, self.repository, directory=directory)
         for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "First"]):
             run_command("git", "-c", "user.name=Artist", "-c", "user.email=artist@example.com", *arguments,
                         directory=self.repository)
@@ -78,6 +94,56 @@ class Programs:
     def time_tar(self, local: Path, remote: Path) -> float:
         seconds = self.time_command("tar", "-xf", self.archive, directory=local)
         run_command("diff", "-r", self.tree, remote / "tree", directory=self.tree)
+        return seconds
+
+    def time_rsync(self, local: Path, remote: Path) -> float:
+        seconds = self.time_command("rsync", "-a", self.tree, ".", directory=local)
+        run_command("diff", "-r", self.tree, remote / "tree", directory=self.tree)
+        return seconds
+
+    def time_write_stream(self, local: Path, remote: Path, call_size: str) -> float:
+        seconds = self.time_command("dd", f"if={self.stream}", "of=stream", f"bs={call_size}", "conv=fsync",
+                                    "status=none", directory=local)
+        run_command("cmp", self.stream, "stream", directory=remote)
+        (local / "stream").unlink()
+        return seconds
+
+    def time_read_stream(self, local: Path, remote: Path, is_fragmented: bool) -> float:
+        """In a fragmented file, one block of 4 KiB in eight has been overwritten, in random order."""
+        run_command("dd", f"if={self.stream}", "of=stream", "bs=1M", "conv=fsync", "status=none", directory=remote)
+        if is_fragmented:
+            block_count = self.stream.stat().st_size // 4096
+            offsets = [4096 * index for index in random.Random(0).sample(range(block_count), block_count // 8)]
+            with open(self.stream, "rb") as source, open(remote / "stream", "r+b") as target:
+                def copy_block(offset: int) -> int:
+                    return os.pwrite(target.fileno(), os.pread(source.fileno(), 4096, offset), offset)
+
+                with ThreadPoolExecutor(32) as executor:
+                    list(executor.map(copy_block, offsets))
+        time.sleep(SETTLING_SECONDS)
+        seconds = self.time_command("dd", "if=stream", "of=/dev/null", "bs=1M", "status=none", directory=local)
+        run_command("cmp", self.stream, "stream", directory=local)
+        (local / "stream").unlink()
+        return seconds
+
+    def time_image_output(self, local: Path, remote: Path, program: str, name: str) -> float:
+        if not self.image.exists():
+            width = round(2048 * (self.file_count / 200) ** 0.5)
+            run_command("oiiotool", "--pattern", "noise:type=gaussian:mean=0.5", f"{width}x{width // 2}", 4,
+                        "-d", "half", "-o", self.image, directory=self.tree)
+        seconds = self.time_command(program, self.image, "-o", name, directory=local)
+        run_command("idiff", "-fail", "0.001", "-warn", "0.001", self.image, name, directory=remote)
+        return seconds
+
+    def time_on_cold_tree(self, local: Path, remote: Path, command: list[str]) -> float:
+        """The other mount has written the tree."""
+        run_command("tar", "-xf", self.archive, directory=remote)
+        time.sleep(SETTLING_SECONDS)
+        return self.time_command(*command, "tree", directory=local)
+
+    def time_removal(self, local: Path, remote: Path) -> float:
+        seconds = self.time_on_cold_tree(local, remote, ["rm", "-r"])
+        check_equal(os.listdir(remote), [])
         return seconds
 
     def time_build(self, local: Path, remote: Path) -> float:
@@ -116,17 +182,28 @@ class Programs:
 
 WORKLOADS: dict[str, Callable[[Programs, Path, Path], float]] = {
     "git": Programs.time_git_clone, "tar": Programs.time_tar, "build": Programs.time_build,
-    "sqlite": Programs.time_sqlite, "imports": Programs.time_imports, "dbench": Programs.time_dbench}
+    "sqlite": Programs.time_sqlite, "imports": Programs.time_imports, "dbench": Programs.time_dbench,
+    "rsync": Programs.time_rsync, "rm": Programs.time_removal,
+    "ls": partial(Programs.time_on_cold_tree, command=["ls", "-lR"]),
+    "du": partial(Programs.time_on_cold_tree, command=["du", "-s"]),
+    "write-8k": partial(Programs.time_write_stream, call_size="8K"),
+    "write-1m": partial(Programs.time_write_stream, call_size="1M"),
+    "read": partial(Programs.time_read_stream, is_fragmented=False),
+    "read-fragmented": partial(Programs.time_read_stream, is_fragmented=True),
+    "maketx": partial(Programs.time_image_output, program="maketx", name="texture.tx"),
+    "exr": partial(Programs.time_image_output, program="oiiotool", name="frame.exr")}
 
 
 @contextmanager
 def start_system(system: str) -> Iterator[list[Path]]:
     if system == LOCAL:
         with tempfile.TemporaryDirectory() as directory:
+            os.chmod(directory, 0o755)
             yield [Path(directory)] * 2
         return
     options = argparse.Namespace(cluster_options=[], mount_options=["--write-back"] if system == WRITE_BACK else [])
     with start_two_mounts(ROWAN if system == WRITE_BACK else system, options) as mounts:
+        mounts[0].parent.chmod(0o755)
         yield mounts
 
 
@@ -135,18 +212,20 @@ def main() -> None:
     parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[ROWAN, WRITE_BACK, LOCAL, *PEERS])
     parser.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
     parser.add_argument("--files", nargs="+", type=int, default=[200, 2000], metavar="COUNT",
-                        help="the tree sizes; a build has a fifth as many sources, and SQLite as many transactions")
+                        help="the tree sizes; a build has a fifth as many sources, and SQLite as many transactions; "
+                             "a stream has a quarter as many MiB; an image has 2048 x 1024 pixels per 200")
     parser.add_argument("--runs", type=int, default=1)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     samples: dict[tuple[str, int, str], list[str]] = defaultdict(list)
     with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o755)
         inputs = [Programs(Path(directory, str(count)), count) for count in arguments.files]
         for system in arguments.systems * arguments.runs:
             with start_system(system) as (local, remote):
                 for programs, name in [(programs, name) for programs in inputs for name in arguments.only]:
                     directory_name = f"{name}-{programs.file_count}"
-                    (local / directory_name).mkdir()
+                    create_user_directory(local / directory_name)
                     seconds = WORKLOADS[name](programs, local / directory_name, remote / directory_name)
                     print(f"{system} {directory_name}: {seconds:.3f} s", file=sys.stderr)
                     samples[name, programs.file_count, system].append(f"{seconds:.3g}")
