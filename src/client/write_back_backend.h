@@ -9,10 +9,11 @@ class WriteBackBackend {
  public:
   virtual ~WriteBackBackend() = default;
 
-  // These three are as in VolumeClient.
+  // These four are as in VolumeClient.
   virtual SessionId session() const = 0;
   virtual RetainedMemory* retained_memory() const = 0;
   virtual MutationJournal& mutation_journal() = 0;
+  virtual Task<> WaitForNextMutation(Duration timeout) = 0;
 
   // Sends `operation` to the shard, in a new session if the current one has expired.
   virtual Task<Result<MutationResult>> Commit(Operation operation, BufferList data, MutationOptions options) = 0;

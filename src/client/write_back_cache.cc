@@ -13,6 +13,8 @@ constexpr size_t kMaxDirtyBytes = 128 * kMiB;
 constexpr Duration kFlushInterval = 1s;
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kRetryInterval = 1s;
+// A CloseFile that had to wait for a flush has missed the commit that it was meant to share, and waits for the next.
+constexpr Duration kMaxCloseDelay = 2ms;
 constexpr size_t kHistorySize = 16384;
 // Pieces of at least this size take turns among this many gateways. Smaller ones stay together, to share a commit.
 constexpr size_t kMinSpreadBytes = 512 * kKiB;
@@ -216,11 +218,19 @@ Task<Status> WriteBackCache::FlushTargets(const Operation& operation) {
       // Setting attributes reports no lost write, and can truncate the file to get rid of it.
       if (!std::holds_alternative<SetAttributes>(operation)) ROWAN_CO_RETURN_IF_ERROR(status);
     } else if (rename != nullptr && (&target == &targets.front() || rename->mode == RenameMode::kExchange)) {
-      // A file must not appear under its new name without its data, even if this host dies.
       const KnownName* name = names_.Find({target.inode, std::string(target.name)});
-      if (name != nullptr) ROWAN_CO_RETURN_IF_ERROR(co_await Flush(name->inode));
+      if (name != nullptr) ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeRename(name->inode));
     }
   }
+  co_return Status();
+}
+
+// A file must not appear under its new name without its data, even if this host dies. Its attributes need not be
+// waited for, and then share the rename's commit.
+Task<Status> WriteBackCache::FlushBeforeRename(InodeId inode) {
+  const std::shared_ptr<Lease> lease = FindCurrentLease(inode);
+  if (!lease || lease->buffer.HasUncommittedData()) co_return co_await Flush(inode);
+  lease->buffer.StartFlush();
   co_return Status();
 }
 
@@ -257,6 +267,10 @@ Task<> WriteBackCache::StopBuffering() {
 // The shard ends whichever lease the session has, so no request for another may be in flight.
 Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
   const FileReference file(*this, close.inode);
+  if (file->lease && file->lease->buffer.HasUncommittedChanges()) {
+    co_await FlushFile(*file);
+    co_await backend_.WaitForNextMutation(kMaxCloseDelay);
+  }
   const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
   co_await FlushFile(*file);
   DropLease(*file);

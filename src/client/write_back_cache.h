@@ -80,6 +80,7 @@ class WriteBackCache final : public ReadOverlay {
   Task<> WaitForMemory(File& file);
   Task<Result<MutationResult>> CommitThrough(Operation operation, BufferList data, MutationOptions options);
   Task<Status> FlushTargets(const Operation& operation);
+  Task<Status> FlushBeforeRename(InodeId inode);
   Task<> FlushFile(File& file);
   Task<Result<MutationResult>> CommitClose(CloseFile close);
   Task<Result<MutationResult>> CommitPiece(Operation operation, BufferList data);

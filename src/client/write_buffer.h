@@ -37,6 +37,7 @@ class WriteBuffer {
   void AddAttributes(const SetAttributes& change, WallTime time);
   // Whether so much is uncommitted that a writer should wait for WriteMemory::freed.
   bool IsFull() const;
+  bool HasUncommittedData() const { return dirty_bytes_ > 0; }
   bool HasUncommittedChanges() const { return committed_index_ < GetEndIndex(); }
 
   // Starts to commit everything that has been added.
