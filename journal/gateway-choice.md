@@ -32,7 +32,7 @@ here is one run.
 Both runs had a p99 of seconds, for two reasons that were fixed together, after which it was 132 ms on another cluster:
 
 - The request for advice waited in the same connection as the backlog that it should have relieved, and timed out. A client
-  now asks another gateway after 400 ms.
+  then asked another gateway after 400 ms. That was removed again once such requests bypassed admission.
 - A gateway admitted 1,024 requests. At a latency of 75 ms that is 13,600 per second, just below the target. The limit is
   now a setting, and the runs use 4,096.
 

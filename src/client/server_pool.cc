@@ -52,7 +52,7 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
   const bool is_briefly_overloaded = error.code == ErrorCode::kOverloaded && GetElapsedTime() < kOverloadTimeout;
   if (!is_same_on_every_server && !is_briefly_overloaded) {
-    pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= pool_.options_.silence_timeout);
+    pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= kSilenceTimeout);
   }
   const Duration io_timeout = pool_.options_.io_timeout;
   if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
@@ -186,13 +186,7 @@ Task<> ServerPool::RunBalancing(VolumeId volume) {
 
 Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
   const Address origin = current_address_;
-  Result<std::optional<Endpoint>> advice = co_await rpc_client_.Call(origin, request, kAdviceTimeout);
-  if (advice.code() == ErrorCode::kOutcomeUnknown) {
-    // The request waits behind this client's others, so only another gateway can answer in time.
-    request.delayed_gateway = origin;
-    const Address adviser = (servers_.front().address != origin ? servers_.front() : servers_.back()).address;
-    advice = co_await rpc_client_.Call(adviser, request, kListTimeout);
-  }
+  const Result<std::optional<Endpoint>> advice = co_await rpc_client_.Call(origin, request, kAdviceTimeout);
   if (!advice.ok() || !advice->has_value()) co_return;
   const Address target = (*advice)->address;
   std::erase_if(avoided_until_, [now = runtime().Now()](const auto& entry) { return entry.second <= now; });

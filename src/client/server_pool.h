@@ -23,8 +23,6 @@ struct ServerPoolOptions {
   bool allows_failover = true;
   // How long one operation keeps trying; zero is forever.
   Duration io_timeout = 60s;
-  // A server that sends nothing for this long, not even a reply to a ping, is passed over.
-  Duration silence_timeout = 700ms;
   // Leases rely on the rate of this host's clock. Turn them off on a virtual machine that may be paused and has no
   // `hypervisor_clock`; every read then costs a quorum round (journal/leases.md).
   bool uses_leases = true;
@@ -49,7 +47,7 @@ class ServerPool {
     const Address& address() const { return address_; }
     template <typename Request>
     Task<Result<typename Request::Response>> Call(const Request& request) {
-      return pool_.rpc_client_.Call(address_, request, kAttemptTimeout, pool_.options_.silence_timeout);
+      return pool_.rpc_client_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
     Task<bool> PrepareRetry(const Status& error);
@@ -57,6 +55,8 @@ class ServerPool {
 
    private:
     static constexpr Duration kAttemptTimeout = 10s;
+    // An attempt fails if its server sends nothing for this long, not even a reply to a ping.
+    static constexpr Duration kSilenceTimeout = 700ms;
 
     ServerPool& pool_;
     TimePoint start_time_;

@@ -14,8 +14,6 @@ constexpr size_t kMinHomeGatewayCount = 4;
 // Added to every load, so that differences between nearly idle gateways move no session.
 constexpr double kBaseCost = 16;
 constexpr double kForeignCostFactor = 3;
-// The load of a gateway at its admission limit leaves out the requests that wait.
-constexpr double kDelayedForeignCostFactor = 1.5;
 constexpr double kMinCostRatio = 1.25;
 // Loads are about a second old and rise steeply near saturation, so only a few sessions may move at a time.
 constexpr double kMaxMoveProbability = 0.2;
@@ -82,20 +80,16 @@ std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const Choo
   for (const auto& [id, node] : topology.nodes) {
     if (node.kind == NodeKind::kGateway && node.state == NodeState::kActive) gateways.push_back(&node);
   }
-  const bool is_delayed = !request.delayed_gateway.empty();
-  const auto own = is_delayed ? std::ranges::find(gateways, request.delayed_gateway, &NodeInfo::address)
-                              : std::ranges::find(gateways, context_.cluster.self().id, &NodeInfo::id);
+  const auto own = std::ranges::find(gateways, context_.cluster.self().id, &NodeInfo::id);
   if (own == gateways.end() || !context_.cluster.HasCatalogContact()) return std::nullopt;
   const size_t own_index = own - gateways.begin();
   const GatewayLoads& loads = context_.cluster.gateway_loads();
-  if (is_delayed && !loads.contains((*own)->id)) return std::nullopt;
 
   const HomeRange home = GetHomeRange(topology, shard, gateways.size());
   const auto get_cost = [&](size_t index, double load) {
-    const double foreign_factor = is_delayed ? kDelayedForeignCostFactor : kForeignCostFactor;
-    return (load + kBaseCost) * (home.Contains(index) ? 1 : foreign_factor);
+    return (load + kBaseCost) * (home.Contains(index) ? 1 : kForeignCostFactor);
   };
-  const double own_cost = get_cost(own_index, is_delayed ? loads.at((*own)->id) : load_);
+  const double own_cost = get_cost(own_index, load_);
   // Random candidates, because every gateway would send its sessions to the same least busy one.
   Runtime& runtime = context_.runtime;
   double best_cost = own_cost / kMinCostRatio;

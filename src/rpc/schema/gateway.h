@@ -100,8 +100,7 @@ struct ChooseGatewayRequest {
 
   VolumeId volume;
   bool is_new_session = false;
-  // If set, the session uses that gateway instead of the one asked, and its requests there wait for admission.
-  Address delayed_gateway;
+  Address unused_address;  // Only wire version 1 sets it.
 };
 
 // Returns the volume's version, or kSessionExpired.
