@@ -41,6 +41,9 @@ class ServerPool {
    public:
     // The first attempt goes to the server that is `server_index` positions after the current one, if that has not
     // failed lately, so that one transfer can use several servers. Retries go to the current server.
+    // An attempt fails if its server sends nothing for this long, not even a reply to a ping.
+    static constexpr Duration kSilenceTimeout = 700ms;
+
     explicit Attempts(ServerPool& pool, size_t server_index = 0);
 
     // The server of this attempt.
@@ -55,8 +58,6 @@ class ServerPool {
 
    private:
     static constexpr Duration kAttemptTimeout = 10s;
-    // An attempt fails if its server sends nothing for this long, not even a reply to a ping.
-    static constexpr Duration kSilenceTimeout = 700ms;
 
     ServerPool& pool_;
     TimePoint start_time_;

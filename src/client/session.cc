@@ -150,7 +150,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       if (error.code == ErrorCode::kVolumeMoved) request.generation = Generation();
       // An immediate refusal means that the generation was out of date before this mutation began.
       if (error.code == ErrorCode::kFenced && !is_outcome_unknown &&
-          attempts.GetElapsedTime() < pool_.options().silence_timeout &&
+          attempts.GetElapsedTime() < ServerPool::Attempts::kSilenceTimeout &&
           !std::exchange(has_refreshed_generation, true)) {
         request.generation = Generation();
         continue;
