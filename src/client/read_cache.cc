@@ -6,7 +6,7 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kBlockBytes = 256 * kKiB;
-constexpr uint64_t kMaxReadAheadBytes = 8 * kMiB;
+constexpr uint64_t kMaxReadAheadBytes = 16 * kMiB;
 constexpr size_t kMaxReadAheadFetchCount = 128;
 constexpr size_t kMaxStreamCount = 1024;
 constexpr size_t kBlockOverheadBytes = 256;

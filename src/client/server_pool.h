@@ -34,6 +34,9 @@ struct ServerPoolOptions {
   HypervisorClock hypervisor_clock;
 };
 
+// How many servers one large transfer uses, because a single pair of machines has a fraction of either's bandwidth.
+inline constexpr size_t kTransferServerCount = 4;
+
 class ServerPool {
  public:
   // The attempts of one operation: `do { ...Call(...) } while (co_await attempts.PrepareRetry(error));`.

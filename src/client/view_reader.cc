@@ -10,6 +10,13 @@
 
 namespace rowan {
 
+namespace {
+
+// From here on, the read-ahead of a file takes turns among several gateways. Only the current one needs no validation.
+constexpr uint64_t kMinSpreadOffset = 4 * kMiB;
+
+}  // namespace
+
 struct ViewReader::LeasedState {
   LeasedState(ViewReader& reader, ServerPool& pool, uint64_t cache_bytes)
       : leases(pool, reader.view().volume),
@@ -213,13 +220,15 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
 }
 
 Task<std::optional<BufferList>> ViewReader::ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket) {
-  Result<ReadResponse> response = co_await ReadFromServer(inode, range, leased_->leases.BeginRead());
+  const size_t gateway_index = range.offset < kMinSpreadOffset ? 0 : range.offset / kMiB % kTransferServerCount;
+  Result<ReadResponse> response = co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), gateway_index);
   if (!response.ok() || !leased_->leases.CanAnswer(leased_->leases.BeginRead(), ticket)) co_return std::nullopt;
   co_return std::move(response->data);
 }
 
-Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim) {
-  for (ServerPool::Attempts attempts(pool_);;) {
+Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim,
+                                                      size_t server_index) {
+  for (ServerPool::Attempts attempts(pool_, server_index);;) {
     const ReadRequest request{view_, floor_, inode, range, claim};
     Result<ReadResponse> response = co_await attempts.Call(request);
     const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();

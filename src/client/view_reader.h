@@ -87,7 +87,7 @@ class ViewReader {
   struct LeasedState;
 
   Task<Result<Answer>> AskUntyped(Query query, bool is_prefetch = false);
-  Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim);
+  Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, size_t server_index = 0);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   bool NeedsRecall(SessionId write_lease_holder) const;
   // The lease that keeps `answer` from being fresh, if there is one.

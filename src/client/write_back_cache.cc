@@ -16,9 +16,8 @@ constexpr Duration kRetryInterval = 1s;
 // A CloseFile that had to wait for a flush has missed the commit that it was meant to share, and waits for the next.
 constexpr Duration kMaxCloseDelay = 2ms;
 constexpr size_t kHistorySize = 16384;
-// Pieces of at least this size take turns among this many gateways. Smaller ones stay together, to share a commit.
+// Pieces of at least this size take turns among several gateways. Smaller ones stay together, to share a commit.
 constexpr size_t kMinSpreadBytes = 512 * kKiB;
-constexpr size_t kFlushGatewayCount = 4;
 
 // Who may keep these bits is the shard's decision, so nothing is buffered where they matter.
 constexpr uint32_t kPrivilegeBits = S_ISUID | S_ISGID;
@@ -284,7 +283,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
 }
 
 Task<Result<MutationResult>> WriteBackCache::CommitPiece(Operation operation, BufferList data) {
-  const size_t gateway_index = data.size() >= kMinSpreadBytes ? ++large_piece_count_ % kFlushGatewayCount : 0;
+  const size_t gateway_index = data.size() >= kMinSpreadBytes ? ++large_piece_count_ % kTransferServerCount : 0;
   return backend_.Commit(std::move(operation), std::move(data), {.gateway_index = gateway_index});
 }
 
