@@ -7,6 +7,8 @@ It needs `ninja -C build/release caller_benchmark`. In brackets is the mount's C
 import os
 import subprocess
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmark import start_cluster
@@ -34,6 +36,21 @@ def print_row(name: str, client: Client, directory: str, read_bytes: int = 0, is
     print(f"| {name} | {' | '.join(cells[1:])} |", flush=True)
 
 
+def measure_stall(client: Client, call: Callable[[], object], restart: Callable[[Client], None]) -> float:
+    """Returns the longest time that `call` takes while the mount restarts, in milliseconds."""
+    durations = []
+    with ThreadPoolExecutor() as executor:
+        restarted = executor.submit(restart, client)
+        is_last_call = False
+        while not is_last_call:
+            is_last_call = restarted.done()
+            start_time = time.monotonic()
+            call()
+            durations.append(time.monotonic() - start_time)
+        restarted.result()
+    return 1000 * max(durations)
+
+
 def main() -> None:
     with start_cluster() as cluster:
         cluster.run("volume", "create", "assets")
@@ -51,6 +68,12 @@ def main() -> None:
         print_row("Live `stat` at depth 2", live, "textures")
         print_row("Live read of 4 KiB", live, "textures", 4096)
         print_row("Live read of 1 MiB", live, "textures", MIB)
+        calls: list[tuple[str, Client, Callable[[], object]]] = [
+            ("`stat` through `current`", release, (release.path / "current/assets").stat),
+            ("live `chmod`", live, lambda: (live.path / "textures/0").chmod(0o644))]
+        for name, client, call in calls:
+            print(f"Longest {name}: {measure_stall(client, call, Client.kill_server):.0f} ms at a SIGKILL, "
+                  f"{measure_stall(client, call, Client.start):.0f} ms at a takeover")
 
 
 if __name__ == "__main__":
