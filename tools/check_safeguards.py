@@ -53,6 +53,16 @@ SAFEGUARDS = {
     "epoch-seal": [
         return_early("src/store/store_server.cc", "CheckEpoch(const PutObjectRequest& request) const {", "return {}"),
     ],
+    "coded-write-quorum": [
+        Edit("src/store_client/replica_writer.cc", "group->GetWriteQuorum()",
+             "group->GetWriteQuorum() - group->is_coded()"),
+    ],
+    "fragment-index": [
+        return_early("src/object_log/object_log.cc", "GetObjectSize(const ObjectId& object) {",
+                     "for (int index = 0; index < 10 && object.placement.is_fragment(); ++index) { "
+                     "ObjectId other = object; other.placement = object.placement.GetFragment(index); "
+                     "if (const auto location = state_->Locate(other); location.ok()) return location->size; }"),
+    ],
     "volume-floor": [
         Edit("src/client/view_reader.h", "floor_ = std::max(floor_, version);", "std::ignore = version;"),
     ],
