@@ -39,6 +39,20 @@ VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, boo
           .state_path = kSessionFilePrefix + reference.ToString()};
 }
 
+void DeclareSelinuxContexts(Command& command, SelinuxContexts& contexts) {
+  for (const std::string name : {"context", "fscontext", "defcontext", "rootcontext"}) {
+    command.AddParameter(fmt::format("--{} CONTEXT", name), contexts[name], "The SELinux option of mount(8)");
+  }
+}
+
+Status ValidateSelinuxContexts(const SelinuxContexts& contexts) {
+  for (const auto& [name, context] : contexts) {
+    if (context.find_first_of("\"\\") == std::string::npos) continue;
+    return MakeError(ErrorCode::kInvalidArgument, "--{}: {:?} contains a quote or a backslash", name, context);
+  }
+  return {};
+}
+
 struct MountArguments {
   VolumeReference volume;
   LiveMountOptions mount;
@@ -57,6 +71,7 @@ struct MountArguments {
                          "Bounds the mapped pages of files that are open for writing (default: 1/8 of the memory)");
     command.AddFlag("--read-only", mount.is_read_only, "Refuse changes");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
+    DeclareSelinuxContexts(command, mount.selinux_contexts);
     command.AddFlag(
         "--kernel-cache", mount.uses_kernel_cache,
         "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
@@ -66,6 +81,7 @@ struct MountArguments {
 
 Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   LiveMountOptions mount = arguments.mount;
+  ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   mount.source_name = arguments.volume.ToString();
   if (arguments.mapping_memory) {
@@ -131,6 +147,7 @@ struct ReleaseMountArguments {
                          "File data kept in the state directory (default 10G, at most a tenth of its file system)");
     command.AddFlag("--no-prefetch", disables_prefetching, "Fetch only the file data that is read");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
+    DeclareSelinuxContexts(command, mount.selinux_contexts);
   }
 };
 
@@ -138,6 +155,7 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
   ReleaseMountOptions mount = arguments.mount;
   mount.prefetches = !arguments.disables_prefetching;
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
+  ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
   const auto serve = [&](PosixRuntime& runtime, const ClientConfig& config, ServerPool& pool,
                          SupervisorLink& supervisor) {

@@ -36,6 +36,7 @@ enum class EndCause : uint8_t { kUnmount, kHandover };
 // The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
 std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) {
   return {{"--read-only", fmt::to_string(options.is_read_only)},
+          {"SELinux contexts", FormatSelinuxOptions(options.selinux_contexts)},
           {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
           {"--kernel-cache", fmt::to_string(options.kernel_checks_permissions)},
           {"the FUSE capabilities", fmt::to_string(options.capabilities)}};
@@ -145,9 +146,10 @@ Status FuseSession::Mount() {
     return {};
   }
   options_record_.Store(fixed_options);
-  ROWAN_ASSIGN_OR_RETURN(KernelMount mount,
-                         AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
-                                      options_.is_read_only, options_.kernel_checks_permissions}));
+  ROWAN_ASSIGN_OR_RETURN(
+      KernelMount mount,
+      AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users, options_.is_read_only,
+                   options_.kernel_checks_permissions, options_.selinux_contexts}));
   supervisor_.ReportMount(std::move(mount));
   return {};
 }

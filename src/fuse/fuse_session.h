@@ -28,6 +28,7 @@ struct FuseOptions {
   std::string mount_point;
   std::string source_name;
   bool allows_other_users = false;
+  SelinuxContexts selinux_contexts;
   bool is_read_only = false;
   // FUSE_CAP_* flags, in addition to those of every mount.
   unsigned capabilities = 0;

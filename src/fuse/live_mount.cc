@@ -72,6 +72,7 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   FuseOptions fuse_options{.mount_point = options.mount_point,
                            .source_name = options.source_name,
                            .allows_other_users = options.allows_other_users,
+                           .selinux_contexts = options.selinux_contexts,
                            .is_read_only = options.is_read_only,
                            .capabilities = LiveFileSystem::kCapabilities};
   if (client.reader().view().snapshot) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/volume_client.h"
+#include "fuse/mount_point.h"
 #include "fuse/supervisor_link.h"
 
 namespace rowan {
@@ -16,6 +17,7 @@ struct LiveMountOptions {
   std::string source_name;
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
+  SelinuxContexts selinux_contexts;
   // A snapshot is read-only regardless.
   bool is_read_only = false;
   // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at

@@ -78,12 +78,23 @@ Result<FileDescriptor> TakeDevice(fuse_session* session) {
 
 }  // namespace
 
+std::string FormatSelinuxOptions(const SelinuxContexts& contexts) {
+  std::vector<std::string> options;
+  for (const auto& [name, context] : contexts) {
+    if (context.empty() || access("/sys/fs/selinux/enforce", F_OK) != 0) continue;
+    options.push_back(fmt::format("{}=\"{}\"", name, absl::StrReplaceAll(context, {{",", "\\,"}})));
+  }
+  return fmt::to_string(fmt::join(options, ","));
+}
+
 Result<KernelMount> AttachMount(const MountOptions& options) {
   ROWAN_RETURN_IF_ERROR(CheckMountPoint(options.mount_point));
   fuse_set_log_func(LogLibraryMessage);
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "rowan");
   fuse_opt_add_arg(&arguments, FormatMountOptions(options).c_str());
+  const std::string selinux_options = FormatSelinuxOptions(options.selinux_contexts);
+  if (!selinux_options.empty()) fuse_opt_add_arg(&arguments, ("-o" + selinux_options).c_str());
   const fuse_lowlevel_ops operations{};
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session(
       fuse_session_new(&arguments, &operations, sizeof(operations), nullptr), fuse_session_destroy);

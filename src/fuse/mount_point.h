@@ -3,12 +3,16 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <string>
 
 #include "base/status.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
+
+// By mount option, such as "context". A context contains no quote or backslash, and an empty one is not set.
+using SelinuxContexts = std::map<std::string, std::string>;
 
 // What the kernel fixes for the lifetime of a mount.
 struct MountOptions {
@@ -21,6 +25,8 @@ struct MountOptions {
   bool is_read_only = false;
   // If false, the file system checks modes and ACLs and clears setuid bits itself.
   bool kernel_checks_permissions = true;
+  // Ignored on a host without SELinux, as mount(8) does, so that all hosts can have the same fstab.
+  SelinuxContexts selinux_contexts;
 };
 
 struct KernelMount {
@@ -30,6 +36,8 @@ struct KernelMount {
   dev_t device_number = 0;
 };
 
+// The mount options that set `contexts` on this host, escaped for libfuse. May be empty.
+std::string FormatSelinuxOptions(const SelinuxContexts& contexts);
 // Replaces a mount whose process was killed.
 Result<KernelMount> AttachMount(const MountOptions& options);
 // False after the last unmount and after `umount -f`.

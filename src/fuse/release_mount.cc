@@ -11,6 +11,7 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
                       {.mount_point = std::move(options.mount_point),
                        .source_name = std::move(options.source_name),
                        .allows_other_users = options.allows_other_users,
+                       .selinux_contexts = options.selinux_contexts,
                        .is_read_only = true,
                        .capabilities = ReleaseFileSystem::kCapabilities});
   ReleaseFileSystem file_system(session, client, sites, *disk_cache);

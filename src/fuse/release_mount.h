@@ -5,6 +5,7 @@
 
 #include "client/disk_cache.h"
 #include "client/release_client.h"
+#include "fuse/mount_point.h"
 #include "fuse/supervisor_link.h"
 
 namespace rowan {
@@ -16,6 +17,7 @@ struct ReleaseMountOptions {
   std::string source_name;
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
+  SelinuxContexts selinux_contexts;
   bool prefetches = true;
   DiskCacheOptions disk_cache;
 };

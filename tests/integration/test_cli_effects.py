@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import ROWAN_BINARY, CommandError, run_rowan, wait_until
+from mount_support import requires_root, run
 
 
 def test_options_that_would_be_ignored_are_refused(create_cluster):
@@ -152,3 +153,20 @@ def test_mount_helper_mounts_no_volume_but_the_named_one(shots_cluster):
     # This is the source that mount(8) passes for "shots" in that working directory.
     (directory / "shots").symlink_to(cluster.root / "assets")
     assert read_mounted_name(cluster.root / "assets") == "shots"
+
+
+@requires_root
+def test_selinux_context_reaches_the_kernel_only_if_it_has_selinux(shots_cluster):
+    cluster, option = shots_cluster, 'context="system_u:object_r:nfs_t:s0:c1,c2"'
+    (cluster.root / "mount.rowan").symlink_to(ROWAN_BINARY)
+    (cluster.root / "mount").mkdir()
+    # A kernel without SELinux refuses the second mount, so the test checks the arguments of the system call.
+    script = """mount -t tmpfs none /sys/fs
+        "$@"
+        umount mount
+        mkdir /sys/fs/selinux
+        touch /sys/fs/selinux/enforce
+        ! strace -f --trace=mount --inject=mount:error=EINVAL --string-limit=500 --output=trace "$@" """
+    run("unshare", "--mount", "sh", "-ec", script, "sh", cluster.root / "mount.rowan", "shots", cluster.root / "mount",
+        "-o", f"{option},config={cluster.config},state_directory={cluster.root}/state", cwd=cluster.root)
+    assert option.replace('"', r'\"') in (cluster.root / "trace").read_text()
