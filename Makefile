@@ -35,7 +35,8 @@ package: all
 
 # SUITES selects among unit, models and python.
 test: configure
-	@tools/install_packages.sh tools/packages-test.txt tools/packages-packaging.txt
+	@tools/install_packages.sh tools/packages-test.txt tools/packages-packaging.txt \
+	  $(wildcard tools/packages-test-$(shell uname -m).txt)
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) rowan tests
 	@tools/raise_fuse_page_limit.sh
 	@exec $(PYTHON) tools/run_tests.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) $(SUITES)

@@ -19,6 +19,7 @@ class DirectoryCache {
   struct Entries {
     std::span<const DirectoryEntry> entries;
     std::shared_ptr<const void> storage;
+    bool is_last = false;  // No entry follows these.
   };
 
   DirectoryCache();

@@ -37,6 +37,7 @@ enum class RecordKind : uint32_t {
   kMountOptions,
   kReleaseFloor,
   kPins,
+  kDirectoryCookie,
 };
 
 class RetainedRecord;

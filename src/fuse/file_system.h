@@ -8,6 +8,7 @@
 #include <string>
 
 #include "client/view_reader.h"
+#include "fuse/directory_offsets.h"
 #include "fuse/fuse_session.h"
 
 namespace rowan {
@@ -84,12 +85,14 @@ class FileSystem {
       [](fuse_req_t request, auto... arguments) { StartHandler(kHandler, kKind, request, CopyArgument(arguments)...); };
 
   FuseSession& session() const { return session_; }
+  DirectoryOffsets& directory_offsets() { return directory_offsets_; }
   Runtime& runtime() const { return session_.runtime(); }
 
  private:
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
 
   FuseSession& session_;
+  DirectoryOffsets directory_offsets_{&session_.retained_memory()};
 };
 
 }  // namespace rowan

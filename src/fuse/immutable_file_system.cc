@@ -83,6 +83,7 @@ void ImmutableFileSystem::InheritNodes(const std::function<std::shared_ptr<ViewR
                                         .record = std::move(record),
                                         .counted_request_id = retained.request_id};
     std::ranges::copy(retained.key, node.key.begin());
+    if (retained.id != FUSE_ROOT_ID) node_ids_.InheritId(HashKey(node.key), retained.id);
     for (const View view : retained.views) {
       std::shared_ptr<ViewReader>& reader = readers[view];
       if (!reader) reader = create_reader(view);
@@ -108,11 +109,16 @@ ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& di
   return {volume, attributes.inode.value(), S_ISDIR(attributes.mode) ? release : attributes.content_version.value()};
 }
 
+uint64_t ImmutableFileSystem::HashKey(const NodeKey& key, uint64_t seed) {
+  return ComputeChecksum({reinterpret_cast<const char*>(key.data()), sizeof(key)}, seed);
+}
+
 fuse_ino_t ImmutableFileSystem::GetNodeId(const NodeKey& key) const {
-  // Probing resolves collisions. The top bit is clear for programs that treat inode numbers as signed.
-  for (fuse_ino_t id = ComputeChecksum({reinterpret_cast<const char*>(key.data()), sizeof(key)}) >> 1;; ++id) {
+  // Another seed resolves a collision of all 64 bits.
+  for (uint64_t seed = 0;; ++seed) {
+    const fuse_ino_t id = node_ids_.AssignId(HashKey(key, seed));
     const Node* node = FindNode(id);
-    if (id > FUSE_ROOT_ID && (node == nullptr || node->key == key)) return id;
+    if (node == nullptr || node->key == key) return id;
   }
 }
 
@@ -201,13 +207,16 @@ Task<Status> ImmutableFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t i
 Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
   const NodeKey directory_key = FindNode(directory)->key;
+  const uint64_t after_cookie = directory_offsets().GetCookie(reply.GetStartCookie());
   ROWAN_CO_ASSIGN_OR_RETURN(
       const DirectoryCache::Entries listed,
-      co_await directories_.List(location.reader, location.inode, reply.GetStartCookie(), reply.GetMaxEntryCount()));
-  for (const auto& [name, cookie, attributes] : listed.entries) {
+      co_await directories_.List(location.reader, location.inode, after_cookie, reply.GetMaxEntryCount()));
+  for (size_t index = 0; index < listed.entries.size(); ++index) {
+    const auto& [name, cookie, attributes] = listed.entries[index];
+    const auto next_offset = directory_offsets().AssignOffset(listed.entries, index, listed.is_last);
     const NodeKey key = MakeChildKey(directory_key, attributes);
     fuse_entry_param entry = MakeEntry(attributes, GetNodeId(key), kUnlimitedCacheTimeout);
-    if (!reply.Add(name, entry, cookie)) break;
+    if (!next_offset || !reply.Add(name, entry, *next_offset)) break;
     if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader);
   }
   co_return reply.Send();

@@ -14,6 +14,7 @@
 
 #include "client/directory_cache.h"
 #include "fuse/file_system.h"
+#include "fuse/node_id_table.h"
 #include "fuse/replies.h"
 
 namespace rowan {
@@ -71,6 +72,7 @@ class ImmutableFileSystem : public FileSystem {
  private:
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   bool MayHaveXattrs(fuse_ino_t node) const override;
+  static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
   Node& FindOrAddNode(fuse_ino_t id);
   static void RetainNode(fuse_ino_t id, Node& node);
@@ -81,6 +83,7 @@ class ImmutableFileSystem : public FileSystem {
   Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
 
   absl::node_hash_map<fuse_ino_t, Node> nodes_;
+  mutable NodeIdTable node_ids_;  // A key's id never changes, so assigning it is no visible change.
   DirectoryCache directories_;
 };
 

@@ -260,11 +260,14 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
 Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
                                            fuse_file_info) {
   DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
-  const ReadDirectoryQuery query{InodeId(node), reply.GetStartCookie(), reply.GetMaxEntryCount()};
+  const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
+                                 reply.GetMaxEntryCount()};
   ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().Ask(query));
   reply.AddDotEntries(node, page.parent ? page.parent.value() : node);
-  for (const auto& [name, cookie, attributes] : page.entries) {
-    if (!reply.AddWithoutLookup(name, attributes.inode.value(), attributes.mode, cookie)) break;
+  for (size_t index = 0; index < page.entries.size(); ++index) {
+    const auto& [name, cookie, attributes] = page.entries[index];
+    const auto next_offset = directory_offsets().AssignOffset(page.entries, index, page.is_last);
+    if (!next_offset || !reply.AddWithoutLookup(name, attributes.inode.value(), attributes.mode, *next_offset)) break;
   }
   co_return reply.Send();
 }

@@ -14,9 +14,11 @@ constexpr blksize_t kPreferredFileIoBytes = 256 * kKiB;
 constexpr blksize_t kPreferredDirectoryIoBytes = 32 * kKiB;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr size_t kMinDirectoryEntryBytes = 32;
-constexpr uint64_t kUsageBlockBytes = 4 * kKiB;
+constexpr uint64_t kMinUsageBlockBytes = 4 * kKiB;
 // Inodes have no limit, but programs read 0 as a full file system.
-constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
+constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 30;
+// A 32-bit program without large file support gets EOVERFLOW for a higher count of blocks or inodes.
+constexpr uint64_t kMaxReportedCount = UINT32_MAX - 1;
 
 }  // namespace
 
@@ -81,12 +83,14 @@ Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage) {
   if (usage.quota_bytes != 0) {
     free_bytes = std::min(free_bytes, usage.quota_bytes - std::min(usage.quota_bytes, usage.used_bytes));
   }
-  const struct statvfs reply{.f_bsize = kUsageBlockBytes,
-                             .f_frsize = kUsageBlockBytes,
-                             .f_blocks = (usage.used_bytes + free_bytes) / kUsageBlockBytes,
-                             .f_bfree = free_bytes / kUsageBlockBytes,
-                             .f_bavail = free_bytes / kUsageBlockBytes,
-                             .f_files = usage.inode_count + kReportedFreeInodeCount,
+  uint64_t block_bytes = kMinUsageBlockBytes;
+  while ((usage.used_bytes + free_bytes) / block_bytes > kMaxReportedCount) block_bytes *= 2;
+  const struct statvfs reply{.f_bsize = block_bytes,
+                             .f_frsize = block_bytes,
+                             .f_blocks = (usage.used_bytes + free_bytes) / block_bytes,
+                             .f_bfree = free_bytes / block_bytes,
+                             .f_bavail = free_bytes / block_bytes,
+                             .f_files = std::min(usage.inode_count + kReportedFreeInodeCount, kMaxReportedCount),
                              .f_ffree = kReportedFreeInodeCount,
                              .f_namemax = kMaxNameBytes};
   fuse_reply_statfs(request, &reply);

@@ -28,7 +28,8 @@ Status ReplyUsage(fuse_req_t request, const VolumeUsage& usage);
 // A `capacity` of 0 asks for the size only.
 Status ReplyXattr(fuse_req_t request, std::string_view value, size_t capacity);
 
-// The reply to one READDIR or READDIRPLUS. Offset 1 follows ".", 2 follows "..", and the others are entry cookies.
+// The reply to one READDIR or READDIRPLUS. Offset 1 follows ".", 2 follows "..", and the caller chooses the others
+// as `cookie`: see DirectoryOffsets.
 class DirectoryReply {
  public:
   DirectoryReply(fuse_req_t request, size_t capacity, off_t offset, bool has_attributes);
