@@ -47,8 +47,13 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t server_index)
   ++pool_.operation_count_;
 }
 
+ServerPool::Attempts::~Attempts() {
+  if (is_retrying_) pool_.retry_budget_.RecordSuccess();
+}
+
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
+  is_retrying_ = false;
   const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
   const bool is_briefly_overloaded = error.code == ErrorCode::kOverloaded && GetElapsedTime() < kOverloadTimeout;
   if (!is_same_on_every_server && !is_briefly_overloaded) {
@@ -56,9 +61,13 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   }
   const Duration io_timeout = pool_.options_.io_timeout;
   if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
-  if (failure_count_++ > 0) co_await backoff_.Wait();
+  if (failure_count_++ > 0) {
+    co_await backoff_.Wait();
+    co_await pool_.retry_budget_.WaitForRetry();
+  }
   co_await pool_.failover_search_.Join();
   address_ = pool_.current_address_;
+  is_retrying_ = true;
   co_return true;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/retained_memory.h"
+#include "rpc/retry_budget.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/gateway.h"
 #include "runtime/hypervisor_clock.h"
@@ -48,6 +49,8 @@ class ServerPool {
     static constexpr Duration kSilenceTimeout = 700ms;
 
     explicit Attempts(ServerPool& pool, size_t server_index = 0);
+    Attempts(const Attempts&) = delete;
+    ~Attempts();
 
     // The server of this attempt.
     const Address& address() const { return address_; }
@@ -66,6 +69,8 @@ class ServerPool {
     TimePoint start_time_;
     Address address_;
     size_t failure_count_ = 0;
+    // True from the start of a repeated attempt until it has failed.
+    bool is_retrying_ = false;
     Backoff backoff_;
   };
 
@@ -123,6 +128,7 @@ class ServerPool {
   // Servers that this client could not use. Advice to move there is ignored until the given time.
   std::map<Address, TimePoint> avoided_until_;
   TimePoint last_failover_time_ = TimePoint::min();
+  RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
   TaskGroup balancing_;
   TaskGroup tasks_;
