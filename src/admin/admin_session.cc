@@ -56,7 +56,9 @@ Status AdminSession::DescribeCatalogOutage(const Status& error) const {
   if (!IsRetryable(error.code)) return error;
   std::vector<std::string> silent_servers;
   for (const Endpoint& endpoint : connection_->config.catalog) {
-    if (connection_->rpc_client->GetLastReceiveTime(endpoint.address) != TimePoint()) continue;
+    if (connection_->rpc_client->GetLastReceiveTime(AddRouteKey(endpoint.address, kCatalogGroup.value())) !=
+        TimePoint())
+      continue;
     silent_servers.push_back(fmt::format("{} ({})", endpoint.name, endpoint.address));
   }
   if (silent_servers.empty()) return MakeError(ErrorCode::kUnavailable, "the catalog is unavailable: {}", error);

@@ -85,6 +85,7 @@ struct ClusterView::State : ReplicatedState {
   WitnessRecord witness_record;
 
   std::function<void(NodeReport&)> fill_report;
+  std::function<Task<>(bool is_check)> refresh_report = [](bool /*is_check*/) -> Task<> { co_return; };
   std::unique_ptr<NodeChecker> checker;  // From Start on.
   Address http_address;
   LoadMeter load_meter{runtime};
@@ -218,6 +219,7 @@ NodeReport ClusterView::State::CreateReport() const {
 }
 
 Task<Status> ClusterView::State::SendHeartbeat() {
+  co_await refresh_report(/*is_check=*/false);
   HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
   const TimePoint send_time = runtime.Now();
   request.report = CreateReport();
@@ -386,9 +388,11 @@ void ClusterView::SetReportFiller(std::function<void(NodeReport&)> filler) {
   RequestHeartbeat();
 }
 
-void ClusterView::SetReportRefresher(std::function<Task<>()> refresher) {
-  state_->checker->SetRoleRefresher(std::move(refresher));
+void ClusterView::SetReportRefresher(std::function<Task<>(bool is_check)> refresher) {
+  state_->refresh_report = std::move(refresher);
 }
+
+Task<> ClusterView::RefreshReport(bool is_check) { return state_->refresh_report(is_check); }
 
 std::optional<Problem> ClusterView::FindDiskProblem() const { return state_->checker->FindDiskProblem(); }
 Task<> ClusterView::RefreshDiskProblem() { return state_->checker->RefreshDiskProblem(); }

@@ -56,8 +56,10 @@ class ClusterView {
   void RequestHeartbeat();
   // Called for each heartbeat.
   void SetReportFiller(std::function<void(NodeReport&)> filler);
-  // `refresher` runs before the report that answers a CheckNodeRequest, and completes within kNodeCheckDuration.
-  void SetReportRefresher(std::function<Task<>()> refresher);
+  // `refresher` runs before the report of each heartbeat. With `is_check`, the report answers a CheckNodeRequest
+  // instead, and `refresher` may take up to kNodeCheckDuration.
+  void SetReportRefresher(std::function<Task<>(bool is_check)> refresher);
+  Task<> RefreshReport(bool is_check);
   // Whether the last probe found the disk full, failing or stalled. RefreshDiskProblem probes it now.
   std::optional<Problem> FindDiskProblem() const;
   Task<> RefreshDiskProblem();

@@ -54,7 +54,7 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   NodeCheck check;
   TaskGroup probes;
   probes.Spawn(RefreshDiskProblem());
-  if (refresh_role_) probes.Spawn(refresh_role_());
+  probes.Spawn(context_.cluster.RefreshReport(/*is_check=*/true));
   const auto serves_clients = [](NodeKind kind) { return kind == NodeKind::kGateway || kind == NodeKind::kSite; };
   for (const auto& [id, node] : context_.cluster.topology().nodes) {
     if (!serves_clients(context_.cluster.self().kind) || serves_clients(node.kind)) continue;

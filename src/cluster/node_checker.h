@@ -2,7 +2,6 @@
 // its clients depend on. A heartbeat proves neither.
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "cluster/cluster_view.h"
@@ -16,8 +15,6 @@ class NodeChecker {
   // Registers CheckNodeRequest and ProbeRequest.
   explicit NodeChecker(NodeContext context);
 
-  // As ClusterView::SetReportRefresher.
-  void SetRoleRefresher(std::function<Task<>()> refresher) { refresh_role_ = std::move(refresher); }
   // Both as in ClusterView.
   Task<> RefreshDiskProblem();
   std::optional<Problem> FindDiskProblem() const;
@@ -28,7 +25,6 @@ class NodeChecker {
   Task<> CheckDisk();
 
   NodeContext context_;
-  std::function<Task<>()> refresh_role_;
   Status disk_status_;
   PeriodicCheck disk_check_;
 };

@@ -26,10 +26,10 @@ Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayReque
   }
   if (leader != request.leader) co_return MakeRedirectError(leader);
   ++context_.runtime.metrics().GetValue("meta_relayed_calls_total");
-  const RelayedRequest relayed{peer, request.method_id, request.request.Flatten()};
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const BufferList response,
-      co_await context_.rpc_client.Call(leader, relayed, request.timeout, GroupClient::kSilenceTimeout));
+  const RelayedRequest relayed{request.group, peer, request.method_id, request.request.Flatten()};
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList response,
+                            co_await context_.rpc_client.Call(AddRouteKey(leader, request.group.value()), relayed,
+                                                              request.timeout, GroupClient::kSilenceTimeout));
   co_return response.Flatten();
 }
 
@@ -42,7 +42,8 @@ Task<Result<Empty>> CallRelay::HandleUnreachableReport(const PeerIdentity& peer,
   if (report.member != context_.cluster.self().address) {
     for (const auto& [id, node] : context_.cluster.topology().nodes) {
       if (node.kind != NodeKind::kMeta || node.address != report.member || !report.reporter_name.empty()) continue;
-      context_.rpc_client.Send(node.address, UnreachableReport{node.address, peer.name});
+      context_.rpc_client.Send(AddRouteKey(node.address, report.group.value()),
+                               UnreachableReport{report.group, node.address, peer.name});
     }
     co_return Empty();
   }

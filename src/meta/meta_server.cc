@@ -4,10 +4,8 @@
 #include <map>
 
 #include "base/log.h"
-#include "meta/call_relay.h"
-#include "meta/object_auditor.h"
-#include "meta/shard_service.h"
-#include "rpc/schema/node_check.h"
+#include "catalog/names.h"
+#include "meta/group_server.h"
 
 namespace rowan {
 namespace {
@@ -26,41 +24,69 @@ bool MayBelongToGroup(const ClusterView& cluster, const GroupInfo& group) {
          self->second.cell == group.cell;
 }
 
-std::vector<Address> ListWitnesses(const Topology& topology, const std::vector<NodeInfo>& initial_nodes) {
-  std::vector<Address> addresses;
-  const auto add_witness = [&](const NodeInfo& node) {
-    const bool is_witness = node.kind == NodeKind::kGateway || node.kind == NodeKind::kStore;
-    if (is_witness && node.state != NodeState::kRemoved) addresses.push_back(node.address);
-  };
-  for (const auto& [id, node] : topology.nodes) add_witness(node);
-  if (topology.nodes.empty()) std::ranges::for_each(initial_nodes, add_witness);
-  return addresses;
+// The first field of each request that a shard serves is its group.
+GroupId PeekGroup(const Buffer& request) {
+  Decoder decoder(request.view());
+  decoder.ReadVarint();  // The field count.
+  return GroupId(decoder.ReadVarint());
 }
 
 }  // namespace
 
 struct MetaServer::State {
-  State(NodeContext node_context, MetaOptions meta_options)
-      : context(node_context),
-        options(std::move(meta_options)),
-        raft_host(context.runtime, context.rpc_client, context.rpc_server,
-                  {context.cluster.self().id, context.cluster.self().address}, options.raft,
-                  [this] { return ListWitnesses(context.cluster.topology(), options.catalog.initial_nodes); }),
-        shard_service(context, options.shard) {}
+  struct HostedGroup {
+    std::unique_ptr<LoopOwner<GroupServer>> loop;
+    Remote<RpcServer> rpc_server;
+    NodeReport report;  // As of the last RefreshReports.
+  };
 
   Task<Status> OpenGroup(GroupConfig config) {
-    RaftGroup* group = nullptr;
-    if (config.id == kCatalogGroup) {
-      catalog = std::make_unique<CatalogService>(context, options.catalog);
-      ROWAN_CO_ASSIGN_OR_RETURN(group, co_await catalog->Start(raft_host, std::move(config)));
-    } else {
-      ROWAN_CO_ASSIGN_OR_RETURN(group, co_await Shard::OpenGroup(raft_host, std::move(config), options.shard_state));
-      shard_service.AddShard(*group);
-      auditors.try_emplace(group->id(), context, *group);
+    const GroupId id = config.id;
+    LoopContext::Seed seed = LoopContext::CreateSeed(context);
+    seed.main_methods = node_methods;
+    auto create = [seed = std::move(seed), loop_options = options,
+                   remote_reserve = reserve.remote()](Runtime& runtime) mutable {
+      return std::make_unique<GroupServer>(runtime, std::move(seed), std::move(loop_options),
+                                           std::move(remote_reserve));
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(auto loop,
+                              LoopOwner<GroupServer>::Start(context.runtime, GetGroupName(id), std::move(create)));
+
+    using Served = std::pair<Remote<RpcServer>, std::vector<Method>>;
+    const auto open = [config = std::move(config)](GroupServer& server) -> Task<Result<Served>> {
+      ROWAN_CO_RETURN_IF_ERROR(co_await server.Open(config));
+      co_return Served{server.rpc_server().remote(), server.rpc_server().ListMethods()};
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(const Served served, co_await loop->remote().Call(context.runtime, open));
+    groups.emplace(id, HostedGroup{std::move(loop), served.first});
+    for (const Method& method : served.second) AddForwarding(id, method);
+    // A link that was opened for this group before it ran would be forwarded for ever.
+    for (const RpcServer::SessionInfo& session : context.rpc_server.ListSessions()) {
+      context.rpc_server.RequestReconnect(session.link_id);
     }
-    groups[group->id()] = group;
-    tasks.Spawn(FollowDesiredMembers(*group));
+    context.cluster.RequestHeartbeat();
     co_return {};
+  }
+
+  // For requests on links without a route key.
+  void AddForwarding(GroupId group, const Method& method) {
+    if (std::ranges::count(node_methods, method.id, &Method::id) > 0) return;
+    if (group != kCatalogGroup) shard_method_ids.insert(method.id);
+    if (!forwarded_method_ids.insert(method.id).second) return;
+    context.rpc_server.RegisterEncoded(method, std::bind_front(&State::ForwardRequest, this, method.id));
+  }
+
+  Task<Result<BufferList>> ForwardRequest(uint16_t method_id, const PeerIdentity& peer, Buffer request) {
+    const auto found = groups.find(shard_method_ids.contains(method_id) ? PeekGroup(request) : kCatalogGroup);
+    if (found == groups.end()) co_return MakeError(ErrorCode::kNotLeader);
+    co_return co_await found->second.rpc_server.Call(context.runtime, [method_id, peer, request](RpcServer& server) {
+      return server.DispatchAs(peer, method_id, request);
+    });
+  }
+
+  std::optional<Remote<RpcServer>> RouteLink(const PeerIdentity& /*peer*/, const Hello& hello) const {
+    const auto found = groups.find(GroupId(hello.route_key));
+    return found == groups.end() ? std::nullopt : std::optional(found->second.rpc_server);
   }
 
   // Opens each group that the topology assigns to this node.
@@ -80,72 +106,63 @@ struct MetaServer::State {
         open_errors.push_back(fmt::format("cannot open group {}: {}", id, status));
         LogError("{}", open_errors.back());
       }
-      for (const auto& [id, group] : groups) SetDesiredMembers(*group);
-      if (version == context.cluster.topology().version) {
+      if (version == context.cluster.topology().version && is_confirmed == context.cluster.is_topology_confirmed()) {
         co_await WaitUntil(context.runtime, context.cluster.topology_changed(),
                            context.runtime.Now() + kOpenRetryInterval);
       }
     }
   }
 
-  Task<> FollowDesiredMembers(RaftGroup& group) {
-    while (true) {
-      co_await group.leadership_changed().Wait();
-      SetDesiredMembers(group);
+  Task<> RefreshReport(HostedGroup& group, bool is_check) const {
+    Result<NodeReport> report = co_await group.loop->remote().Call(
+        context.runtime, [is_check](GroupServer& server) { return server.CreateReport(is_check); });
+    if (report.ok()) group.report = *std::move(report);
+  }
+
+  Task<> RefreshReports(bool is_check) {
+    TaskGroup calls;
+    for (auto& [id, group] : groups) calls.Spawn(RefreshReport(group, is_check));
+    co_await calls.Join();
+  }
+
+  void FillReport(NodeReport& report) const {
+    for (const std::string& error : open_errors) report.AddProblem(Severity::kDegraded, error);
+    if (reserve.is_space_low()) {
+      report.AddProblem(Severity::kDegraded,
+                        "its disk is nearly full, and writes fail once a quorum needs it; free disk space");
     }
-  }
-
-  void SetDesiredMembers(RaftGroup& group) const {
-    const auto& infos = context.cluster.topology().groups;
-    const auto found = infos.find(group.id());
-    if (found != infos.end() && context.cluster.is_topology_confirmed()) group.SetDesiredMembers(found->second.members);
-  }
-
-  void FillReport(NodeReport& report) {
-    for (const auto& [id, group] : groups) report.groups.push_back(group->GetStatus());
-    report.problems.insert(report.problems.end(), open_errors.begin(), open_errors.end());
-    if (raft_host.GetCondition().is_space_low) {
-      report.problems.emplace_back("its disk is nearly full, and writes fail once a quorum needs it; free disk space");
+    for (const auto& [id, group] : groups) {
+      const NodeReport& part = group.report;
+      report.groups.insert(report.groups.end(), part.groups.begin(), part.groups.end());
+      report.fenced_nodes.insert(part.fenced_nodes.begin(), part.fenced_nodes.end());
+      for (const Problem& problem : CombineProblems(part.problems, part.problem_severities)) {
+        report.AddProblem(problem.severity, problem.description);
+      }
     }
-    report.fenced_nodes = shard_service.ListFencedNodes();
-    for (auto& [id, auditor] : auditors) auditor.FillReport(report);
-  }
-
-  Task<> RefreshReport() {
-    TaskGroup audits;
-    for (auto& [id, auditor] : auditors) audits.Spawn(auditor.Refresh());
-    co_await audits.Join();
-  }
-
-  Task<Result<Empty>> HandleAuditObjects(const PeerIdentity& /*peer*/, AuditObjectsRequest request) {
-    const auto found = auditors.find(request.group);
-    if (found == auditors.end()) co_return MakeError(ErrorCode::kNotLeader);
-    if (!groups.at(request.group)->GetLeaderTerm()) co_return groups.at(request.group)->MakeNotLeaderError();
-    found->second.AddSuspects(request.objects);
-    co_return Empty();
   }
 
   NodeContext context;
-  MetaOptions options;
-  RaftHost raft_host;
-  CallRelay relay{context, raft_host};
-  std::unique_ptr<CatalogService> catalog;
-  ShardService shard_service;
-  std::map<GroupId, RaftGroup*> groups;
-  std::map<GroupId, ObjectAuditor> auditors;
+  const MetaOptions options;
+  // Those that the main loop serves itself.
+  const std::vector<Method> node_methods = context.rpc_server.ListMethods();
+  SpaceReserve reserve{context.runtime, "raft", options.raft.reserve_bytes};
+  std::map<GroupId, HostedGroup> groups;
+  std::set<uint16_t> forwarded_method_ids;
+  std::set<uint16_t> shard_method_ids;
   std::vector<std::string> open_errors;
   TaskGroup tasks;
 };
 
-MetaServer::MetaServer(NodeContext context, MetaOptions options)
-    : state_(std::make_unique<State>(context, std::move(options))) {}
+MetaServer::MetaServer(NodeContext context, MetaOptions options) : state_(new State{context, std::move(options)}) {}
 
 MetaServer::~MetaServer() = default;
 
 Task<Status> MetaServer::TransferLeaderships() {
   std::vector<Task<Status>> transfers;
+  transfers.reserve(state_->groups.size());
   for (const auto& [id, group] : state_->groups) {
-    if (group->GetLeaderTerm()) transfers.push_back(group->TransferLeadership(NodeId()));
+    transfers.push_back(group.loop->remote().Call(state_->context.runtime,
+                                                  [](GroupServer& server) { return server.TransferLeadership(); }));
   }
   for (const Status& status : co_await RunAll(std::move(transfers))) ROWAN_CO_RETURN_IF_ERROR(status);
   co_return {};
@@ -153,13 +170,14 @@ Task<Status> MetaServer::TransferLeaderships() {
 
 Task<Status> MetaServer::Start() {
   State& state = *state_;
+  state.tasks.Spawn(state.reserve.Maintain());
+  state.context.rpc_server.SetConnectionRouter(std::bind_front(&State::RouteLink, &state));
   if (HasMember(state.options.catalog_members, state.context.cluster.self().id)) {
     ROWAN_CO_RETURN_IF_ERROR(
         co_await state.OpenGroup({kCatalogGroup, state.options.catalog_members, state.options.is_bootstrap}));
   }
+  state.context.cluster.SetReportRefresher(std::bind_front(&State::RefreshReports, &state));
   state.context.cluster.SetReportFiller(std::bind_front(&State::FillReport, &state));
-  state.context.cluster.SetReportRefresher(std::bind_front(&State::RefreshReport, &state));
-  state.context.rpc_server.Register(&state, &State::HandleAuditObjects);
   state.tasks.Spawn(state.FollowTopology());
   co_return {};
 }

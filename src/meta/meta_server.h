@@ -1,4 +1,5 @@
-// The meta role: hosts this node's shards and, on the first cell, the catalog.
+// The meta role: hosts this node's shards and, on the first cell, the catalog. Each is a GroupServer on its own event
+// loop. The main loop sends heartbeats, and passes each new link to the loop that its route key names.
 #pragma once
 
 #include <memory>

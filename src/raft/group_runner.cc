@@ -29,7 +29,7 @@ GroupRunner::GroupRunner(HostContext& host, GroupConfig config)
 Task<Status> GroupRunner::Start() {
   Status status = co_await OpenStorage();
   if (status.code == ErrorCode::kNoSpace) {
-    co_await host_.reserve.Release();
+    co_await DeleteReserve();
     status = co_await OpenStorage();
   }
   ROWAN_CO_RETURN_IF_ERROR(status);
@@ -42,9 +42,9 @@ Task<Status> GroupRunner::Start() {
   co_return Status();
 }
 
-void GroupRunner::Tick(HostCondition host_condition) {
+void GroupRunner::Tick() {
   if (!is_running()) return;
-  core_->Tick(host_condition);
+  core_->Tick(host_.condition);
   RunStep();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
 }
@@ -73,7 +73,7 @@ Task<> GroupRunner::RunSteps() {
 
 void GroupRunner::RunStep() {
   for (const OutgoingMessage& outgoing : core_->TakeMessages()) {
-    host_.rpc_client.Send(outgoing.address, outgoing.message);
+    host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
   }
   if (core_->NeedsWrite()) write_needed_.NotifyAll();
   if (witness_query_.size() == 0 && core_->NeedsWitnesses()) witness_query_.Spawn(QueryWitnesses());
@@ -126,7 +126,7 @@ void GroupRunner::PublishLeadership() {
 }
 
 bool GroupRunner::IsSpaceLow() const {
-  return core_->is_leader() && core_->replicator().IsQuorumSpaceLow(host_.reserve.is_space_low());
+  return core_->is_leader() && core_->replicator().IsQuorumSpaceLow(host_.condition.is_space_low);
 }
 
 Term GroupRunner::GetLeaderTerm() const {

@@ -19,14 +19,15 @@
 
 namespace rowan {
 
-// What the groups of one host share.
+// What a RaftHost provides to its group.
 struct HostContext {
   Runtime& runtime;
   RpcClient& rpc_client;
   GroupMember self;
   RaftOptions options;
   RaftHost::WitnessLister list_witnesses;
-  SpaceReserve reserve;
+  Remote<SpaceReserve> reserve;
+  HostCondition condition;
 };
 
 class GroupRunner : public RaftGroup {
@@ -35,7 +36,7 @@ class GroupRunner : public RaftGroup {
 
   // Nothing else may be called until it has succeeded.
   Task<Status> Start();
-  void Tick(HostCondition host_condition);
+  void Tick();
   void Receive(RaftMessage message);
   Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);
 
@@ -91,6 +92,7 @@ class GroupRunner : public RaftGroup {
   bool IsCheckpointDue() const;
   Task<> RunCheckpoints();
   Task<Status> WriteCheckpoint();
+  Task<> DeleteReserve();
   Task<> WaitForSpace();
   Task<> SendSnapshotTo(GroupMember receiver);
   Task<Status> InstallSnapshot();

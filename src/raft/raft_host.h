@@ -1,15 +1,15 @@
-// Runs all Raft groups of one meta server: their logs, stores, timers and messages.
+// Runs one Raft group on an event loop: its log, store, timer and messages.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "raft/fitness.h"
 #include "raft/raft_group.h"
 #include "raft/raft_options.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "runtime/space_reserve.h"
 #include "runtime/write_behind_store.h"
 
 namespace rowan {
@@ -32,19 +32,19 @@ class RaftHost {
   // The addresses of the gateways and stores, which answer GetWitnessRecordRequest. Empty while they are unknown.
   using WitnessLister = std::function<std::vector<Address>()>;
 
-  // Call rpc_server.Stop() before destroying the host.
+  // Call rpc_server.Stop() before destroying the host. All groups of a node share `reserve`.
   RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_server, GroupMember self, RaftOptions options,
-           WitnessLister list_witnesses);
+           WitnessLister list_witnesses, Remote<SpaceReserve> reserve);
   ~RaftHost();
 
   // Recovers the group from disk and starts it, without waiting for a leader. The group lives as long as the host.
+  // After a success it must not be called again.
   Task<Result<RaftGroup*>> OpenGroup(GroupConfig config);
   // Null unless `group` is open.
   RaftGroup* FindGroup(GroupId group);
 
-  // Sets HostCondition::is_unreachable.
+  // Makes the member unfit to lead (raft/fitness.h).
   void SetUnreachable(bool is_unreachable);
-  HostCondition GetCondition() const;
 
  private:
   struct State;

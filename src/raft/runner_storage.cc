@@ -85,13 +85,21 @@ Task<> GroupRunner::ReopenAfterFailures() {
       const Status status = co_await OpenStorage();
       if (status.ok()) break;
       failure_ = status;
-      if (status.code == ErrorCode::kNoSpace) co_await host_.reserve.Release();
+      if (status.code == ErrorCode::kNoSpace) co_await DeleteReserve();
     }
   }
 }
 
+Task<> GroupRunner::DeleteReserve() {
+  host_.condition.is_space_low = true;
+  std::ignore = co_await host_.reserve.Call(host_.runtime, [](SpaceReserve& reserve) -> Task<Status> {
+    co_await reserve.Release();
+    co_return Status();
+  });
+}
+
 Task<> GroupRunner::WaitForSpace() {
-  co_await host_.reserve.Release();
+  co_await DeleteReserve();
   co_await host_.runtime.Sleep(kFullDiskRetryDelay);
 }
 
@@ -180,7 +188,7 @@ Task<> GroupRunner::SendSnapshotTo(GroupMember receiver) {
     while (state_->store.checkpoint.position.index < index) co_await checkpoint_completed_.Wait();
     LogInfo("group {}: sending a snapshot at index {} to node {}", config_.id, index, receiver.node);
     SnapshotSender sender(host_.rpc_client, host_.options, state_->observed_store, store_mutex_);
-    status = co_await sender.Send(config_.id, receiver);
+    status = co_await sender.Send(config_.id, {receiver.node, AddRouteKey(receiver.address, config_.id.value())});
     if (!sender.store_status().ok()) co_return Fail(sender.store_status());
   }
   CountEvent(status.ok() ? "raft_snapshots_sent_total" : "raft_snapshot_failures_total");

@@ -39,8 +39,8 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
       const Duration remaining = deadline - runtime.Now();
       Task<Result<Buffer>> call =
           route.relay.empty()
-              ? rpc_client_.CallEncoded(route.leader, request, remaining, kSilenceTimeout)
-              : rpc_client_.Call(route.relay,
+              ? rpc_client_.CallEncoded(GetLoopAddress(route.leader), request, remaining, kSilenceTimeout)
+              : rpc_client_.Call(GetLoopAddress(route.relay),
                                  RelayRequest{group_, route.leader, request.method.id, request.body, remaining},
                                  remaining, kSilenceTimeout);
       Result<Buffer> response = co_await call;
@@ -62,7 +62,8 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
 void GroupClient::HandleFailure(const Route& failed_route, const Status& error) {
   const TimePoint now = rpc_client_.runtime().Now();
   const Address& first_hop = failed_route.GetFirstHop();
-  if (error.code != ErrorCode::kNotLeader && now - rpc_client_.GetLastReceiveTime(first_hop) >= kSilenceTimeout &&
+  if (error.code != ErrorCode::kNotLeader &&
+      now - rpc_client_.GetLastReceiveTime(GetLoopAddress(first_hop)) >= kSilenceTimeout &&
       failure_times_.insert_or_assign(first_hop, now).second) {
     tasks_.Spawn(MonitorUnreachableMember(first_hop));
   }
@@ -84,17 +85,17 @@ Address GroupClient::ChooseNextMember(const Address& failed_member) {
 
 bool GroupClient::IsUnreachable(const Address& member) const {
   const auto found = failure_times_.find(member);
-  return found != failure_times_.end() && rpc_client_.GetLastReceiveTime(member) < found->second;
+  return found != failure_times_.end() && rpc_client_.GetLastReceiveTime(GetLoopAddress(member)) < found->second;
 }
 
 Task<> GroupClient::MonitorUnreachableMember(Address member) {
   Backoff backoff(rpc_client_.runtime(), kMinProbeInterval, kMaxProbeInterval);
   while (member == route_.leader || std::ranges::count(members_, member) > 0) {
     co_await backoff.Wait();
-    std::ignore = co_await rpc_client_.Call(member, ProbeRequest{}, kSilenceTimeout);
+    std::ignore = co_await rpc_client_.Call(GetLoopAddress(member), ProbeRequest{}, kSilenceTimeout);
     if (!IsUnreachable(member)) break;
     for (const Address& other : members_) {
-      if (!IsUnreachable(other)) rpc_client_.Send(other, UnreachableReport{member});
+      if (!IsUnreachable(other)) rpc_client_.Send(GetLoopAddress(other), UnreachableReport{group_, member});
     }
   }
   failure_times_.erase(member);

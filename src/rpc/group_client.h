@@ -20,6 +20,8 @@ class GroupClient {
   GroupClient(RpcClient& rpc_client, GroupId group, std::vector<Address> members);
 
   void SetMembers(std::vector<Address> members);
+  // The address of the event loop that runs this group on `member`.
+  Address GetLoopAddress(const Address& member) const { return AddRouteKey(member, group_.value()); }
 
   // Follows redirects and retries, also after an unknown outcome, so the request must be safe to repeat. When `timeout`
   // passes it returns kOutcomeUnknown if any attempt may have had an effect, and otherwise kUnavailable.

@@ -1,6 +1,7 @@
 // A file that is deleted when the disk fills, so that the node can still start, and record deletions.
 #pragma once
 
+#include "runtime/cross_loop.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
 
@@ -21,6 +22,7 @@ class SpaceReserve {
   Task<> Release();
   // True while so little space is free that only commands that free space should be proposed.
   bool is_space_low() const { return is_space_low_; }
+  Remote<SpaceReserve> remote() const { return receiver_.remote(); }
 
  private:
   Task<Status> Refresh();
@@ -32,6 +34,7 @@ class SpaceReserve {
   const uint64_t reserve_bytes_;
   bool is_allocated_ = false;
   bool is_space_low_ = false;
+  CallReceiver<SpaceReserve> receiver_{runtime_, *this};
 };
 
 }  // namespace rowan

@@ -186,6 +186,8 @@ TEST_F(CollectionTest, LeaderThatDiesAtAnyStepOfACollectionDeletesNothingLive) {
       }
     }
     const std::string leader = cluster_->FindLeader(volume_.group);
+    // Connects to the leader, so that `delay` counts only the steps of the collection.
+    ASSERT_THAT(Run(cluster_->CallShard(CheckObjectsRequest{volume_.group})), IsOk());
     const auto collection = Start(cluster_->CallShard(CollectGarbageRequest{volume_.group}));
     cluster_->RunFor(delay);
     completions.insert(collection.is_set());

@@ -118,7 +118,7 @@ TEST_F(PartialFailureTest, RelayedCallHasTheRightsOfItsCaller) {
 
   RpcClient gateway(GetHost("gateway-0").runtime());
   EXPECT_THAT(Run(gateway.Call(cluster_->GetNode(leader_).address, relay, 1s)), HasCode(ErrorCode::kPermissionDenied));
-  const RelayedRequest relayed{{"admin", Role::kAdmin}, relay.method_id, request};
+  const RelayedRequest relayed{kCatalogGroup, {"admin", Role::kAdmin}, relay.method_id, request};
   EXPECT_THAT(Run(gateway.Call(catalog_leader, relayed, 1s)).status().message, testing::HasSubstr("may not relay"));
 }
 

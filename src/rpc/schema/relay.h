@@ -27,6 +27,7 @@ struct RelayedRequest {
   static constexpr Method kMethod{721, "Relayed", Role::kServer};
   using Response = BufferList;
 
+  GroupId group;
   PeerIdentity caller;
   uint16_t method_id = 0;
   Buffer request;
@@ -43,6 +44,7 @@ struct UnreachableReport {
   static constexpr Method kMethod{723, "UnreachableReport", Role::kServer};
   using Response = Empty;
 
+  GroupId group;
   Address member;
   std::string reporter_name;  // Set by the member that forwards it.
 };

@@ -101,7 +101,10 @@ Task<> TestGroup::RunMember(Runtime& runtime, size_t index) {
   Member& member = members_[index];
   RpcClient client(runtime);
   RpcServer server(runtime);
-  RaftHost host(runtime, client, server, member.identity, options_, [this] { return witnesses_; });
+  SpaceReserve reserve(runtime, "raft", options_.reserve_bytes);
+  TaskGroup reserve_task;
+  reserve_task.Spawn(reserve.Maintain());
+  RaftHost host(runtime, client, server, member.identity, options_, [this] { return witnesses_; }, reserve.remote());
   const absl::Cleanup stop = [&] {
     server.Stop();
     member.group = nullptr;
