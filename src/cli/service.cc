@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <fstream>
 
 #include "base/codec.h"
 #include "base/log.h"
@@ -53,12 +54,24 @@ constexpr Duration kProgressDelay = 2s;
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
+void PrintLoggedWarnings(const std::string& log_path, off_t start_offset) {
+  constexpr std::string_view kLevelField = " warning ";
+  std::ifstream log(log_path);
+  log.seekg(start_offset);
+  for (std::string line; std::getline(log, line);) {
+    const size_t index = line.find(kLevelField);
+    if (index == std::string::npos || index != line.find(' ')) continue;
+    fmt::print(stderr, "rowan: warning: {}\n", line.substr(index + kLevelField.size()));
+  }
+}
+
 }  // namespace
 
 Result<pid_t> StartDetachedService(const Service& service, const std::string& log_path) {
   const FileDescriptor null_device(open("/dev/null", O_RDONLY));
   const FileDescriptor log_file(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   if (!log_file.is_valid()) return MakeSystemError(errno, fmt::format("cannot open log file {:?}", log_path));
+  const off_t log_start_offset = lseek(log_file.get(), 0, SEEK_END);
   std::array<int, 2> pipe_ends{};
   if (pipe(pipe_ends.data()) != 0) return MakeSystemError(errno, "cannot create a pipe");
   const FileDescriptor read_end(pipe_ends[0]);
@@ -80,6 +93,7 @@ Result<pid_t> StartDetachedService(const Service& service, const std::string& lo
   Decoder decoder(encoded);
   DecodeValue(decoder, report);
   if (decoder.failed() || !report.ok()) waitpid(child, nullptr, 0);
+  if (!decoder.failed() && report.ok()) PrintLoggedWarnings(log_path, log_start_offset);
   if (!decoder.failed()) return report;
   return MakeError(ErrorCode::kIoError, "the background process ended before it was ready; see {}", log_path);
 }

@@ -38,6 +38,7 @@ enum class RecordKind : uint32_t {
   kReleaseFloor,
   kPins,
   kDirectoryCookie,
+  kPageLimit,
 };
 
 class RetainedRecord;

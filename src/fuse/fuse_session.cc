@@ -190,8 +190,9 @@ void FuseSession::Unmount() {
 }
 
 void FuseSession::Negotiate(fuse_conn_info& connection) {
-  connection.want =
-      connection.capable & (kCommonCapabilities | options_.capabilities) & ~options_.excluded_capabilities;
+  connection.want = connection.capable & (kCommonCapabilities | options_.capabilities);
+  // The kernel would send the parts of an asynchronous call all at once.
+  if (options_.page_limit < kMaxRequestPages) connection.want &= ~FUSE_CAP_ASYNC_DIO;
   // FUSE_POSIX_ACL implies default_permissions.
   if (!options_.kernel_checks_permissions) connection.want &= ~FUSE_CAP_POSIX_ACL;
   connection.max_background = kMaxBackgroundRequestCount;
@@ -199,7 +200,8 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
   connection.time_gran = 1;
   patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
-    kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.kernel_checks_permissions);
+    kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.page_limit,
+                                        options_.kernel_checks_permissions);
   };
 }
 

@@ -32,9 +32,8 @@ struct FuseOptions {
   bool is_read_only = false;
   // FUSE_CAP_* flags, in addition to those of every mount.
   unsigned capabilities = 0;
-  // Those of every mount that this one must not have.
-  unsigned excluded_capabilities = 0;
-  bool kernel_checks_permissions = true;  // As in MountOptions.
+  unsigned page_limit = kMaxRequestPages;  // Of one request.
+  bool kernel_checks_permissions = true;   // As in MountOptions.
 };
 
 class FuseSession {

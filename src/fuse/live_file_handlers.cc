@@ -96,15 +96,24 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
+      target_lookups_.RecordNewName(creation.directory);
       privileges_.RecordCreation(*created);
       co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
     }
-    if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
+    const bool is_exclusive = (file.flags & O_EXCL) != 0;
+    const bool has_existed = created.code() == ErrorCode::kAlreadyExists;
+    if (ConvertToErrno(created.code()) == EIO || creation.is_anonymous || (is_exclusive && has_existed)) {
+      co_return created.status();
+    }
 
-    // Another host has created the name since the kernel's lookup.
-    const auto existing = co_await client_.reader().Ask(LookupQuery{InodeId(directory), name});
+    // Another host has created the name since the kernel's lookup, or that lookup has only claimed its absence. An
+    // existing file can be opened even where none may be created.
+    const auto existing = co_await client_.reader().Ask(LookupQuery{creation.directory, name});
+    if (!existing.ok() && !has_existed) co_return created.status();
     if (existing.code() == ErrorCode::kNotFound) continue;
     ROWAN_CO_RETURN_IF_ERROR(existing);
+    if (is_exclusive) co_return MakeError(ErrorCode::kAlreadyExists);
+    target_lookups_.RecordExistingName(creation.directory);
     // After ESTALE the kernel repeats the path walk.
     if (!S_ISREG(existing->mode)) break;
     Caller caller = GetCaller(request);

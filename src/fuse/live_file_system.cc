@@ -32,6 +32,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
           [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
       page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
+      target_lookups_(session.runtime()),
       permissions_(session.runtime(), client.reader(), recent_lookups_, session.options().kernel_checks_permissions),
       privileges_(client) {
   InheritOpenFiles();
@@ -135,6 +136,12 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
 Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
+  if (target_lookups_.InspectsDirectory(lookup.directory) && !client_.reader().FindLeasedAttributes(lookup) &&
+      !client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory}) &&
+      co_await target_lookups_.MayClaimAbsence(caller.thread_id(), lookup.name)) {
+    recent_lookups_.ForgetName(caller.thread_id(), lookup);
+    co_return MakeError(ErrorCode::kNotFound);
+  }
   Result<Attributes> found = co_await client_.reader().Ask(lookup);
   if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
       (caller.thread_id() == 0 || !page_cache_.AllowsPartialReply(found->inode) ||
@@ -309,6 +316,7 @@ Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_direct
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
     co_return MakeError(ErrorCode::kInvalidArgument);
   }
+  target_lookups_.RecordNewName(InodeId(target_directory));
   const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;

@@ -14,6 +14,7 @@
 #include "fuse/privilege_remover.h"
 #include "fuse/split_reads.h"
 #include "fuse/split_writes.h"
+#include "fuse/target_lookups.h"
 
 namespace rowan {
 
@@ -111,6 +112,7 @@ class LiveFileSystem final : public FileSystem {
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
   RecentLookups recent_lookups_;
+  TargetLookups target_lookups_;
   PermissionChecker permissions_;
   PrivilegeRemover privileges_;
   std::optional<SplitReads> split_reads_;

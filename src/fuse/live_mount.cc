@@ -80,9 +80,11 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   }
   // A name that the kernel caches is passed without a request, so only the kernel can check it.
   fuse_options.kernel_checks_permissions = options.uses_kernel_cache || !CanInspectAllCallers();
-  const unsigned page_limit = RaisePageLimit();
-  // The kernel would send the parts of an asynchronous call all at once.
-  if (page_limit < kMaxRequestPages) fuse_options.excluded_capabilities = FUSE_CAP_ASYNC_DIO;
+  // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
+  RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
+  const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
+  page_limit_record.Store(page_limit);
+  fuse_options.page_limit = page_limit;
   FuseSession session(runtime, supervisor, fuse_options);
   LiveFileSystem file_system(session, client, options);
   ROWAN_CO_RETURN_IF_ERROR(

@@ -207,6 +207,9 @@ Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operati
   if (rename == nullptr) co_return Status{};
   const bool is_moved = rename->source_directory != rename->target_directory;
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckEntryChange(caller, rename->source_directory, rename->source_name, is_moved));
+  if (rename->mode == RenameMode::kNoReplace) {
+    co_return co_await CheckAccess(caller, rename->target_directory, kChangeEntryBits);
+  }
   co_return co_await CheckEntryChange(caller, rename->target_directory, rename->target_name,
                                       is_moved && rename->mode == RenameMode::kExchange);
 }

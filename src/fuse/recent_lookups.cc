@@ -68,9 +68,15 @@ Task<std::optional<Attributes>> RecentLookups::FindOpenedFile(pid_t thread_id, I
   const std::string& name = lookup.query.name;
   if (name == "exe" || name.starts_with("std") || name.find_first_not_of("0123456789") == std::string::npos)
     co_return std::nullopt;
-  const std::string opened_name =
-      co_await InspectCaller(runtime_, [thread_id] { return ReadOpenedName(thread_id, ReadSystemCall(thread_id)); });
+  const std::string opened_name = co_await InspectCaller(runtime_, [thread_id] {
+    const SystemCall call = ReadSystemCall(thread_id);
+    return call.kind == CallKind::kOpen ? ReadLastComponent(thread_id, call.address) : std::string();
+  });
   co_return opened_name == name ? std::optional(*lookup.result) : std::nullopt;
+}
+
+void RecentLookups::ForgetName(pid_t thread_id, const LookupQuery& lookup) {
+  if (Find(thread_id, lookup) != nullptr) ForgetThread(thread_id);
 }
 
 const Result<Attributes>* RecentLookups::Find(pid_t thread_id, const LookupQuery& lookup) {

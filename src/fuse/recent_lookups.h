@@ -24,6 +24,8 @@ class RecentLookups {
   Task<bool> IsRenameRace(pid_t thread_id);
   // For a request that cannot come between the two lookups of one rename.
   void ForgetThread(pid_t thread_id) { threads_.Erase(thread_id); }
+  // For a lookup that is answered without a result, so that Find returns no older one.
+  void ForgetName(pid_t thread_id, const LookupQuery& lookup);
   // The result of `lookup`, if it is one of the thread's last two. It is valid until the next suspension.
   const Result<Attributes>* Find(pid_t thread_id, const LookupQuery& lookup);
   // Whether the thread's last lookup has given the kernel partial attributes of `inode`.

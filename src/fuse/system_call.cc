@@ -87,15 +87,20 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_readlinkat:
       return {CallKind::kReadLink};
 #ifdef __x86_64__
-    case SYS_rename:
     // The i386 rename, renameat and renameat2. The 64-bit calls of these numbers have no path.
     case 38:
     case 302:
     case 353:
+      return {CallKind::kRename};
+    case SYS_rename:
+      return {.kind = CallKind::kRename, .address = arguments[1], .source_address = arguments[0]};
 #endif
     case SYS_renameat:
     case SYS_renameat2:
-      return {CallKind::kRename};
+      return {.kind = CallKind::kRename,
+              .flags = number == SYS_renameat2 ? get_flags(4) : 0,
+              .address = arguments[3],
+              .source_address = arguments[1]};
     default:
       return {IsOtherPathCall(number) ? CallKind::kOtherPathCall : CallKind::kUnknown};
   }
@@ -168,10 +173,9 @@ std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>
   return data;
 }
 
-std::string ReadOpenedName(pid_t thread_id, const SystemCall& call) {
-  if (call.kind != CallKind::kOpen) return {};
+std::string ReadLastComponent(pid_t thread_id, uint64_t address) {
   std::string path(PATH_MAX, '\0');
-  const iovec source{std::bit_cast<void*>(call.address), path.size()};
+  const iovec source{std::bit_cast<void*>(address), path.size()};
   const iovec target{path.data(), path.size()};
   // The read is short if the path is near the end of a mapping.
   if (process_vm_readv(thread_id, &target, 1, &source, 1, 0) < 0) return {};

@@ -34,12 +34,14 @@ enum class CallKind : uint8_t {
 
 struct SystemCall {
   CallKind kind = CallKind::kUnknown;
-  int flags = 0;  // O_* for kOpen, RWF_* for kRead and kWrite.
-  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen: the path.
+  int flags = 0;  // O_* for kOpen, RENAME_* for kRename, RWF_* for kRead and kWrite.
+  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen and kRename: the
+  // path and the target path.
   bool is_vectored = false;
   uint64_t address = 0;
   uint64_t count = 0;
   std::optional<uint64_t> offset;  // Empty if the call uses the file position.
+  uint64_t source_address = 0;     // Of the source path of kRename.
 
   // True if the call is known not to open the inode that its path leads to, nor to keep a reference to it.
   bool IsUnableToOpen() const;
@@ -53,8 +55,8 @@ SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
-// The last component of the path of a kOpen. Empty if it cannot be read.
-std::string ReadOpenedName(pid_t thread_id, const SystemCall& call);
+// The last component of the path at `address`. Empty if it cannot be read.
+std::string ReadLastComponent(pid_t thread_id, uint64_t address);
 
 // Runs `function` on a worker thread. Returns false after a timeout, while it may still be running.
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function);

@@ -3,6 +3,7 @@
 import collections
 import ctypes
 import errno
+import functools
 import os
 import random
 import socket
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from mount_support import RENAME_EXCHANGE, rename_with_flags, requires_root, run
+from mount_support import RENAME_EXCHANGE, RENAME_NOREPLACE, rename_with_flags, requires_root, run
 
 pytestmark = requires_root
 
@@ -229,3 +230,54 @@ def test_refused_lookup_keeps_mounts_and_working_directories_of_others(mounts, m
         assert call_as(Identity(1001, 2001), mounts[0], lambda: os.stat("private/idle")) == errno.EACCES
         assert Path.cwd() == private / "work"
     run("umount", private / "scratch")
+
+
+@pytest.mark.old_kernel
+def test_protection_settings_and_new_names_behave_as_on_ext4(mounts, ext4_directory):
+    """The emulated machine has all fs.protected_* settings on, which a test must not change for this one."""
+    def list_outcomes(root):
+        root.chmod(0o1777)
+        (root / "file").touch()
+        (root / "shared").touch(0o600)
+        os.mkfifo(root / "fifo")
+        (root / "link").symlink_to("file")
+        for name in ("link", "file", "fifo"):
+            os.chmod(root / name, 0o666)
+            os.lchown(root / name, 1002, 2002)
+        run("setfacl", "-m", "u:1001:r", root / "shared")
+        calls = [lambda: os.readlink("link"), lambda: os.link("shared", f"link-{os.getuid()}"),
+                 *(functools.partial(os.open, name, flags) for name in ("file", "fifo", "link", "shared")
+                   for flags in (os.O_NONBLOCK, os.O_RDWR | os.O_CREAT))]
+        return [call_as(Identity(user_id, 2001), root, call) for user_id in (1001, 1002) for call in calls]
+
+    assert list_outcomes(mounts[0]) == list_outcomes(ext4_directory)
+    check_calls_find_new_targets(*mounts)
+
+
+def check_calls_find_new_targets(root, other_host_root):
+    """The lookup of a new name in a shared directory claims that it is absent, and leaves the answer to the commit."""
+    def create_file(path, mode=0o666):
+        path.write_text("old")
+        path.chmod(mode)
+
+    def open_file(name, flags=os.O_TRUNC):
+        os.open(name, os.O_CREAT | os.O_WRONLY | flags)
+
+    create_file(root / "linked")
+    user = Identity(1001, 2001)
+    cases = [(create_file, open_file, 0),
+             (create_file, lambda name: open_file(name, os.O_EXCL), errno.EEXIST),
+             (lambda path: create_file(path, 0o644), open_file, errno.EACCES),
+             (os.mkdir, open_file, errno.EISDIR),
+             (lambda path: path.symlink_to("../linked"), open_file, 0),
+             (create_file, lambda name: os.rename("own", name), errno.EPERM),
+             (create_file, lambda name: rename_with_flags(b"own", name.encode(), RENAME_NOREPLACE), errno.EEXIST),
+             (lambda path: (create_file(path), path.parent.chmod(0o755)), open_file, 0)]
+    for index, (create_target, call, expected_errno) in enumerate(cases):
+        directory, target = root / str(index), other_host_root / f"{index}/target"
+        directory.mkdir()
+        directory.chmod(0o1777)
+        assert call_as(user, directory, lambda: open_file("own")) == 0
+        create_target(target)
+        assert call_as(user, directory, lambda: call("target")) == expected_errno, index
+        assert target.is_dir() or target.read_text() == ("old" if expected_errno else ""), index

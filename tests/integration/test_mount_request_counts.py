@@ -14,6 +14,9 @@ from mount_support import acquire_leases, requires_root, run_as_user
 pytestmark = requires_root
 
 ROUND_COUNT = 15
+CREATION_FLAGS = os.O_CREAT | os.O_TRUNC | os.O_WRONLY
+# The validations for a new name. The mount recognizes its lookup by the caller's kernel stack.
+TARGET_COST = 0 if os.path.exists("/proc/self/stack") else 1
 
 
 @pytest.fixture
@@ -39,13 +42,15 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
     acquire_leases((directory / "log").stat)
     descriptors = []
     # The expected validations and commits. The descriptors stay open, because the commit of a close is asynchronous.
-    calls = {"create": (lambda: descriptors.append(os.open(directory / "new", os.O_CREAT | os.O_WRONLY)), (1, 1)),
+    calls = {"create": (lambda: descriptors.append(os.open(directory / "new", CREATION_FLAGS)), (TARGET_COST, 1)),
              "write": (lambda: os.write(descriptors[-1], b"pixels"), (0, 1)),
              "fsync": (lambda: os.fsync(descriptors[-1]), (0, 0)),
-             "rename": (lambda: os.rename(directory / "new", directory / "frame"), (1, 1)),
+             "rename": (lambda: os.rename(directory / "new", directory / "frame"), (TARGET_COST, 1)),
              "stat": (lambda: os.stat(directory / "log"), (1, 0)),
              "unlink": (lambda: os.unlink(directory / "frame"), (0, 1)),
              "unlink of another host's file": (lambda: os.unlink(directory / "other"), (1, 1)),
+             "rename of another host's file": (lambda: os.rename(directory / "other", directory / f"{descriptors[-1]}"),
+                                               (1 + TARGET_COST, 1)),
              "open": (lambda: descriptors.append(os.open(directory / "log", os.O_APPEND | os.O_WRONLY)), (1, 0)),
              "append": (lambda: os.write(descriptors[-1], b"line"), (0, 1))}
     samples = {name: [] for name in calls}

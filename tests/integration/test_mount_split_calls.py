@@ -7,18 +7,19 @@ import mmap
 import os
 import platform
 import struct
+import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 
-from mount_support import MIB, acquire_leases, run_concurrently
-
-pytestmark = pytest.mark.old_kernel
+from mount_support import MIB, acquire_leases, requires_root, run_concurrently
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
 IOCB_CMD_PREADV = 7
 WRITE_COUNT = 30
+PAGE_LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 # The offset within a page, the length and the count of a call's buffers.
 SHAPES = {"unaligned": (100, MIB, 1), "segments": (0, 100, 300), "equal parts": (0, 64, 1024)}
 
@@ -125,7 +126,27 @@ def check_appends_do_not_interleave(mounts):
 
 
 # One test, because a cluster starts slowly in an emulated machine.
+@pytest.mark.old_kernel
 def test_split_calls_are_atomic_and_fresh(mounts):
     check_racing_calls_are_atomic(mounts)
     check_next_call_is_fresh(mounts)
     check_appends_do_not_interleave(mounts)
+
+
+@requires_root
+@pytest.mark.parametrize("page_count", [32, 256])
+def test_calls_are_atomic_and_fresh_with_smaller_requests(shots_cluster, page_count):
+    """A file stands in for the sysctl, which all tests on this machine share. Linux 4.18 has 32 pages."""
+    (limit_path := shots_cluster.root / "limit").write_text(str(page_count))
+    # The namespace drops its copies of other tests' mounts, which would keep their processes alive.
+    script = f"""umount --all --lazy --no-canonicalize --types fuse.rowan || true
+        [ ! -e {PAGE_LIMIT_PATH} ] || mount --bind -o ro {limit_path} {PAGE_LIMIT_PATH}
+        echo ready
+        read line"""
+    with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as namespace:
+        assert namespace.stdout.readline() == b"ready\n"
+        shots_cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
+        clients = [shots_cluster.mount("shots") for _ in range(2)]
+        assert "joins their parts" in (clients[0].state_directory / "log").read_text()
+        test_split_calls_are_atomic_and_fresh([Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients])
