@@ -1,0 +1,75 @@
+"""Default mounts work on Debian 12's own kernel, which splits calls and cannot map a live file with MAP_SHARED."""
+
+import errno
+import json
+import mmap
+import os
+import platform
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import ROWAN_BINARY, run_rowan, wait_until
+from harness.guest import run_in_guest
+from mount_support import requires_root, run
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+KERNEL_PACKAGE = os.environ.get("ROWAN_KERNEL_PACKAGE", "linux-image-amd64")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest is an x86-64 machine")
+@pytest.mark.timeout(3600)
+@pytest.mark.parametrize("path", [str(path.relative_to(SOURCE_DIRECTORY))
+                                  for path in sorted(SOURCE_DIRECTORY.glob("tests/*/test_*.py"))
+                                  if "mark.old_kernel" in path.read_text()])
+def test_marked_tests_pass_in_a_guest(tmp_path, path):
+    command = [sys.executable, "-m", "pytest", "-v", "-p", "no:cacheprovider", "-m", "old_kernel", "--color=no", path]
+    exit_status = run_in_guest(KERNEL_PACKAGE, command, SOURCE_DIRECTORY, {"ROWAN_BINARY": ROWAN_BINARY},
+                               tmp_path / "console")
+    print(console := (tmp_path / "console").read_text(errors="replace"))
+    assert exit_status == 0 and not re.search(r"\d+ skipped", console)
+
+
+@pytest.mark.old_kernel
+def test_render_wave_is_verified(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 2, "--sites", 1)
+    for volume in ("assets", "shots"):
+        cluster.run("volume", "create", volume)
+    run_rowan("bench", "assets", cluster.mount("assets").path, 1, "--small-files", 50, "--textures", 2,
+              "--geometry-caches", 1)
+    cluster.run("release", "publish", "assets")
+    assets = cluster.mount_release("assets").path / "current/assets"
+    hosts = [cluster.mount("shots", "--gateway", f"gateway-{index}") for index in range(2)]
+    paths = [word for host in hosts for word in ("--assets", assets, "--shots", host.path)]
+    report = json.loads(run_rowan("bench", "render", "--json", *paths, "--tasks", 2, "--max-tasks", 4,
+                                  "--duration", 600, "--frame-size", "2M", "--write-size", "1M", timeout=700).stdout)
+    assert (report["verified_tasks"], report["wrong_answers"], report["errors"]) == (4, 0, 0)
+
+    with open(assets / "geometry/cache-0.abc", "rb") as file:
+        assert mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:100] == file.read(100)
+    (hosts[0].path / "file").write_text("content")
+    has_warned = "MAP_SHARED" in (hosts[0].state_directory / "log").read_text()
+    with open(hosts[0].path / "file", "rb") as file:
+        assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == b"content"
+        try:
+            assert mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:] == b"content" and not has_warned
+        except OSError as error:
+            assert error.errno == errno.ENODEV and has_warned
+
+
+@requires_root
+@pytest.mark.old_kernel
+def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    (cluster.mount("shots").path / "shot 1/scratch").mkdir(parents=True)
+    scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases").path / "shot 1/scratch"
+    run("mount", "-t", "tmpfs", "none", scratch)
+    cluster.pause_node("gateway-0")
+    with pytest.raises(OSError):
+        scratch.stat()
+    cluster.resume_node("gateway-0")
+    wait_until(lambda: os.path.isdir(scratch), "the mount answers again")
+    run("umount", scratch)
