@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace rowan {
+namespace {
+
+// A message with payload has three buffers.
+constexpr size_t kInitialBufferCapacity = 4;
+
+}  // namespace
 
 Buffer Buffer::Allocate(size_t size) {
   if (size == 0) return {};
@@ -38,18 +44,25 @@ Buffer Buffer::Slice(size_t offset, size_t length) const {
 
 void BufferList::Append(Buffer buffer) {
   if (buffer.empty()) return;
-  size_.value += buffer.size();
-  buffers_.push_back(std::move(buffer));
+  if (std::exchange(size_.value, size_ + buffer.size()) == 0) {
+    only_buffer_ = std::move(buffer);
+    return;
+  }
+  if (several_buffers_.empty()) {
+    several_buffers_.reserve(kInitialBufferCapacity);
+    several_buffers_.push_back(std::exchange(only_buffer_, {}));
+  }
+  several_buffers_.push_back(std::move(buffer));
 }
 
 void BufferList::Append(const BufferList& other) {
-  for (const Buffer& buffer : other.buffers_) Append(buffer);
+  for (const Buffer& buffer : other.buffers()) Append(buffer);
 }
 
 BufferList BufferList::Slice(size_t offset, size_t length) const {
   ROWAN_CHECK(offset <= size_ && length <= size_ - offset);
   BufferList slice;
-  for (const Buffer& buffer : buffers_) {
+  for (const Buffer& buffer : buffers()) {
     if (slice.size() == length) break;
     if (offset < buffer.size()) {
       slice.Append(buffer.Slice(offset, std::min(length - slice.size(), buffer.size() - offset)));
@@ -62,11 +75,11 @@ BufferList BufferList::Slice(size_t offset, size_t length) const {
 void BufferList::CopyTo(std::span<char> destination) const {
   ROWAN_CHECK(destination.size() >= size_);
   char* cursor = destination.data();
-  for (const Buffer& buffer : buffers_) cursor += buffer.view().copy(cursor, buffer.size());
+  for (const Buffer& buffer : buffers()) cursor += buffer.view().copy(cursor, buffer.size());
 }
 
 Buffer BufferList::Flatten() const {
-  if (buffers_.size() == 1) return buffers_.front();
+  if (several_buffers_.empty()) return only_buffer_;
   Buffer flat = Buffer::Allocate(size_);
   CopyTo(flat.mutable_span());
   return flat;

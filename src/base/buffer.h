@@ -2,7 +2,6 @@
 // slice of a network frame must Copy() it.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -68,7 +67,9 @@ class BufferList {
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  std::span<const Buffer> buffers() const { return {buffers_.data(), buffers_.size()}; }
+  std::span<const Buffer> buffers() const {
+    return only_buffer_.empty() ? std::span(several_buffers_) : std::span(&only_buffer_, 1);
+  }
 
   BufferList Slice(size_t offset, size_t length) const;
   // Requires destination.size() >= size().
@@ -78,8 +79,9 @@ class BufferList {
   bool operator==(const BufferList& other) const { return Flatten() == other.Flatten(); }
 
  private:
-  // Most lists have one element.
-  boost::container::small_vector<Buffer, 1> buffers_;
+  // At least one of these two is empty. Most lists have one element, and a small vector is far slower to move.
+  Buffer only_buffer_;
+  std::vector<Buffer> several_buffers_;
   internal::MovableSize size_;
 };
 

@@ -85,6 +85,22 @@ Status MakeRedirectError(std::string leader_address) {
   return error;
 }
 
+std::shared_ptr<const Status> internal::StoreErrorDetails(Status error) {
+  ROWAN_CHECK(!error.ok());
+  if (error.message.empty() && error.leader_address == nullptr) return nullptr;
+  return std::make_shared<const Status>(std::move(error));
+}
+
+const Status& internal::GetPlainStatus(ErrorCode code) {
+  // A peer can send any byte as a code. The table is never destroyed, since other threads may outlive main.
+  static const Status* const kStatuses = [] {
+    auto* statuses = new Status[UINT8_MAX + 1];
+    for (int value = 0; value <= UINT8_MAX; ++value) statuses[value].code = static_cast<ErrorCode>(value);
+    return statuses;
+  }();
+  return kStatuses[static_cast<uint8_t>(code)];
+}
+
 Status MakeSystemError(int error_number, std::string_view context) {
   const auto* found = std::ranges::find(kErrors, error_number, &ErrorDescription::error_number);
   const ErrorCode code = found != kErrors.end() && error_number != 0 ? found->code : ErrorCode::kIoError;

@@ -85,19 +85,28 @@ Status MakeRedirectError(std::string leader_address);
 // "CONTEXT: strerror(error_number)", with the nearest ErrorCode.
 Status MakeSystemError(int error_number, std::string_view context);
 
+namespace internal {
+
+// Requires an error. Null if it has nothing but its code.
+std::shared_ptr<const Status> StoreErrorDetails(Status error);
+const Status& GetPlainStatus(ErrorCode code);
+
+}  // namespace internal
+
+// An error's details are on the heap, because coroutine frames hold many Results, and most of those are values.
 template <typename T>
 class [[nodiscard]] Result {
  public:
-  Result() : status_(MakeError(ErrorCode::kUnavailable)) {}
-  Result(Status status) : status_(std::move(status)) { ROWAN_CHECK(!status_.ok()); }
+  Result() : code_(ErrorCode::kUnavailable) {}
+  Result(Status status) : code_(status.code), details_(internal::StoreErrorDetails(std::move(status))) {}
   Result(T&& value) : value_(std::move(value)) {}
   Result(const T& value) : value_(value) {}
 
   bool ok() const { return value_.has_value(); }
-  ErrorCode code() const { return status_.code; }
+  ErrorCode code() const { return code_; }
   // The overloads for temporaries return values, which a reference or a range-based for loop keeps alive.
-  const Status& status() const& { return status_; }
-  Status status() && { return status_; }
+  const Status& status() const& { return details_ ? *details_ : internal::GetPlainStatus(code_); }
+  Status status() && { return std::as_const(*this).status(); }
 
   T& operator*() & { return *operator->(); }
   const T& operator*() const& { return *operator->(); }
@@ -112,7 +121,8 @@ class [[nodiscard]] Result {
   }
 
  private:
-  Status status_;
+  ErrorCode code_ = ErrorCode::kOk;
+  std::shared_ptr<const Status> details_;
   std::optional<T> value_;
 };
 

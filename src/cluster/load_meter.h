@@ -48,10 +48,13 @@ class LoadMeter {
   template <typename Response>
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
-    Result<Response> response = co_await call;
-    if constexpr (std::is_same_v<Response, ReadResponse>) sample.byte_count = response.ok() ? response->data.size() : 0;
-    Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
-    co_return response;
+    const auto record = [&](Result<Response>& response) -> Result<Response>&& {
+      if constexpr (std::is_same_v<Response, ReadResponse>)
+        sample.byte_count = response.ok() ? response->data.size() : 0;
+      Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
+      return std::move(response);
+    };
+    co_return record(co_await ByReference(std::move(call)));
   }
 
   Runtime& runtime_;

@@ -22,15 +22,6 @@ ByteRange AlignRange(ByteRange range, uint64_t alignment) {
   return {offset, std::min(end_offset, kMaxFileBytes) - offset};
 }
 
-Status ClipToMaxFileSize(ByteRange& range) {
-  if (range.length > kMaxIoBytes || range.offset > kMaxFileBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "read of {} bytes at offset {} exceeds a limit", range.length,
-                     range.offset);
-  }
-  range.length = std::min(range.length, kMaxFileBytes - range.offset);
-  return {};
-}
-
 Status MakePayloadError(const ReadRequest& request, const Status& cause) {
   return MakeError(ErrorCode::kUnavailable, "cannot read inode {} at offset {}: {}", request.inode,
                    request.range.offset, cause);
@@ -52,122 +43,143 @@ FileReader::FileReader(Runtime& runtime, RangeReader& payload, size_t map_cache_
       fragmented_read_count_(runtime.metrics().GetValue(role_name + "_fragmented_reads_total")) {}
 
 Task<Result<ReadResponse>> FileReader::Read(MapSource& source, ReadRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(ClipToMaxFileSize(request.range));
-  LeaseRelay* const leases = source.GetLeaseRelay();
-  for (size_t attempt_number = 1;; ++attempt_number, ++restart_count_) {
-    Attempt attempt;
-    BeginAttempt(leases, request, attempt);
-    TimePoint restart_deadline = TimePoint::min();
-    if (attempt.needs_query) {
-      Status status = AcceptMap(leases, request, attempt, co_await QueryMap(source, request, attempt));
-      if (status.code == ErrorCode::kTooLarge) break;
-      if (!status.ok()) co_return status;
-    } else {
-      // Compaction revokes no lease, and while a store is down the others cannot prove that an object is gone. So any
-      // failure under a map that was not queried may mean that it is outdated.
-      restart_deadline = runtime_.Now() + kMaxRestartDelay;
-    }
-    Result<BufferList> data = co_await ReadPayload(attempt, request.range);
-    if (data.ok()) co_return CreateResponse(leases, request, *attempt.map, *std::move(data));
-
-    // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).
-    if (attempt.cache_alignment > 0) maps_.Erase(GetMapKey(request, attempt.cache_alignment));
-    const bool should_restart = data.code() == ErrorCode::kNotFound || runtime_.Now() < restart_deadline;
-    if (!should_restart || attempt_number == kMaxAttemptCount) co_return MakePayloadError(request, data.status());
+  Operation read{source, source.GetLeaseRelay(), request};
+  Step step = BeginAttempt(read);
+  while (step == Step::kQueryMap || step == Step::kReadPayload) {
+    if (step == Step::kQueryMap) step = AcceptMap(read, co_await ByReference(QueryMap(read)));
+    if (step == Step::kReadPayload) step = AcceptPayload(read, co_await ByReference(ReadPayload(read)));
   }
-  co_return co_await ReadFragmented(source, request);
+  if (step == Step::kReadFragmented) co_await ReadFragmented(read);
+  if (read.response.ok()) {
+    ++read_count_;
+    read_bytes_ += read.response->data.size();
+  }
+  co_return std::move(read.response);
 }
 
-FileReader::MapKey FileReader::GetMapKey(const ReadRequest& request, uint64_t alignment) {
-  return {request.view, request.inode, AlignRange(request.range, alignment).offset, alignment};
+FileReader::MapKey FileReader::GetMapKey(const Operation& read) {
+  const ReadRequest& request = read.request;
+  return {request.view, request.inode, AlignRange(request.range, read.cache_alignment).offset, read.cache_alignment};
 }
 
-ByteRange FileReader::GetMapRange(const ReadRequest& request, const Attempt& attempt) {
-  if (attempt.map != nullptr) return attempt.map->range;
-  return attempt.cache_alignment > 0 ? AlignRange(request.range, attempt.cache_alignment) : request.range;
+ByteRange FileReader::GetMapRange(const Operation& read) {
+  if (read.map != nullptr) return read.map->range;
+  return read.cache_alignment > 0 ? AlignRange(read.request.range, read.cache_alignment) : read.request.range;
 }
 
-void FileReader::BeginAttempt(LeaseRelay* leases, const ReadRequest& request, Attempt& attempt) {
+FileReader::Step FileReader::BeginAttempt(Operation& read) {
+  ReadRequest& request = read.request;
+  if (request.range.length > kMaxIoBytes || request.range.offset > kMaxFileBytes) {
+    return Fail(read, MakeError(ErrorCode::kInvalidArgument, "read of {} bytes at offset {} exceeds a limit",
+                                request.range.length, request.range.offset));
+  }
+  request.range.length = std::min(request.range.length, kMaxFileBytes - request.range.offset);
+  ++read.attempt_count;
+  read.cache_alignment = 0;
+  read.restart_deadline = TimePoint::min();
+  read.speculation = nullptr;
+  read.map = nullptr;
+
+  LeaseRelay* const leases = read.leases;
   const LeaseTicket* file_ticket =
       leases != nullptr && request.claim.is_unexpired ? leased_files_.Find({request.view, request.inode}) : nullptr;
   const bool is_map_stable = request.view.snapshot || (file_ticket != nullptr && leases->Holds(*file_ticket));
-  if (!is_map_stable && request.range.length <= kMaxUncachedMapLength) return;
-  attempt.cache_alignment = is_map_stable ? kStableMapAlignment : kChecksumBlockBytes;
+  if (!is_map_stable && request.range.length <= kMaxUncachedMapLength) return Step::kQueryMap;
+  read.cache_alignment = is_map_stable ? kStableMapAlignment : kChecksumBlockBytes;
 
-  const std::shared_ptr<FileMap>* cached = maps_.Find(GetMapKey(request, attempt.cache_alignment));
-  if (cached == nullptr || GetEndOffset((*cached)->range) < GetEndOffset(request.range)) return;
-  attempt.map = *cached;
-  if (request.view.snapshot || (leases != nullptr && leases->CanAnswer(request.claim, attempt.map->ticket))) {
-    attempt.needs_query = false;
+  const std::shared_ptr<FileMap>* cached = maps_.Find(GetMapKey(read));
+  if (cached == nullptr || GetEndOffset((*cached)->range) < GetEndOffset(request.range)) return Step::kQueryMap;
+  read.map = *cached;
+  if (request.view.snapshot || (leases != nullptr && leases->CanAnswer(request.claim, read.map->ticket))) {
     ++leased_map_count_;
-  } else {
-    attempt.speculation.Spawn(ReadSpeculatively(attempt, request.range));
+    // Compaction revokes no lease, and while a store is down the others cannot prove that an object is gone. So any
+    // failure under a map that was not queried may mean that it is outdated.
+    read.restart_deadline = runtime_.Now() + kMaxRestartDelay;
+    return Step::kReadPayload;
   }
+  read.speculation = std::make_unique<Speculation>();
+  read.speculation->task.Spawn(ReadSpeculatively(read));
+  return Step::kQueryMap;
 }
 
-Task<Result<VersionedAnswer>> FileReader::QueryMap(MapSource& source, const ReadRequest& request,
-                                                   const Attempt& attempt) {
-  const Version cached_version = attempt.map != nullptr ? attempt.map->version : Version();
-  return source.RunQuery(
-      {request.view, request.floor, GetExtentsQuery{request.inode, GetMapRange(request, attempt), cached_version}});
+Task<Result<VersionedAnswer>> FileReader::QueryMap(const Operation& read) {
+  const ReadRequest& request = read.request;
+  const Version cached_version = read.map != nullptr ? read.map->version : Version();
+  return read.source.RunQuery(
+      {request.view, request.floor, GetExtentsQuery{request.inode, GetMapRange(read), cached_version}});
 }
 
-Status FileReader::AcceptMap(LeaseRelay* leases, const ReadRequest& request, Attempt& attempt,
-                             Result<VersionedAnswer> response) {
-  ROWAN_ASSIGN_OR_RETURN(ExtentMap* const extents, GetExtentMap(response, attempt.map != nullptr));
-  const std::optional<LeaseTicket> ticket = leases != nullptr ? leases->Accept(response->lease) : std::nullopt;
-  if (ticket) leased_files_.Insert({request.view, request.inode}, *ticket);
+FileReader::Step FileReader::AcceptMap(Operation& read, Result<VersionedAnswer>& response) {
+  const Result<ExtentMap*> answer = GetExtentMap(response, /*may_be_unchanged=*/read.map != nullptr);
+  if (!answer.ok()) return answer.code() == ErrorCode::kTooLarge ? Step::kReadFragmented : Fail(read, answer.status());
+  ExtentMap& extents = **answer;
+  const std::optional<LeaseTicket> ticket =
+      read.leases != nullptr ? read.leases->Accept(response->lease) : std::nullopt;
+  if (ticket) leased_files_.Insert({read.request.view, read.request.inode}, *ticket);
 
-  const ByteRange range = GetMapRange(request, attempt);
-  if (extents->is_unchanged) {
+  const ByteRange range = GetMapRange(read);
+  if (extents.is_unchanged) {
     ++unchanged_map_count_;
-    FileMap& cached = *attempt.map;
-    if (std::min(extents->file_size, GetEndOffset(range)) == std::min(cached.extents.file_size, GetEndOffset(range))) {
-      if (response->version >= cached.version) cached.extents.write_lease_holder = extents->write_lease_holder;
+    FileMap& cached = *read.map;
+    if (std::min(extents.file_size, GetEndOffset(range)) == std::min(cached.extents.file_size, GetEndOffset(range))) {
+      if (response->version >= cached.version) cached.extents.write_lease_holder = extents.write_lease_holder;
       cached.version = std::max(cached.version, response->version);
       cached.ticket = ticket;
-      return {};
+      return Step::kReadPayload;
     }
-    extents->is_unchanged = false;
-    extents->extents = cached.extents.extents;
+    extents.is_unchanged = false;
+    extents.extents = cached.extents.extents;
   }
-  attempt.speculation.Cancel();
-  attempt.speculative_data.reset();
-  const size_t cost = kCacheEntryOverheadBytes + extents->extents.size() * sizeof(Extent);
-  attempt.map = std::make_shared<FileMap>(range, response->version, std::move(*extents), ticket);
-  if (attempt.cache_alignment > 0) maps_.Insert(GetMapKey(request, attempt.cache_alignment), attempt.map, cost);
-  return {};
+  read.speculation = nullptr;
+  const size_t cost = kCacheEntryOverheadBytes + extents.extents.size() * sizeof(Extent);
+  read.map = std::make_shared<FileMap>(range, response->version, std::move(extents), ticket);
+  if (read.cache_alignment > 0) maps_.Insert(GetMapKey(read), read.map, cost);
+  return Step::kReadPayload;
 }
 
-ReadResponse FileReader::CreateResponse(LeaseRelay* leases, const ReadRequest& request, const FileMap& map,
-                                        BufferList data) {
-  ++read_count_;
-  read_bytes_ += data.size();
-  // A queried map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
-  return {std::max(map.version, request.floor), std::move(data),
-          leases != nullptr ? leases->PassOn(request.claim, map.ticket) : std::nullopt, map.extents.write_lease_holder};
-}
-
-Task<> FileReader::ReadSpeculatively(Attempt& attempt, ByteRange range) {
-  attempt.speculative_data =
-      std::make_unique<Result<BufferList>>(co_await ReadFileRange(payload_, attempt.map->extents, range));
-}
-
-Task<Result<BufferList>> FileReader::ReadPayload(Attempt& attempt, ByteRange range) {
-  const auto finish_speculation = [](Attempt& speculating) -> Task<Result<BufferList>> {
-    co_await speculating.speculation.Join();
-    co_return std::move(*speculating.speculative_data);
+Task<Result<BufferList>> FileReader::ReadPayload(Operation& read) {
+  const auto finish_speculation = [](Speculation& speculation) -> Task<Result<BufferList>> {
+    co_await speculation.task.Join();
+    co_return std::move(speculation.data);
   };
-  if (attempt.speculation.size() > 0 || attempt.speculative_data != nullptr) return finish_speculation(attempt);
-  return ReadFileRange(payload_, attempt.map->extents, range);
+  if (read.speculation != nullptr) return finish_speculation(*read.speculation);
+  return ReadFileRange(payload_, read.map->extents, read.request.range);
 }
 
-Task<Result<ReadResponse>> FileReader::ReadFragmented(MapSource& source, const ReadRequest& request) {
+FileReader::Step FileReader::AcceptPayload(Operation& read, Result<BufferList>& data) {
+  const ReadRequest& request = read.request;
+  if (data.ok()) {
+    const FileMap& map = *read.map;
+    // A queried map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
+    read.response = ReadResponse{std::max(map.version, request.floor), std::move(*data),
+                                 read.leases != nullptr ? read.leases->PassOn(request.claim, map.ticket) : std::nullopt,
+                                 map.extents.write_lease_holder};
+    return Step::kFinish;
+  }
+  // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).
+  if (read.cache_alignment > 0) maps_.Erase(GetMapKey(read));
+  const bool should_restart = data.code() == ErrorCode::kNotFound || runtime_.Now() < read.restart_deadline;
+  if (!should_restart || read.attempt_count == kMaxAttemptCount)
+    return Fail(read, MakePayloadError(request, data.status()));
+  ++restart_count_;
+  return BeginAttempt(read);
+}
+
+FileReader::Step FileReader::Fail(Operation& read, Status error) {
+  read.response = std::move(error);
+  return Step::kFinish;
+}
+
+Task<> FileReader::ReadSpeculatively(Operation& read) {
+  read.speculation->data = co_await ReadFileRange(payload_, read.map->extents, read.request.range);
+}
+
+Task<> FileReader::ReadFragmented(Operation& read) {
   ++fragmented_read_count_;
-  Result<ReadResponse> response = co_await fragmented_reader_.Read(source, request);
-  if (response.code() == ErrorCode::kNotFound) co_return MakePayloadError(request, response.status());
-  ROWAN_CO_RETURN_IF_ERROR(response);
-  co_return CreateResponse(/*leases=*/nullptr, request, {.version = response->version}, std::move(response->data));
+  read.speculation = nullptr;
+  read.response = co_await fragmented_reader_.Read(read.source, read.request);
+  if (read.response.code() == ErrorCode::kNotFound)
+    read.response = MakePayloadError(read.request, read.response.status());
 }
 
 }  // namespace rowan

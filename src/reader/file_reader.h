@@ -30,33 +30,46 @@ class FileReader {
     std::optional<LeaseTicket> ticket;
   };
 
-  struct Attempt {
+  enum class Step : uint8_t { kQueryMap, kReadPayload, kReadFragmented, kFinish };
+
+  // A read of the payload of a cached map, while that map is being validated.
+  struct Speculation {
+    Result<BufferList> data;
+    TaskGroup task;
+  };
+
+  struct Operation {
+    MapSource& source;
+    LeaseRelay* leases;
+    ReadRequest& request;
+    uint32_t attempt_count = 0;
     // Of the range whose map is cached; 0 if the map is not cached.
-    uint64_t cache_alignment = 0;
+    uint32_t cache_alignment = 0;
+    // Until then, any failure to read the payload starts another attempt.
+    TimePoint restart_deadline;
     // Null until it has been found in the cache or queried.
     std::shared_ptr<FileMap> map;
-    bool needs_query = true;
-    // A read of the payload of the cached map, while that is being validated.
-    TaskGroup speculation;
-    std::unique_ptr<Result<BufferList>> speculative_data;
+    std::unique_ptr<Speculation> speculation;
+    Result<ReadResponse> response;
   };
 
   // The last two are the offset and the alignment of the range.
   using MapKey = std::tuple<View, InodeId, uint64_t, uint64_t>;
 
-  static MapKey GetMapKey(const ReadRequest& request, uint64_t alignment);
-  static ByteRange GetMapRange(const ReadRequest& request, const Attempt& attempt);
+  static MapKey GetMapKey(const Operation& read);
+  static ByteRange GetMapRange(const Operation& read);
 
   // The steps of Read that do not wait. They are separate functions, so that their variables stay out of its frame,
-  // which leaves the CPU's cache at each wait (journal/read-path.md).
-  void BeginAttempt(LeaseRelay* leases, const ReadRequest& request, Attempt& attempt);
-  static Task<Result<VersionedAnswer>> QueryMap(MapSource& source, const ReadRequest& request, const Attempt& attempt);
-  Status AcceptMap(LeaseRelay* leases, const ReadRequest& request, Attempt& attempt, Result<VersionedAnswer> response);
-  ReadResponse CreateResponse(LeaseRelay* leases, const ReadRequest& request, const FileMap& map, BufferList data);
+  // which leaves the CPU's cache at each wait (journal/read-path.md). Those that return a Step choose the next one.
+  Step BeginAttempt(Operation& read);
+  static Task<Result<VersionedAnswer>> QueryMap(const Operation& read);
+  Step AcceptMap(Operation& read, Result<VersionedAnswer>& response);
+  Task<Result<BufferList>> ReadPayload(Operation& read);
+  Step AcceptPayload(Operation& read, Result<BufferList>& data);
+  static Step Fail(Operation& read, Status error);
 
-  Task<> ReadSpeculatively(Attempt& attempt, ByteRange range);
-  Task<Result<BufferList>> ReadPayload(Attempt& attempt, ByteRange range);
-  Task<Result<ReadResponse>> ReadFragmented(MapSource& source, const ReadRequest& request);
+  Task<> ReadSpeculatively(Operation& read);
+  Task<> ReadFragmented(Operation& read);
 
   Runtime& runtime_;
   RangeReader& payload_;

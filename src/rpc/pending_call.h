@@ -19,7 +19,10 @@ class PendingCall : public std::suspend_always {
   PendingCall& operator=(const PendingCall&) = delete;
   ~PendingCall();
 
-  void await_suspend(std::coroutine_handle<> handle) { waiter_.handle = handle; }
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> handle) {
+    waiter_.SetCoroutine(handle);
+  }
 
   Result<Buffer> result;
 

@@ -99,12 +99,24 @@ class RpcServer {
     return nullptr;
   }
 
+  // Separate from Dispatch, so that the copies of the request stay out of that coroutine's frame.
+  template <typename Request, typename Handler>
+  Result<Task<Result<typename Request::Response>>> StartHandler(const Handler& handler, const PeerIdentity& peer,
+                                                                const Buffer& encoded) const {
+    ROWAN_ASSIGN_OR_RETURN(Request request, DecodeMessage<Request>(encoded));
+    if constexpr (requires { request.GetSender(); }) ROWAN_RETURN_IF_ERROR(CheckSender(request.GetSender(), peer));
+    return handler(peer, std::move(request));
+  }
+
   template <typename Request, typename Handler>
   Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) const {
-    ROWAN_CO_ASSIGN_OR_RETURN(Request request, DecodeMessage<Request>(encoded));
-    if constexpr (requires { request.GetSender(); }) ROWAN_CO_RETURN_IF_ERROR(CheckSender(request.GetSender(), peer));
-    ROWAN_CO_ASSIGN_OR_RETURN(const typename Request::Response response, co_await handler(peer, std::move(request)));
-    co_return EncodeToBuffers(response, GetDialect(peer));
+    const auto encode = [&](const Result<typename Request::Response>& response) -> Result<BufferList> {
+      ROWAN_RETURN_IF_ERROR(response);
+      return EncodeToBuffers(*response, GetDialect(peer));
+    };
+    auto call = StartHandler<Request>(handler, peer, encoded);
+    ROWAN_CO_RETURN_IF_ERROR(call);
+    co_return encode(co_await ByReference(std::move(*call)));
   }
 
   struct State;

@@ -37,18 +37,14 @@ class Batcher {
     const size_t index = AddItem(std::move(item), cost);
     const std::shared_ptr<Batch> batch = open_batch_;
     co_await batch->completed.Wait();
-    co_return batch->TakeOutcome(index);
+    ROWAN_CO_RETURN_IF_ERROR(batch->outcomes);
+    co_return std::move((*batch->outcomes)[index]);
   }
 
   void SetMinInterval(Duration interval) { options_.min_interval = interval; }
 
  private:
   struct Batch {
-    Outcome TakeOutcome(size_t index) {
-      if (!outcomes.ok()) return Outcome(outcomes.status());
-      return std::move((*outcomes)[index]);
-    }
-
     std::vector<Item> items;
     size_t cost = 0;
     Result<std::vector<Outcome>> outcomes;
@@ -56,7 +52,7 @@ class Batcher {
   };
 
   // Returns the item's index in the open batch.
-  size_t AddItem(Item item, size_t cost) {
+  size_t AddItem(Item&& item, size_t cost) {
     if (open_batch_ == nullptr || open_batch_->cost + cost > options_.max_batch_cost) {
       open_batch_ = std::make_shared<Batch>();
       open_batch_->items.reserve(last_item_count_);

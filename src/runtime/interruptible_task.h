@@ -7,31 +7,38 @@
 namespace rowan {
 
 template <typename T>
-class InterruptibleTask {
+class InterruptibleTask : private Task<T> {
  public:
-  explicit InterruptibleTask(Task<T> task) : task_(std::move(task)) {}
+  class [[nodiscard]] Awaiter {
+   public:
+    Awaiter(InterruptibleTask& task, Waiter& interruption) : task_(task), interruption_(interruption) {}
+    Awaiter(const Awaiter&) = delete;
+    // The task must not resume an owner that has been interrupted or cancelled.
+    ~Awaiter() {
+      interruption_.unlink();
+      task_.handle().promise().continuation = std::noop_coroutine();
+      task_.handle().promise().parent = nullptr;
+    }
+
+    bool await_ready() const { return task_.handle().done(); }
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> owner) {
+      interruption_.SetCoroutine(owner);
+      const std::coroutine_handle<> start = task_.await_suspend(owner);
+      return std::exchange(task_.has_started_, true) ? std::noop_coroutine() : start;
+    }
+    T* await_resume() { return await_ready() ? &task_.handle().promise().GetValue() : nullptr; }
+
+   private:
+    InterruptibleTask& task_;
+    Waiter& interruption_;
+  };
+
+  explicit InterruptibleTask(Task<T> task) : Task<T>(std::move(task)) {}
 
   // Starts or continues the task, and yields a pointer to its result. That is null if `interruption` was scheduled
   // first; the task then goes on until this object is destroyed. Either way, `interruption` ends up unlinked.
-  auto WaitForCompletion(Waiter& interruption) {
-    struct Awaiter {
-      bool await_ready() const { return self.SetContinuation(std::noop_coroutine()).done(); }
-      std::coroutine_handle<> await_suspend(std::coroutine_handle<> owner) {
-        interruption.handle = owner;
-        const std::coroutine_handle<> task = self.SetContinuation(owner);
-        return std::exchange(self.has_started_, true) ? std::noop_coroutine() : task;
-      }
-      T* await_resume() {
-        interruption.unlink();
-        std::optional<T>& result = self.SetContinuation(std::noop_coroutine()).promise().value;
-        return result ? &*result : nullptr;
-      }
-
-      InterruptibleTask& self;
-      Waiter& interruption;
-    };
-    return Awaiter{*this, interruption};
-  }
+  Awaiter WaitForCompletion(Waiter& interruption) { return {*this, interruption}; }
 
   // Waits without interruption.
   Task<T> TakeResult() {
@@ -40,14 +47,6 @@ class InterruptibleTask {
   }
 
  private:
-  using Handle = std::coroutine_handle<typename Task<T>::promise_type>;
-
-  // Sets the coroutine that the task resumes when it completes, and returns the task's own.
-  Handle SetContinuation(std::coroutine_handle<> continuation) {
-    return Handle::from_address(task_.await_suspend(continuation).address());
-  }
-
-  Task<T> task_;
   bool has_started_ = false;
 };
 

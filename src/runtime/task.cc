@@ -1,9 +1,37 @@
 #include "runtime/task.h"
 
+#include <array>
+
 namespace rowan {
 namespace {
 
 thread_local internal::IntrusiveList<Waiter> ready_queue;
+
+constexpr size_t kPrefetchedTaskCount = 8;
+constexpr size_t kCacheLineBytes = 64;
+constexpr size_t kPrefetchedFrameBytes = 6 * kCacheLineBytes;
+
+// When a batch completes, many tasks become ready whose frames have left the CPU's cache. Each would then take its
+// misses one after another. This walks the frames of several tasks in turn, so that their misses overlap, and returns
+// the number of those tasks (journal/read-path.md).
+size_t PrefetchReadyTasks() {
+  std::array<const internal::FrameLink*, kPrefetchedTaskCount> frames{};
+  size_t count = 0;
+  for (auto waiter = ready_queue.begin(); waiter != ready_queue.end() && count < frames.size(); ++waiter) {
+    frames[count++] = waiter->frame;
+  }
+  for (bool has_frames = count > 1; std::exchange(has_frames, false);) {
+    for (const internal::FrameLink*& frame : frames) {
+      if (frame == nullptr) continue;
+      for (size_t offset = kCacheLineBytes; offset < kPrefetchedFrameBytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(reinterpret_cast<const char*>(frame) + offset);
+      }
+      frame = frame->parent;
+      has_frames = true;
+    }
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -13,7 +41,8 @@ void Waiter::Schedule() {
 }
 
 void RunReadyTasks() {
-  while (!ready_queue.empty()) {
+  for (size_t prefetched_count = 0; !ready_queue.empty(); --prefetched_count) {
+    if (prefetched_count == 0) prefetched_count = PrefetchReadyTasks();
     const std::coroutine_handle<> handle = ready_queue.front().handle;
     current_task_context = ready_queue.front().context;
     ready_queue.pop_front();
@@ -24,7 +53,7 @@ void RunReadyTasks() {
 
 // The root coroutine of a spawned task. It destroys itself when the task completes.
 struct TaskGroup::Member {
-  struct promise_type : MemberLink {
+  struct promise_type : MemberLink, internal::FrameLink {
     ~promise_type() {
       if (--group->size_ == 0) group->emptied_.NotifyAll();
     }

@@ -12,6 +12,7 @@
 #include <coroutine>
 #include <exception>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 #include "base/check.h"
@@ -27,7 +28,12 @@ using ListHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<bo
 template <typename T>
 using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
-struct PromiseBase {
+// Part of every coroutine's frame. It leads to the frames that will run after this one completes.
+struct FrameLink {
+  const FrameLink* parent = nullptr;
+};
+
+struct PromiseBase : FrameLink {
   struct FinalAwaiter : std::suspend_always {
     template <typename Promise>
     std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) noexcept {
@@ -45,11 +51,17 @@ struct PromiseBase {
 template <typename T>
 struct TaskPromise : PromiseBase {
   Task<T> get_return_object();
-  void return_value(T result) { value.emplace(std::move(result)); }
-  T TakeValue() {
-    ROWAN_CHECK(value.has_value());
-    return *std::move(value);
+  // It constructs the value in place, because each temporary of a coroutine enlarges its frame.
+  template <typename Source = T>
+    requires std::is_convertible_v<Source, T>
+  void return_value(Source&& source) {
+    value.emplace(std::forward<Source>(source));
   }
+  T& GetValue() {
+    ROWAN_CHECK(value.has_value());
+    return *value;
+  }
+  T TakeValue() { return std::move(GetValue()); }
 
   std::optional<T> value;
 };
@@ -79,14 +91,28 @@ class [[nodiscard]] Task {
   }
 
   bool await_ready() const noexcept { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> continuation) noexcept {
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> continuation) noexcept {
     handle_.promise().continuation = continuation;
+    handle_.promise().parent = &continuation.promise();
     return handle_;
   }
   T await_resume() { return handle_.promise().TakeValue(); }
 
+ protected:
+  std::coroutine_handle<promise_type> handle() const { return handle_; }
+
  private:
   std::coroutine_handle<promise_type> handle_;
+};
+
+// `co_await ByReference(task)` yields a reference to the result, which lasts until the end of the full expression. It
+// keeps a copy of the result out of the awaiting frame, and is for the paths of the most frequent requests.
+template <typename T>
+class ByReference : public Task<T> {
+ public:
+  explicit ByReference(Task<T> task) : Task<T>(std::move(task)) {}
+  T& await_resume() { return this->handle().promise().GetValue(); }
 };
 
 template <typename T>
@@ -115,8 +141,15 @@ inline thread_local uint64_t current_task_context = 0;
 struct Waiter : internal::ListHook {
   // Moves the waiter to the back of the ready queue.
   void Schedule();
+  template <typename Promise>
+  void SetCoroutine(std::coroutine_handle<Promise> suspended) {
+    handle = suspended;
+    frame = &suspended.promise();
+  }
 
   std::coroutine_handle<> handle;
+  // For prefetching; it may be null.
+  const internal::FrameLink* frame = nullptr;
   uint64_t context = current_task_context;
 };
 
@@ -130,8 +163,9 @@ class WaitQueue {
    public:
     explicit Awaiter(WaitQueue& queue) : queue_(queue) {}
     bool await_ready() const noexcept { return false; }
-    void await_suspend(std::coroutine_handle<> suspended) noexcept {
-      handle = suspended;
+    template <typename Promise>
+    void await_suspend(std::coroutine_handle<Promise> suspended) noexcept {
+      SetCoroutine(suspended);
       queue_.waiters_.push_back(*this);
     }
     void await_resume() const noexcept {}

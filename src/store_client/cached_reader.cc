@@ -43,6 +43,8 @@ Result<BufferList> SliceBlocks(const Result<Buffer>& blocks, const ObjectRange& 
   return data;
 }
 
+Task<Result<BufferList>> ReturnAtOnce(Result<BufferList> result) { co_return result; }
+
 }  // namespace
 
 // The obligation to complete some adjacent runs. Other loops may wait for them, also after this reader's destruction.
@@ -83,24 +85,27 @@ CachedReader::CachedReader(Runtime& runtime, std::shared_ptr<SharedBlockCache> c
       hit_count_(runtime.metrics().GetValue("payload_cache_hits_total")),
       miss_count_(runtime.metrics().GetValue("payload_cache_misses_total")) {}
 
+// Not a coroutine, so that each case has a frame of only its own size.
 Task<Result<BufferList>> CachedReader::ReadRange(ObjectRange range) {
-  ROWAN_CO_RETURN_IF_ERROR(ValidateObjectRange(range));
-  if (range.length == 0) co_return BufferList();
+  if (const Status status = ValidateObjectRange(range); !status.ok()) return ReturnAtOnce(status);
+  if (range.length == 0) return ReturnAtOnce(BufferList());
   BlockCache::Lookup first = cache_->FindOrReserve(
       range, range.length < BlockCache::kMinStreamedRunBytes ? Admission::kIfRepeated : Admission::kAlways);
-  if (first.state == RunState::kNotAdmitted) {
-    ++miss_count_;
-    co_return SliceBlocks(co_await ReadBlocks(range), range);
-  }
+  if (first.state == RunState::kNotAdmitted) return ReadWithoutCaching(range);
   if (first.state == RunState::kComplete && GetEndOffset(first.run->range) >= GetEndOffset(range)) {
     ++hit_count_;
-    co_return SliceRun(*first.run, range);
+    return ReturnAtOnce(SliceRun(*first.run, range));
   }
-  co_return co_await ReadRuns(range, std::move(first));
+  return ReadRuns(range, FindRuns(range, std::move(first)));
 }
 
-absl::InlinedVector<BlockCache::Lookup, 1> CachedReader::FindRuns(ObjectRange range, BlockCache::Lookup first) {
-  absl::InlinedVector<BlockCache::Lookup, 1> lookups;
+Task<Result<BufferList>> CachedReader::ReadWithoutCaching(ObjectRange range) {
+  ++miss_count_;
+  co_return SliceBlocks(co_await ByReference(ReadBlocks(range)), range);
+}
+
+CachedReader::Lookups CachedReader::FindRuns(ObjectRange range, BlockCache::Lookup first) {
+  Lookups lookups;
   std::optional<Fetch> fetch;
   for (lookups.push_back(std::move(first));; lookups.push_back(cache_->FindOrReserve(range, Admission::kAlways))) {
     const auto& [state, run] = lookups.back();
@@ -116,9 +121,9 @@ absl::InlinedVector<BlockCache::Lookup, 1> CachedReader::FindRuns(ObjectRange ra
   }
 }
 
-Task<Result<BufferList>> CachedReader::ReadRuns(ObjectRange range, BlockCache::Lookup first) {
+Task<Result<BufferList>> CachedReader::ReadRuns(ObjectRange range, Lookups lookups) {
   BufferList data;
-  for (const auto& [state, run] : FindRuns(range, std::move(first))) {
+  for (const auto& [state, run] : lookups) {
     if (state != RunState::kComplete) co_await cache_->WaitUntilComplete(runtime_, *run);
     ROWAN_CO_ASSIGN_OR_RETURN(const BufferList part, SliceRun(*run, range));
     data.Append(part);

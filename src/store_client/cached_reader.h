@@ -25,10 +25,12 @@ class CachedReader final : public RangeReader {
 
  private:
   class Fetch;
+  using Lookups = absl::InlinedVector<BlockCache::Lookup, 1>;
 
   // Starts one fetch for each stretch of `range` that no run covers. `first` is the lookup of its first byte.
-  absl::InlinedVector<BlockCache::Lookup, 1> FindRuns(ObjectRange range, BlockCache::Lookup first);
-  Task<Result<BufferList>> ReadRuns(ObjectRange range, BlockCache::Lookup first);
+  Lookups FindRuns(ObjectRange range, BlockCache::Lookup first);
+  Task<Result<BufferList>> ReadRuns(ObjectRange range, Lookups lookups);
+  Task<Result<BufferList>> ReadWithoutCaching(ObjectRange range);
   Task<> RunFetch(Fetch fetch);
   Task<Result<Buffer>> ReadBlocks(const ObjectRange& range);
 
