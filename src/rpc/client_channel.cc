@@ -390,10 +390,10 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
   }
 }
 
-// Calls without a silence timeout, such as the long polls of thousands of clients, only need a dead connection
-// replaced.
+// One-way messages and calls without a silence timeout, such as the long polls of thousands of clients, only need a
+// dead connection replaced.
 bool ClientChannel::IsPingUrgent() const {
-  return calls_by_id_.empty() || runtime_.Now() - last_receive_time_ >= kMaxUnwatchedSilence ||
+  return runtime_.Now() - last_receive_time_ >= kMaxUnwatchedSilence ||
          std::ranges::any_of(calls_by_id_,
                              [](const auto& entry) { return entry.second->silence_timeout_ != Duration::max(); });
 }

@@ -3,6 +3,12 @@
 #include <pthread.h>
 
 namespace rowan {
+namespace {
+
+// A thread keeps about 1 MiB of stack and allocator caches, which an idle node should not.
+constexpr Duration kIdleTimeout = 3s;
+
+}  // namespace
 
 WorkerPool::~WorkerPool() {
   {
@@ -11,22 +17,29 @@ WorkerPool::~WorkerPool() {
   }
   job_added_.notify_all();
   for (std::thread& thread : threads_) thread.join();
+  for (std::thread& thread : exited_threads_) thread.join();
 }
 
 void WorkerPool::Submit(std::function<void()> work, std::function<void()> completion) {
   std::unique_lock lock(mutex_);
   jobs_.push_back({std::move(work), std::move(completion)});
-  const bool needs_thread = busy_thread_count_ + jobs_.size() > threads_.size();
+  if (threads_.size() < std::min(busy_thread_count_ + jobs_.size(), max_thread_count_)) {
+    const auto thread = threads_.emplace(threads_.end());
+    *thread = std::thread([this, thread] { RunJobs(thread); });
+  }
+  ThreadList exited_threads = std::exchange(exited_threads_, {});
   lock.unlock();
-  if (!needs_thread) return job_added_.notify_one();
-  if (threads_.size() < max_thread_count_) threads_.emplace_back([this] { RunJobs(); });
+  job_added_.notify_one();
+  for (std::thread& thread : exited_threads) thread.join();
 }
 
-void WorkerPool::RunJobs() {
+void WorkerPool::RunJobs(ThreadList::iterator self) {
   pthread_setname_np(pthread_self(), thread_name_);
   std::unique_lock lock(mutex_);
   while (true) {
-    job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (!job_added_.wait_for(lock, kIdleTimeout, [this] { return is_stopping_ || !jobs_.empty(); })) {
+      return exited_threads_.splice(exited_threads_.end(), threads_, self);
+    }
     if (jobs_.empty()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();

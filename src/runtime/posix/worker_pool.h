@@ -5,11 +5,11 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <thread>
 #include <type_traits>
-#include <vector>
 
 #include "runtime/posix/event_loop.h"
 #include "runtime/synchronization.h"
@@ -42,15 +42,18 @@ class WorkerPool {
     std::function<void()> completion;
   };
 
-  void RunJobs();
+  using ThreadList = std::list<std::thread>;
+
+  void RunJobs(ThreadList::iterator self);
 
   EventLoop& loop_;
   const char* thread_name_;
   size_t max_thread_count_;
-  std::vector<std::thread> threads_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable job_added_;
+  ThreadList threads_;
+  ThreadList exited_threads_;  // They were idle, and have yet to be joined.
   std::deque<Job> jobs_;
   size_t busy_thread_count_ = 0;
   bool is_stopping_ = false;
