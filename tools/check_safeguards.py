@@ -47,6 +47,10 @@ SAFEGUARDS = {
     "quorum-confirmation": [
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),
     ],
+    "term-poll": [
+        Edit("src/gateway/term_poll.cc", "count(reports_, expected)",
+             "count(reports_, expected.node, &TermReport::node)"),
+    ],
     "object-watermark": [
         Edit("src/volume/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)", "is_foreign || true"),
     ],

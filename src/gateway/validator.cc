@@ -1,10 +1,13 @@
 #include "gateway/validator.h"
 
 #include "base/overloaded.h"
+#include "gateway/term_poll.h"
 
 namespace rowan {
 namespace {
 
+// After a poll has failed, because the followers are unreachable or the leader has changed.
+constexpr Duration kTermPollRetryDelay = 5s;
 constexpr size_t kLargeAnswerCost = 256;
 
 size_t EstimateAnswerCost(const Query& query) {
@@ -26,6 +29,7 @@ Validator::Validator(NodeContext context, GroupId group, BatcherOptions options)
     : context_(context),
       group_(group),
       leased_answer_count_(context.runtime.metrics().GetValue("gateway_leased_answers_total")),
+      term_poll_count_(context.runtime.metrics().GetValue("gateway_term_polls_total")),
       leases_(context.runtime,
               [context, group](LeaseSync sync, Duration timeout) {
                 return context.cluster.GetGroupClient(group).Call(SyncShardLeasesRequest{group, sync}, timeout);
@@ -59,8 +63,8 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
 Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::vector<ViewQuery> queries,
                                                                           Duration timeout) {
   const TimePoint deadline = context_.runtime.Now() + timeout;
-  const ValidateRequest request{group_, std::move(queries), leases_.id()};
-  Result<ValidateResponse> response = co_await context_.cluster.GetGroupClient(group_).Call(request, timeout);
+  ValidateRequest request{group_, std::move(queries), leases_.id()};
+  Result<ValidateResponse> response = co_await CallLeader(request, deadline);
   if (response.code() == ErrorCode::kTooLarge && request.queries.size() > 1) {
     co_return co_await SendInHalves(request.queries, deadline);
   }
@@ -85,6 +89,23 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
     }
   }
   co_return results;
+}
+
+Task<Result<ValidateResponse>> Validator::CallLeader(ValidateRequest& request, TimePoint deadline) {
+  Runtime& runtime = context_.runtime;
+  std::optional<TermPoll> poll;
+  if (allows_term_polls_ && runtime.Now() >= next_term_poll_time_) poll.emplace(context_, group_);
+  request.polls_followers = poll.has_value();
+  ROWAN_CO_ASSIGN_OR_RETURN(ValidateResponse response,
+                            co_await context_.cluster.GetGroupClient(group_).Call(request, deadline - runtime.Now()));
+  allows_term_polls_ = response.allows_term_polls;
+  if (response.expected_term_reports.empty()) co_return response;
+  if (poll && co_await poll->WaitForMajority(response.expected_term_reports)) {
+    ++term_poll_count_;
+    co_return response;
+  }
+  next_term_poll_time_ = runtime.Now() + kTermPollRetryDelay;
+  co_return co_await CallLeader(request, deadline);
 }
 
 Task<std::vector<Result<VersionedAnswer>>> Validator::SendInHalves(std::vector<ViewQuery> queries, TimePoint deadline) {

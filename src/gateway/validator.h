@@ -29,12 +29,17 @@ class Validator final : public MapSource {
 
  private:
   Task<Result<std::vector<Result<VersionedAnswer>>>> SendQueries(std::vector<ViewQuery> queries, Duration timeout);
+  // The response is fresh (I5), by the leader's quorum round or by a TermPoll.
+  Task<Result<ValidateResponse>> CallLeader(ValidateRequest& request, TimePoint deadline);
   // For a batch whose answers exceed one message.
   Task<std::vector<Result<VersionedAnswer>>> SendInHalves(std::vector<ViewQuery> queries, TimePoint deadline);
 
   NodeContext context_;
   GroupId group_;
   uint64_t& leased_answer_count_;
+  uint64_t& term_poll_count_;
+  bool allows_term_polls_ = false;
+  TimePoint next_term_poll_time_;
   LeaseRelay leases_;
   Batcher<ViewQuery, Result<VersionedAnswer>> queries_;
 };

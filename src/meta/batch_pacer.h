@@ -16,23 +16,28 @@ class BatchPacer {
   Duration RecordBatch(TimePoint now) {
     ++batch_count_;
     if (now - window_start_time_ < kWindow) return interval_;
-    const double load = batch_count_ / ConvertToSeconds(now - window_start_time_) / max_rate_;
-    interval_ = std::chrono::duration_cast<Duration>(std::max(interval_, kMinInterval) * std::min(load, kMaxGrowth));
+    load_ = batch_count_ / ConvertToSeconds(now - window_start_time_) / max_rate_;
+    interval_ = std::chrono::duration_cast<Duration>(std::max(interval_, kMinInterval) * std::min(load_, kMaxGrowth));
     interval_ = interval_ <= kMinInterval ? Duration::zero() : std::min(interval_, kMaxInterval);
     window_start_time_ = now;
     batch_count_ = 0;
     return interval_;
   }
 
+  // Whether few batches would share a quorum round.
+  bool IsLightlyLoaded() const { return load_ < kLightLoad; }
+
  private:
   static constexpr Duration kWindow = 50ms;
   static constexpr Duration kMinInterval = 100us;
   static constexpr Duration kMaxInterval = 50ms;
   static constexpr double kMaxGrowth = 2;
+  static constexpr double kLightLoad = 0.25;
 
   double max_rate_;
   TimePoint window_start_time_;
   uint32_t batch_count_ = 0;
+  double load_ = 0;  // Of the last window, as a fraction of `max_rate_`.
   Duration interval_{};
 };
 

@@ -50,7 +50,7 @@ Task<> ObjectAuditor::Audit() {
   if (!context_.cluster.HasCatalogContact()) co_return;
   std::map<ObjectId, ObjectUsage> objects = std::exchange(added_suspects_, {});
   for (const Inspection& suspect : suspects_) objects[suspect.usage.object] = suspect.usage;
-  for (const ObjectUsage& usage : ListNextObjects()) objects[usage.object] = usage;
+  for (const ObjectUsage& usage : co_await ListNextObjects()) objects[usage.object] = usage;
   std::vector<Inspection> sample;
   sample.reserve(objects.size());
   for (const auto& [id, usage] : objects) sample.push_back({usage});
@@ -76,22 +76,23 @@ Task<Status> ObjectAuditor::InspectSample(std::vector<Inspection>& sample) {
   });
 }
 
-std::vector<ObjectUsage> ObjectAuditor::ListNextObjects() {
+Task<std::vector<ObjectUsage>> ObjectAuditor::ListNextObjects() {
   std::vector<VolumeId> volumes = shard_.state().queries().ListVolumes();
   std::ranges::rotate(volumes, std::ranges::find(volumes, cursor_.volume));
   std::vector<ObjectUsage> objects;
   for (const VolumeId volume : volumes) {
     if (std::exchange(cursor_.volume, volume) != volume) cursor_.after.reset();
     while (true) {
-      if (objects.size() >= kSampleSize) return objects;
-      const Result<std::vector<ObjectUsage>> page = shard_.state().garbage().ListObjects(cursor_);
+      if (objects.size() >= kSampleSize) co_return objects;
+      const Result<std::vector<ObjectUsage>> page =
+          co_await shard_.RunQuery([&](ShardState& state) { return state.garbage().ListObjects(cursor_); });
       cursor_.after.reset();
       if (!page.ok() || page->empty()) break;
       objects.insert(objects.end(), page->begin(), page->end());
       cursor_.after = page->back().object;
     }
   }
-  return objects;
+  co_return objects;
 }
 
 }  // namespace rowan

@@ -26,7 +26,7 @@ class ObjectAuditor {
   Task<> Audit();
   Task<Status> InspectSample(std::vector<Inspection>& sample);
   // Continues from the cursor, and visits each volume at most once.
-  std::vector<ObjectUsage> ListNextObjects();
+  Task<std::vector<ObjectUsage>> ListNextObjects();
 
   NodeContext context_;
   Shard shard_;

@@ -18,6 +18,13 @@ class ShardStateMachine final : public StateMachine {
     return {};
   }
 
+  void TouchRecords(const Buffer& encoded_command) override {
+    const Result<ShardCommand> command = Decode<ShardCommand>(encoded_command);
+    const auto* commit = command.ok() ? std::get_if<CommitRequest>(&command->operation) : nullptr;
+    if (commit == nullptr) return;
+    for (const Mutation& mutation : commit->mutations) state_->queries().TouchRecords(mutation);
+  }
+
   void FlushCaches() override { state_->FlushCaches(); }
   bool FlushCachesPartly() override { return state_->FlushCachesPartly(); }
   ShardState& state() { return *state_; }

@@ -41,6 +41,21 @@ class Shard {
     co_return result;
   }
 
+  // Calls `read`, which must have no side effects, without blocking the loop (RaftGroup::RunReads).
+  template <typename Reader>
+  auto RunQuery(Reader read) -> Task<decltype(read(state()))> {
+    decltype(read(state())) result;
+    ROWAN_CO_RETURN_IF_ERROR(co_await group_.RunReads([&] { result = read(state()); }));
+    ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
+    co_return result;
+  }
+  // As RunQuery, on state that is as fresh as that of ReadFresh.
+  template <typename Reader>
+  auto RunFreshQuery(Reader read) -> Task<decltype(read(state()))> {
+    ROWAN_CO_RETURN_IF_ERROR(co_await group_.ConfirmLeadership());
+    co_return co_await RunQuery(std::move(read));
+  }
+
   // kUnavailable if anything read from state() may be wrong.
   Status CheckStorage() const;
   CommitPoint GetCommitPoint() const { return group_.GetCommitPoint(); }

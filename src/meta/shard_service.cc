@@ -32,6 +32,39 @@ std::vector<LeaseKey> ListChangedKeys(ShardState& state, const std::vector<Mutat
   return keys;
 }
 
+Result<std::vector<VersionedAnswer>> AnswerQueries(ShardState& state, const std::vector<ViewQuery>& queries) {
+  std::vector<VersionedAnswer> answers;
+  answers.reserve(queries.size());
+  state.queries().PrefetchAnswers(queries);
+  size_t extent_count = 0;
+  for (const ViewQuery& query : queries) {
+    const Result<Answer>& answer = answers.emplace_back(state.queries().AnswerQuery(query)).answer;
+    // The gateway then splits the batch, or reads the range in pages.
+    if (answer.code() == ErrorCode::kTooLarge) return answer.status();
+    if (const auto* map = answer.ok() ? std::get_if<ExtentMap>(&*answer) : nullptr) extent_count += map->extents.size();
+    if (extent_count > kMaxExtentsPerBatch) {
+      return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
+    }
+  }
+  return answers;
+}
+
+// Without a `holder`, the leases are only offers. Returns true if any answer has got one.
+bool GrantLeases(LeaseAuthority& leases, LeaseHolderId holder, const std::vector<ViewQuery>& queries,
+                 std::vector<VersionedAnswer>& answers) {
+  bool has_granted = false;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const ViewQuery& query = queries[index];
+    VersionedAnswer& answer = answers[index];
+    answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
+    if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
+      answer.lease = leases.Grant(holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
+    }
+    has_granted |= answer.lease.has_value();
+  }
+  return has_granted;
+}
+
 // Fills MutationResult::leased_answers, right after `request` has applied.
 void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder, const CommitRequest& request,
                       CommitResponse& response) {
@@ -224,10 +257,11 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
          co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
     ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   }
+  const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
+  co_await shard.group().PreloadRecords(list_keys);
   ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
   request.is_space_low = shard.group().IsSpaceLow();
   const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
-  const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
   ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
   if (FindLedShard(group).ok()) {
     AddLeasedAnswers(shard, *hosted->leadership->leases, lease_return.holder, request, response);
@@ -241,35 +275,30 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   co_return response;
 }
 
-Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& /*peer*/, ValidateRequest request) {
+Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& peer, ValidateRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<ValidateResponse> {
-    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
-    ValidateResponse response{hosted->shard.GetCommitPoint()};
-    LeaseAuthority& leases = *hosted->leadership->leases;
-    response.batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
-    response.answers.reserve(request.queries.size());
-    state.queries().PrefetchAnswers(request.queries);
-    size_t extent_count = 0;
-    for (const ViewQuery& query : request.queries) {
-      VersionedAnswer& answer = response.answers.emplace_back(state.queries().AnswerQuery(query));
-      // The gateway then splits the batch, or reads the range in pages.
-      if (answer.answer.code() == ErrorCode::kTooLarge) return answer.answer.status();
-      if (const auto* map = answer.answer.ok() ? std::get_if<ExtentMap>(&*answer.answer) : nullptr) {
-        extent_count += map->extents.size();
-      }
-      if (extent_count > kMaxExtentsPerBatch) {
-        return MakeError(ErrorCode::kTooLarge, "the answers have more than {} extents", kMaxExtentsPerBatch);
-      }
-      answer.lease =
-          leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false));
-      if (!answer.lease && std::holds_alternative<LookupQuery>(query.query)) {
-        answer.lease =
-            leases.Grant(request.lease_holder, GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true));
-      }
-    }
-    return response;
-  });
+  Shard& shard = hosted->shard;
+  const Term term = hosted->leadership->term;
+  if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard.group().ConfirmLeadership());
+  ValidateResponse response;
+  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard.RunQuery([&](ShardState& state) {
+    return AnswerQueries(state, request.queries);
+  }));
+  if (shard.group().GetLeaderTerm() != term) co_return shard.group().MakeNotLeaderError();
+
+  Leadership& leadership = *hosted->leadership;
+  const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
+  const bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
+  if (is_any_leasable && holder != request.lease_holder) {
+    // A lease saves more than the quorum round that it needs.
+    request.polls_followers = false;
+    co_return co_await HandleValidate(peer, std::move(request));
+  }
+  if (request.polls_followers) response.expected_term_reports = shard.group().ListExpectedTermReports();
+  response.commit_point = shard.GetCommitPoint();
+  response.batch_interval = leadership.pacer.RecordBatch(context_.runtime.Now());
+  response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
+  co_return response;
 }
 
 Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
@@ -318,14 +347,14 @@ Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh(
+  co_return co_await hosted->shard.RunFreshQuery(
       [&](ShardState& state) { return state.queries().ReadDifference(request); });
 }
 
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
                                                                         CheckObjectsRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) -> Result<std::vector<ObjectState>> {
+  co_return co_await hosted->shard.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
     std::vector<ObjectState> states;
     states.reserve(request.objects.size());
     for (const ObjectId& object : request.objects) states.push_back(state.garbage().GetObjectState(object));
@@ -336,13 +365,15 @@ Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const Pe
 Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,
                                                                        ListVolumeObjectsRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.garbage().ListObjects(request); });
+  co_return co_await hosted->shard.RunFreshQuery(
+      [&](ShardState& state) { return state.garbage().ListObjects(request); });
 }
 
 Task<Result<std::vector<ObjectForward>>> ShardService::HandleFindForwards(const PeerIdentity& /*peer*/,
                                                                           FindForwardsRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState& state) { return state.garbage().FindForwards(request); });
+  co_return co_await hosted->shard.RunFreshQuery(
+      [&](ShardState& state) { return state.garbage().FindForwards(request); });
 }
 
 Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,

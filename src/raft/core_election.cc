@@ -44,7 +44,7 @@ void RaftCore::StartPreVote(bool is_transfer) {
   // A member whose disk is stalled could not send its vote requests, and would only raise its term.
   if (recovery_ || !IsOwnVoteCounted() || write_duration_ >= config_.options.election_timeout) return;
   ResetElectionTimer();
-  campaign_ = Campaign{.is_transfer = is_transfer};
+  campaign_ = Campaign{.is_transfer = is_transfer, .restart_epochs = known_restart_epochs_};
   SendVoteRequests();
   CountVotes();
 }
@@ -107,6 +107,7 @@ void RaftCore::Handle(const RaftMessage& message, const VoteRequest& request) {
 
 void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) {
   const NodeId voter = message.sender.node;
+  if (response.is_granted) known_restart_epochs_[voter] = response.restart_epoch;
   if (!campaign_ || response.is_pre_vote != campaign_->is_pre_vote ||
       !IsVoter(log_.membership(), voter, message.sender_disk)) {
     return;
@@ -130,8 +131,9 @@ void RaftCore::Handle(const RaftMessage& message, const VoteResponse& response) 
   CountVotes();
 }
 
-void RaftCore::Handle(const RaftMessage& message, const TransferRequest&) {
+void RaftCore::Handle(const RaftMessage& message, const TransferRequest& request) {
   if (message.term != state_.term || message.sender.node != leader_.node || campaign_ || needs_snapshot_) return;
+  known_restart_epochs_ = request.restart_epochs;
   StartPreVote(/*is_transfer=*/true);
 }
 

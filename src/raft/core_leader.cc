@@ -136,7 +136,8 @@ void RaftCore::ContinueTransfer() {
   // and may be unable to commit because it cannot send snapshots.
   if (commit_index_ < log_.last_index() && !needs_snapshot_) return;
   is_transfer_request_sent_ = true;
-  Send({transfer_target_, FindReplica(log_.membership(), transfer_target_)->address}, TransferRequest{});
+  Send({transfer_target_, FindReplica(log_.membership(), transfer_target_)->address},
+       TransferRequest{replicator_->ListRestartEpochs()});
 }
 
 }  // namespace rowan

@@ -7,9 +7,10 @@
 
 namespace rowan {
 
-// What the host knows about itself. Each makes all of its members unfit.
+// What the host knows about itself. Each makes its member unfit.
 struct HostCondition {
   bool is_space_low = false;
+  bool are_reads_stalled = false;
   bool is_slow = false;         // See SlownessDetector.
   bool is_unreachable = false;  // For most gateways or most sites.
 };

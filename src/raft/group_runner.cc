@@ -44,6 +44,8 @@ Task<Status> GroupRunner::Start() {
 
 void GroupRunner::Tick() {
   if (!is_running()) return;
+  if (pending_load_count_ > 0) time_without_completed_load_ += GetTickInterval(host_.options);
+  host_.condition.are_reads_stalled = time_without_completed_load_ >= 2 * host_.options.election_timeout;
   core_->Tick(host_.condition);
   RunStep();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
@@ -94,7 +96,8 @@ void GroupRunner::RunStep() {
 void GroupRunner::ApplyCommitted() {
   LogPosition& applied = state_->applied;
   if (!has_store() || is_installing_snapshot_ || applied.index >= core_->commit_index()) return;
-  const LogIndex last_index = std::min(core_->commit_index(), applied.index + kMaxEntriesPerStep);
+  const LogIndex last_index = PreloadEntries(std::min(core_->commit_index(), applied.index + kMaxEntriesPerStep));
+  if (last_index == applied.index) return;
   while (applied.index < last_index) {
     const LogIndex index = applied.index + 1;
     const LogEntry& entry = core_->log().GetEntry(index);
@@ -156,6 +159,20 @@ Task<Status> GroupRunner::ConfirmLeadership() {
     if (GetLeaderTerm() != term) co_return MakeNotLeaderError();
   }
   co_return Status();
+}
+
+std::vector<TermReport> GroupRunner::ListExpectedTermReports() const {
+  std::vector<TermReport> reports;
+  for (const Replica& replica : core_->log().membership()) {
+    if (replica.is_voter && replica.node != host_.self.node)
+      reports.push_back({replica.node, replica.disk, core_->term()});
+  }
+  return reports;
+}
+
+Result<TermReport> GroupRunner::GetTermReport() const {
+  if (is_running() && !core_->is_recovering()) return TermReport{host_.self.node, core_->disk(), core_->term()};
+  return MakeError(ErrorCode::kUnavailable, "node {} is recovering group {}", host_.self.node, config_.id);
 }
 
 void GroupRunner::SetDesiredMembers(std::vector<GroupMember> members) {

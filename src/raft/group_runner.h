@@ -1,5 +1,6 @@
 // Connects one RaftCore to the disk, the network and the state machine. group_runner.cc has proposals, reads and the
-// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots, and runner_scrub.cc the scrub.
+// apply loop; runner_storage.cc has the log writes, checkpoints and snapshots, runner_reads.cc the reads off the
+// loop, and runner_scrub.cc the scrub.
 //
 // Every storage error except a full disk has one remedy: the member stops, and reopens its files as after a crash.
 // Restart recovery then covers whatever the disk has lost. A corrupt store is replaced by a snapshot, and deleted only
@@ -38,11 +39,14 @@ class GroupRunner : public RaftGroup {
   Task<Status> Start();
   void Tick();
   void Receive(RaftMessage message);
+  Result<TermReport> GetTermReport() const;
   Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);
 
   GroupId id() const override { return config_.id; }
   StateMachine& state_machine() override { return *state_->machine; }
   Status GetStorageStatus() const override;
+  Task<Status> RunReads(std::function<void()> read) override;
+  Task<> PreloadRecords(std::function<void()> read) override;
   bool IsSpaceLow() const override;
   Term GetLeaderTerm() const override;
   Duration GetPredecessorSilence() const override { return core_->predecessor_silence(); }
@@ -51,6 +55,7 @@ class GroupRunner : public RaftGroup {
   GroupMember GetRecentLeader() const override { return core_->HasRecentLeader() ? core_->leader() : GroupMember(); }
   Task<Result<std::any>> Propose(Buffer command) override;
   Task<Status> ConfirmLeadership() override;
+  std::vector<TermReport> ListExpectedTermReports() const override;
   void SetDesiredMembers(std::vector<GroupMember> members) override;
   Task<Status> TransferLeadership(NodeId target) override;
   CommitPoint GetCommitPoint() const override;
@@ -84,6 +89,13 @@ class GroupRunner : public RaftGroup {
   void ApplyCommitted();
   void PublishLeadership();
   Task<> QueryWitnesses();
+
+  Task<Status> LoadRecords(std::vector<KeyValueRead> reads);
+  Task<Status> FailOnLeadershipChange();
+  bool IsDiskInUse();
+  // Returns the index, at most `last_index`, up to which entries may be applied now. Starts to preload later ones.
+  LogIndex PreloadEntries(LogIndex last_index);
+  Task<> RunEntryPreload(LogIndex last_index);
 
   Task<Status> OpenStorage();
   Task<> ReopenAfterFailures();
@@ -129,6 +141,12 @@ class GroupRunner : public RaftGroup {
   uint64_t& applied_entry_count_;
   uint64_t& log_write_count_;
 
+  // Records are preloaded until then.
+  TimePoint disk_use_end_time_;
+  LogIndex preloaded_index_;
+  size_t pending_load_count_ = 0;
+  Duration time_without_completed_load_{};
+
   WaitQueue step_scheduled_;
   WaitQueue write_needed_;
   WaitQueue checkpoint_needed_;
@@ -140,6 +158,7 @@ class GroupRunner : public RaftGroup {
   TaskGroup disk_tasks_;
   TaskGroup snapshot_senders_;
   TaskGroup witness_query_;
+  TaskGroup entry_preload_;
   TaskGroup tasks_;
 };
 

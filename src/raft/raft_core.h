@@ -80,6 +80,8 @@ class RaftCore {
   bool is_leader() const { return replicator_.has_value(); }
   // As RaftGroup::GetPredecessorSilence.
   Duration predecessor_silence() const { return predecessor_silence_; }
+  bool is_recovering() const { return recovery_.has_value(); }
+  DiskId disk() const { return state_.disk; }
   Term term() const { return state_.term; }
   // Empty if unknown.
   const GroupMember& leader() const { return leader_; }
@@ -97,7 +99,7 @@ class RaftCore {
     bool is_pre_vote = true;
     bool is_transfer = false;
     std::set<NodeId> votes;
-    // From the pre-votes. A vote counts only if no restart has changed the voter's epoch since.
+    // From before the vote requests. A vote counts only if no restart has changed the voter's epoch since.
     std::map<NodeId, uint64_t> restart_epochs;
     // The least that a voter has reported.
     Duration leaderless_duration = Duration::max();
@@ -179,6 +181,9 @@ class RaftCore {
   Duration predecessor_silence_{};
   Duration election_deadline_{};
   std::optional<Campaign> campaign_;
+  // The start of each Campaign::restart_epochs. Without them only the first members to grant a pre-vote could vote, and
+  // one of those may have a stalled disk.
+  std::map<NodeId, uint64_t> known_restart_epochs_;
   unsigned failed_election_count_ = 0;
 
   // What this member knows as the follower of the current term's leader.

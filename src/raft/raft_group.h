@@ -2,11 +2,13 @@
 #pragma once
 
 #include <any>
+#include <functional>
 #include <vector>
 
 #include "base/status.h"
 #include "raft/state_machine.h"
 #include "rpc/schema/group_status.h"
+#include "rpc/schema/term_report.h"
 #include "runtime/task.h"
 
 namespace rowan {
@@ -24,6 +26,12 @@ class RaftGroup {
   // Not ok after a failed read of the state machine's store. Check it after reading and before answering; the group
   // then rebuilds itself from its peers.
   virtual Status GetStorageStatus() const = 0;
+  // Calls `read`, which may only read the state machine, again and again until it has found all its records in memory.
+  // In between, other threads read the missing ones from the disk. Only the last call's results are valid, and the task
+  // completes directly after it. Fails with kNotLeader if the leadership changes during a wait.
+  virtual Task<Status> RunReads(std::function<void()> read) = 0;
+  // As RunReads, to prepare for code that cannot be repeated. It does nothing unless the disk was needed lately.
+  virtual Task<> PreloadRecords(std::function<void()> read) = 0;
   // True on a leader that cannot commit without a member whose disk is nearly full. The caller then proposes only
   // commands that free space.
   virtual bool IsSpaceLow() const = 0;
@@ -46,6 +54,8 @@ class RaftGroup {
   // ReadIndex: succeeds once a quorum round that began after this call has confirmed the term, and everything that
   // was committed before the call is applied. Concurrent calls share rounds. Errors: kNotLeader, kUnavailable.
   virtual Task<Status> ConfirmLeadership() = 0;
+  // On the leader: what each other voter answers to GetTermRequest for as long as it is in this term.
+  virtual std::vector<TermReport> ListExpectedTermReports() const = 0;
 
   // On the leader: converges the membership to `members`, one change at a time, each new member first as a learner.
   virtual void SetDesiredMembers(std::vector<GroupMember> members) = 0;

@@ -28,6 +28,11 @@ struct RaftHost::State {
     co_return Empty();
   }
 
+  Task<Result<TermReport>> HandleGetTerm(const PeerIdentity&, GetTermRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(FindGroup(request.group, context.self.node));
+    co_return group->GetTermReport();
+  }
+
   // Missed ticks are not made up for.
   Task<> RunTicks() {
     const Duration interval = GetTickInterval(context.options);
@@ -60,6 +65,7 @@ RaftHost::RaftHost(Runtime& runtime, RpcClient& rpc_client, RpcServer& rpc_serve
           new State{{runtime, rpc_client, std::move(self), options, std::move(list_witnesses), std::move(reserve)}}) {
   rpc_server.Register<RaftMessage>(state_.get(), &State::HandleMessage);
   rpc_server.Register<SnapshotChunkRequest>(state_.get(), &State::HandleSnapshotChunk);
+  rpc_server.Register<GetTermRequest>(state_.get(), &State::HandleGetTerm);
 }
 
 RaftHost::~RaftHost() = default;

@@ -215,6 +215,12 @@ Duration Replicator::GetCaughtUpDuration(NodeId node) const {
   return follower ? now_ - follower->lag_time : Duration();
 }
 
+std::map<NodeId, uint64_t> Replicator::ListRestartEpochs() const {
+  std::map<NodeId, uint64_t> epochs;
+  for (const Follower& follower : followers_) epochs[follower.member.node] = follower.restart_epoch;
+  return epochs;
+}
+
 Fitness Replicator::GetFitness(NodeId node) const {
   const Follower* follower = FindFollower(node);
   return follower ? follower->fitness : Fitness::kUnfit;

@@ -42,6 +42,7 @@ class Replicator {
   ReplicaHealth GetHealth(NodeId node) const;
   LogIndex GetDurableIndex(NodeId node) const;
   Duration GetCaughtUpDuration(NodeId node) const;
+  std::map<NodeId, uint64_t> ListRestartEpochs() const;
   Fitness GetFitness(NodeId node) const;
   // True if a commit needs a voter whose disk is nearly full, because too few of the others are running.
   bool IsQuorumSpaceLow(bool is_own_space_low) const;

@@ -22,7 +22,18 @@ class ObservedStore final : public KeyValueStore {
  public:
   explicit ObservedStore(KeyValueStore& store) : store_(store) {}
 
-  Result<std::optional<std::string>> Get(std::string_view key) override { return store_.Get(key); }
+  Result<std::optional<std::string>> Get(std::string_view key) override {
+    Result<std::optional<std::string>> value = store_.GetCached(key);
+    if (value.code() != ErrorCode::kWouldBlock) return value;
+    ++blocking_read_count_;
+    return store_.Get(key);
+  }
+  // The calls of Get that have waited for the disk since the last call of this function.
+  uint64_t TakeBlockingReadCount() { return std::exchange(blocking_read_count_, 0); }
+  Result<std::optional<std::string>> GetCached(std::string_view key) override { return store_.GetCached(key); }
+  std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
+    return store_.ScanCached(begin, end);
+  }
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
     return store_.Scan(begin, end);
   }
@@ -35,6 +46,7 @@ class ObservedStore final : public KeyValueStore {
 
   KeyValueStore& store_;
   std::vector<SnapshotSender*> senders_;
+  uint64_t blocking_read_count_ = 0;
 };
 
 // One transfer. Apart from `changed_keys_`, the receiver's records below the cursor equal the store's.

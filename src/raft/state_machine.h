@@ -16,6 +16,8 @@ class StateMachine {
   // Deterministic. Keys that start with a zero byte belong to the group. The result goes to the proposer, if it is
   // on this node.
   virtual std::any Apply(LogIndex index, const Buffer& command) = 0;
+  // Reads the records that Apply will probably need for `command`, and changes nothing (RaftGroup::PreloadRecords).
+  virtual void TouchRecords(const Buffer& /*command*/) {}
   // Called between entries, before each checkpoint: puts state that is so far only in typed caches into the store.
   virtual void FlushCaches() {}
   // Does about a millisecond of the work of FlushCaches in advance. Returns true if more is left.

@@ -75,6 +75,14 @@ void GroupClient::HandleFailure(const Route& failed_route, const Status& error) 
   }
 }
 
+std::vector<Address> GroupClient::ListFollowerAddresses() const {
+  std::vector<Address> addresses;
+  for (const Address& member : members_) {
+    if (member != route_.leader && !IsUnreachable(member)) addresses.push_back(GetLoopAddress(member));
+  }
+  return addresses;
+}
+
 Address GroupClient::ChooseNextMember(const Address& failed_member) {
   for (size_t count = 0; !members_.empty(); ++count) {
     const Address& candidate = members_[next_member_index_++ % members_.size()];

@@ -22,6 +22,8 @@ class GroupClient {
   void SetMembers(std::vector<Address> members);
   // The address of the event loop that runs this group on `member`.
   Address GetLoopAddress(const Address& member) const { return AddRouteKey(member, group_.value()); }
+  // The loop addresses of the reachable members other than the presumed leader.
+  std::vector<Address> ListFollowerAddresses() const;
 
   // Follows redirects and retries, also after an unknown outcome, so the request must be safe to repeat. When `timeout`
   // passes it returns kOutcomeUnknown if any attempt may have had an effect, and otherwise kUnavailable.

@@ -1,4 +1,4 @@
-// An ordered map on disk (RocksDB). Reads are synchronous; writes run off the event loop.
+// An ordered map on disk (RocksDB). Reads are synchronous; writes and LoadIntoCache run off the event loop.
 #pragma once
 
 #include <functional>
@@ -24,6 +24,12 @@ struct KeyValueUpdate {
   std::optional<std::string> value;  // nullopt deletes the key.
 };
 
+// A Get of `key`, or with `scan_end` the start of a Scan from it.
+struct KeyValueRead {
+  std::string key;
+  std::optional<std::string> scan_end;
+};
+
 // Visits a key range in ascending order. Check status() when is_valid() turns false: an error also ends iteration.
 class KeyValueIterator {
  public:
@@ -43,6 +49,14 @@ class KeyValueStore {
   // Keys in [begin, end); an empty `end` is unbounded. The iterator sees the store as it is at this call, and must be
   // destroyed before the store.
   virtual std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) = 0;
+  // As Get and Scan, but they fail with kWouldBlock instead of reading the disk.
+  virtual Result<std::optional<std::string>> GetCached(std::string_view key) { return Get(key); }
+  virtual std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) {
+    return Scan(begin, end);
+  }
+  // Makes `reads` concurrently, so that they will probably be cached. It ignores errors, which the next Get or Scan
+  // meets again. The store may be destroyed while the task is suspended.
+  virtual Task<> LoadIntoCache(std::vector<KeyValueRead> /*reads*/) { co_return; }
 
   // Applies `updates` atomically, in call order. After a crash the store holds a prefix of the batches, which includes
   // every batch that completed before the last successful Sync began.

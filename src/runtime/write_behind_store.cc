@@ -103,13 +103,14 @@ class OverlayCursor {
 // Iterates over the keys of the backing store that the overlay does not shadow.
 class BackingCursor {
  public:
-  BackingCursor(KeyValueStore& store, Overlay& overlay, std::string_view begin, std::string_view end)
-      : store_(store), overlay_(overlay), end_(end) {
+  BackingCursor(KeyValueStore& store, Overlay& overlay, std::string_view begin, std::string_view end,
+                bool is_cache_only)
+      : store_(store), overlay_(overlay), end_(end), is_cache_only_(is_cache_only) {
     const std::string* range_end = overlay_.FindShadowedRangeEnd(begin);
     if (range_end != nullptr) {
       SeekToRangeEnd(*range_end);
     } else {
-      iterator_ = store_.Scan(begin, end_);
+      iterator_ = ScanFrom(begin);
     }
     if (IsShadowed()) SkipShadowedRun(std::string(begin), /*has_seeked=*/range_end != nullptr);
   }
@@ -125,10 +126,13 @@ class BackingCursor {
   }
 
  private:
+  std::unique_ptr<KeyValueIterator> ScanFrom(std::string_view begin) {
+    return is_cache_only_ ? store_.ScanCached(begin, end_) : store_.Scan(begin, end_);
+  }
   bool IsShadowed() const { return is_valid() && overlay_.Contains(key()); }
 
   void SeekToRangeEnd(const std::string& range_end) {
-    iterator_ = !range_end.empty() && IsBeforeEnd(range_end, end_) ? store_.Scan(range_end, end_) : nullptr;
+    iterator_ = !range_end.empty() && IsBeforeEnd(range_end, end_) ? ScanFrom(range_end) : nullptr;
   }
 
   void SkipShadowedRun(std::string run_begin, bool has_seeked) {
@@ -150,6 +154,7 @@ class BackingCursor {
   KeyValueStore& store_;
   Overlay& overlay_;
   std::string_view end_;
+  bool is_cache_only_;
   std::unique_ptr<KeyValueIterator> iterator_;
 };
 
@@ -183,10 +188,16 @@ struct WriteBehindStore::State {
         });
   }
 
+  void RecordFailure(KeyValueRead read, const Status& error) {
+    if (misses != nullptr && error.code == ErrorCode::kWouldBlock) misses->push_back(std::move(read));
+    if (status.ok()) status = error;
+  }
+
   KeyValueStore& backing_store;
   Overlay overlay = {};
   bool has_write_failed = false;
   Status status = {};
+  std::vector<KeyValueRead>* misses = nullptr;  // Set during RunWithoutDisk.
 };
 
 WriteBehindStore::WriteBehindStore(KeyValueStore& backing_store) : state_(std::make_unique<State>(backing_store)) {}
@@ -198,22 +209,26 @@ std::optional<std::string> WriteBehindStore::Get(std::string_view key) {
     if (const auto found = layer->entries.find(key); found != layer->entries.end()) return found->second;
     if (layer->HasTombstone(key)) return std::nullopt;
   }
-  Result<std::optional<std::string>> stored = state_->backing_store.Get(key);
+  Result<std::optional<std::string>> stored =
+      state_->misses != nullptr ? state_->backing_store.GetCached(key) : state_->backing_store.Get(key);
   if (stored.ok()) return *std::move(stored);
-  SetError(stored.status());
+  state_->RecordFailure({std::string(key)}, stored.status());
   return std::nullopt;
 }
 
 void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const Visitor& visitor) {
   if (!IsBeforeEnd(begin, end)) return;
   OverlayCursor updated(state_->overlay, begin);
-  BackingCursor stored(state_->backing_store, state_->overlay, begin, end);
+  BackingCursor stored(state_->backing_store, state_->overlay, begin, end, /*is_cache_only=*/state_->misses != nullptr);
+  std::string last_key(state_->misses != nullptr ? begin : "");
   for (; stored.is_valid(); stored.Next()) {
     // No key is before the empty one, which as a limit would mean none.
     if (!stored.key().empty() && !updated.VisitUntil(stored.key(), visitor)) return;
     if (!visitor(stored.key(), stored.value())) return;
+    if (state_->misses != nullptr) last_key = stored.key();
   }
-  if (Status error = stored.status(); !error.ok()) return SetError(std::move(error));
+  if (Status error = stored.status(); !error.ok())
+    return state_->RecordFailure({std::move(last_key), std::string(end)}, error);
   updated.VisitUntil(end, visitor);
 }
 
@@ -236,6 +251,17 @@ const Status& WriteBehindStore::status() const { return state_->status; }
 void WriteBehindStore::SetError(Status error) {
   if (state_->status.ok()) state_->status = std::move(error);
 }
+
+std::vector<KeyValueRead> WriteBehindStore::RunWithoutDisk(const std::function<void()>& read) {
+  std::vector<KeyValueRead> misses;
+  state_->misses = &misses;
+  read();
+  state_->misses = nullptr;
+  if (HasMissed()) state_->status = {};
+  return misses;
+}
+
+bool WriteBehindStore::HasMissed() const { return state_->status.code == ErrorCode::kWouldBlock; }
 
 size_t WriteBehindStore::GetDirtyBytes() const {
   return state_->overlay.active.size_bytes + (state_->has_write_failed ? state_->overlay.frozen->size_bytes : 0);

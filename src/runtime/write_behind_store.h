@@ -28,6 +28,12 @@ class WriteBehindStore {
   void Put(std::string_view key, std::string value);
   void Delete(std::string_view key);
 
+  // Calls `read`, and returns the reads for which it would have needed the disk. Those fail with kWouldBlock, which
+  // voids what `read` computes, but which status() reports only until this function returns.
+  std::vector<KeyValueRead> RunWithoutDisk(const std::function<void()>& read);
+  // True while status() is kWouldBlock. A cache must then keep nothing that it reads.
+  bool HasMissed() const;
+
   // `observer`, which may be null, is called with the key of each later Put and Delete.
   void SetUpdateObserver(std::function<void(std::string_view key)> observer);
 

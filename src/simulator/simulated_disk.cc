@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <set>
 
+#include "base/checksum.h"
 #include "runtime/synchronization.h"
 
 namespace rowan::simulator {
@@ -132,6 +133,22 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
     return std::make_unique<SnapshotIterator>(contents_->current(), begin, end, disk_.DrawError());
   }
 
+  Result<std::optional<std::string>> GetCached(std::string_view key) override {
+    return IsCached(key) ? Get(key) : MakeError(ErrorCode::kWouldBlock);
+  }
+
+  std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
+    if (IsCached(begin)) return Scan(begin, end);
+    return std::make_unique<SnapshotIterator>(contents_->current(), begin, end, MakeError(ErrorCode::kWouldBlock));
+  }
+
+  Task<> LoadIntoCache(std::vector<KeyValueRead> reads) override {
+    const SimulatedStore store = *this;
+    co_await store.disk_.WaitForDevice();
+    if (store.loaded_keys_->size() > 256) store.loaded_keys_->clear();
+    for (KeyValueRead& read : reads) store.loaded_keys_->insert(std::move(read.key));
+  }
+
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
     const SimulatedStore store = *this;
     const Semaphore::Permit permit = co_await store.write_mutex_->Acquire();
@@ -163,8 +180,12 @@ class SimulatedDisk::SimulatedStore final : public KeyValueStore {
   }
 
  private:
+  // One key in four needs the disk, unless it was loaded lately.
+  bool IsCached(std::string_view key) const { return ComputeChecksum(key) % 4 != 0 || loaded_keys_->contains(key); }
   SimulatedDisk& disk_;
   std::shared_ptr<StoreContents> contents_;
+  std::shared_ptr<std::set<std::string, std::less<>>> loaded_keys_ =
+      std::make_shared<std::set<std::string, std::less<>>>();
   std::shared_ptr<Semaphore> write_mutex_ = std::make_shared<Semaphore>(1);
 };
 

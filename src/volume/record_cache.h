@@ -72,6 +72,7 @@ class RecordCache {
       entry->stamp = stamped.stamp;
       entry->value = DecodeStored<T>(store_, stamped.payload);
     }
+    if (store_.HasMissed()) return static_cast<Cached<T>&>(*void_entries_.emplace_back(std::move(entry)));
     return static_cast<Cached<T>&>(Insert(std::move(entry)));
   }
   template <typename T>
@@ -99,6 +100,7 @@ class RecordCache {
   // Writes up to `max_count` dirty entries. Returns true if some are left.
   bool Flush(size_t max_count = SIZE_MAX);
   void Trim() {
+    void_entries_.clear();
     while (total_bytes_ > capacity_bytes_) AdvanceClock();
   }
 
@@ -131,6 +133,8 @@ class RecordCache {
   std::deque<std::unique_ptr<CacheEntry>> clock_;
   absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual> index_;
   std::vector<CacheEntry*> dirty_entries_;
+  // Loaded after a miss of WriteBehindStore::RunWithoutDisk, and so never found again.
+  std::vector<std::unique_ptr<CacheEntry>> void_entries_;
 };
 
 }  // namespace rowan::volume

@@ -24,7 +24,38 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   return volume.GetReader().AnswerQuery(query);
 }
 
+// An overwrite also changes the records of the objects that it replaces.
+void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
+  const Result<Answer> answer = AnswerLiveQuery(volume, GetExtentsQuery{inode, range});
+  if (!answer.ok()) return;
+  for (const Extent& extent : std::get<ExtentMap>(*answer).extents) volume.map.objects().Load(extent.source.object);
+}
+
+template <typename T>
+void TouchOperation(LiveVolume& volume, const T& operation) {
+  if constexpr (requires { operation.inode; }) volume.map.Load<Inode>(operation.inode);
+  if constexpr (requires { operation.directory; }) {
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.directory, operation.name});
+  } else if constexpr (std::is_same_v<T, RenameEntry>) {
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.source_directory, operation.source_name});
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.target_directory, operation.target_name});
+  } else if constexpr (std::is_same_v<T, WriteData>) {
+    const uint64_t offset =
+        operation.is_append ? volume.map.Load<Inode>(operation.inode)->attributes.size : operation.offset;
+    volume.map.Load<Chunk>(operation.inode, offset / kChunkBytes);
+    TouchRange(volume, operation.inode, {offset, operation.payload.range.length});
+  }
+}
+
 }  // namespace
+
+void ShardQueries::TouchRecords(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(mutation.volume);
+  if (!volume.ok()) return;
+  LoadSession(**volume, mutation.session);
+  std::visit([&](const auto& operation) { TouchOperation(**volume, operation); }, mutation.operation);
+}
 
 void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {
   for (const ViewQuery& query : queries) {

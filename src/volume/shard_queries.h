@@ -41,6 +41,8 @@ class ShardQueries {
 
   // Starts to load what `queries` need into the CPU's cache, which makes the AnswerQuery calls for them faster.
   void PrefetchAnswers(std::span<const ViewQuery> queries);
+  // Reads the records that `mutation` will probably need when it applies (StateMachine::TouchRecords).
+  void TouchRecords(const Mutation& mutation);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
 

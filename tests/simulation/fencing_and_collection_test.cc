@@ -175,7 +175,7 @@ TEST_F(CollectionTest, LeaderThatDiesAtAnyStepOfACollectionDeletesNothingLive) {
   constexpr ByteRange kOverwrittenRange{kRange.offset, kRange.length - 800};
   constexpr ByteRange kSurvivingRange{kRange.offset + kOverwrittenRange.length, 800};
   std::set<bool> completions;
-  for (Duration delay = 0ms; delay < 16ms; delay += 1ms) {
+  for (Duration delay = 0ms; delay < (completions.contains(true) ? 16ms : 100ms); delay += 1ms) {
     StartCluster();
     SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
     std::vector<InodeId> files;

@@ -192,6 +192,26 @@ TEST_F(InvariantTest, I5DeposedLeaderWithAFrozenClockAnswersNoRead) {
   EXPECT_FALSE(Read(reader, file).ok());
 }
 
+TEST_F(InvariantTest, I5TermPollRejectsTheAnswerOfADeposedLeader) {
+  StartCluster();
+  SimulatedClient& writer = MountThrough("gateway-0");
+  SimulatedClient& reader = MountThrough("gateway-1", 3s);
+  // The usage is never leased, so the leader skips its own quorum round.
+  for (int count = 0; count < 2; ++count) ASSERT_THAT(Run(reader.reader().Ask(GetUsageQuery{})), IsOk());
+  ASSERT_GT(cluster_->GetMetric("gateway_term_polls_total", "gateway-1"), 0);
+
+  // The gateway still reaches all members, but the old leader hears nothing of the new one.
+  const std::string leader = cluster_->FindLeader(volume_.group);
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta))
+    cluster_->SetLinkCut(leader, name, name != leader);
+  for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Pause(/*freezes_clock=*/true);
+  CreateWrittenFile(writer, "texture");
+  for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Resume();
+  const Result<VolumeUsage> usage = Run(reader.reader().Ask(GetUsageQuery{}));
+  ASSERT_THAT(usage, IsOk());
+  EXPECT_GT(usage->used_bytes, 0);
+}
+
 TEST_F(InvariantTest, I5WriteRevokesTheLeasesOfRunningPausedAndIsolatedHolders) {
   StartCluster();
   SimulatedClient& writer = MountThrough("gateway-0");

@@ -1,6 +1,7 @@
 // Messages between the members of a Raft group. LogEntry and LogBase are also part of the log's disk format.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -106,7 +107,11 @@ struct AppendResponse {
 };
 
 // Asks the receiver to campaign at once.
-struct TransferRequest {};
+struct TransferRequest {
+  static constexpr size_t kBaseFieldCount = 0;
+  // As the followers have reported them. The receiver can then count the vote of one whose pre-vote is late.
+  std::map<NodeId, uint64_t> restart_epochs;
+};
 
 // Sent by a restarted member until it has caught up.
 struct RecoveryRequest {

@@ -6,6 +6,7 @@
 #include "rpc/schema/group_status.h"
 #include "rpc/schema/mutation.h"
 #include "rpc/schema/query.h"
+#include "rpc/schema/term_report.h"
 
 namespace rowan {
 
@@ -66,6 +67,12 @@ struct ValidateResponse {
   CommitPoint commit_point;
   std::vector<VersionedAnswer> answers;
   Duration batch_interval{};  // As in CommitResponse.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // If not empty, the leader has skipped its quorum round, and the answers are void unless a TermPoll confirms them.
+  std::vector<TermReport> expected_term_reports;
+  // The load is so low that the gateway's next request may set `polls_followers`.
+  bool allows_term_polls = false;
 };
 
 // Answered after a quorum round that began after it arrived (I5). Sites also use it, for snapshots.
@@ -76,6 +83,10 @@ struct ValidateRequest {
   GroupId group;
   std::vector<ViewQuery> queries;
   LeaseHolderId lease_holder;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // The sender asks the followers for their terms meanwhile, so the leader needs its round only to grant leases.
+  bool polls_followers = false;
 };
 
 struct RenewResponse {

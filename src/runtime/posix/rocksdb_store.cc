@@ -19,11 +19,15 @@ namespace rowan {
 namespace {
 
 constexpr Duration kFlushPollInterval = 2ms;
+constexpr size_t kMaxReaderThreadCount = 16;
+// How far LoadIntoCache follows a scan.
+constexpr size_t kScanReadAheadBytes = 32 * kKiB;
 
 Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIoError;
   if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kCorrupt;
+  if (status.IsIncomplete()) return MakeError(ErrorCode::kWouldBlock);
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return MakeError(code, "key-value store {:?}: {}", directory, status.ToString());
 }
@@ -81,9 +85,10 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
 
 class RocksDbIterator final : public KeyValueIterator {
  public:
-  RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end)
+  RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end, rocksdb::ReadTier tier)
       : database_(database), end_(end), upper_bound_(end_) {
     rocksdb::ReadOptions options;
+    options.read_tier = tier;
     if (!end_.empty()) options.iterate_upper_bound = &upper_bound_;
     iterator_.reset(database.NewIterator(options));
     iterator_->Seek(begin);
@@ -105,18 +110,31 @@ class RocksDbIterator final : public KeyValueIterator {
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EventLoop& loop, std::unique_ptr<rocksdb::DB> database)
-      : database_(std::move(database)), writer_(loop, "rocksdb-write", 1) {}
+      : database_(std::move(database)),
+        writer_(loop, "rocksdb-write", 1),
+        readers_(loop, "rocksdb-read", kMaxReaderThreadCount) {}
 
   Result<std::optional<std::string>> Get(std::string_view key) override {
-    std::optional<std::string> value(std::in_place);
-    const rocksdb::Status status = database_->Get(read_options_, key, &*value);
-    if (status.IsNotFound()) return std::optional<std::string>();
-    ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
-    return value;
+    return ReadValue(key, rocksdb::kReadAllTier);
+  }
+  Result<std::optional<std::string>> GetCached(std::string_view key) override {
+    return ReadValue(key, rocksdb::kBlockCacheTier);
   }
 
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override {
-    return std::make_unique<RocksDbIterator>(*database_, begin, end);
+    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kReadAllTier);
+  }
+  std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
+    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kBlockCacheTier);
+  }
+
+  Task<> LoadIntoCache(std::vector<KeyValueRead> reads) override {
+    std::vector<Future<bool>> completions;
+    for (KeyValueRead& read : reads) {
+      readers_.Submit([this, read = std::move(read)] { LoadBlocks(read); },
+                      [completion = completions.emplace_back()] { completion.Set(true); });
+    }
+    for (const Future<bool>& completion : completions) co_await completion.Get();
   }
 
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override {
@@ -134,6 +152,28 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  Result<std::optional<std::string>> ReadValue(std::string_view key, rocksdb::ReadTier tier) {
+    rocksdb::ReadOptions options;
+    options.read_tier = tier;
+    std::optional<std::string> value(std::in_place);
+    const rocksdb::Status status = database_->Get(options, key, &*value);
+    if (status.IsNotFound()) return std::optional<std::string>();
+    ROWAN_RETURN_IF_ERROR(ConvertStatus(status, database_->GetName()));
+    // This tier also reports a table that is not open as a success with an empty value.
+    return value->empty() && tier != rocksdb::kReadAllTier ? ReadValue(key, rocksdb::kReadAllTier) : std::move(value);
+  }
+
+  void LoadBlocks(const KeyValueRead& read) {
+    if (!read.scan_end) {
+      std::ignore = ReadValue(read.key, rocksdb::kReadAllTier);
+      return;
+    }
+    RocksDbIterator iterator(*database_, read.key, *read.scan_end, rocksdb::kReadAllTier);
+    for (size_t byte_count = 0; iterator.is_valid() && byte_count < kScanReadAheadBytes; iterator.Next()) {
+      byte_count += iterator.key().size() + iterator.value().size();
+    }
+  }
+
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
     rocksdb::WriteBatch batch;
     for (const auto& [key, value] : updates) {
@@ -172,8 +212,8 @@ class RocksDbStore final : public KeyValueStore {
 
   const std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
-  const rocksdb::ReadOptions read_options_;
   WorkerPool writer_;
+  WorkerPool readers_;
 };
 
 }  // namespace

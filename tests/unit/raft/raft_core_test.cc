@@ -106,6 +106,18 @@ TEST(RaftCoreTest, LeaderWithAStalledDiskTransfersLeadership) {
   EXPECT_TRUE(cluster.GetCore(2).is_leader() || cluster.GetCore(3).is_leader());
 }
 
+TEST(RaftCoreTest, SuccessorOfAStalledLeaderCountsTheVoteOfAMemberWhosePreVoteIsLate) {
+  CoreCluster cluster(3);
+  cluster.GetNode(1).is_disk_stalled = true;
+  cluster.SetFilter([](const RaftMessage& message) {
+    const auto* response = std::get_if<VoteResponse>(&message.body);
+    return response == nullptr || !response->is_pre_vote || message.sender.node != NodeId(3);
+  });
+  ASSERT_TRUE(cluster.GetCore(1).BeginTransfer(NodeId(2)).ok());
+  cluster.Deliver();
+  EXPECT_TRUE(cluster.GetCore(2).is_leader());
+}
+
 // Ticks all three nodes, those of `unfit_numbers` with a nearly full disk.
 void TickWithFullDisks(CoreCluster& cluster, const std::set<size_t>& unfit_numbers, Duration duration) {
   for (Duration elapsed{}; elapsed < duration; elapsed += GetTickInterval({})) {

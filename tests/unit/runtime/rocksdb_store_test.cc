@@ -46,6 +46,45 @@ TEST_F(RocksDbStoreTest, ScansABoundedSnapshot) {
   EXPECT_EQ(*store_->Get("c"), std::nullopt);
 }
 
+TEST_F(RocksDbStoreTest, CachedReadsFailUntilTheirBlocksAreLoaded) {
+  CreateTable();
+  for (const KeyValueRead& read : {KeyValueRead{"key"}, KeyValueRead{"a", "z"}}) {
+    store_.reset();
+    store_ = *OpenStore();
+    EXPECT_EQ(store_->GetCached("key").code(), ErrorCode::kWouldBlock);
+    EXPECT_FALSE(store_->ScanCached("a", "z")->is_valid());
+    EXPECT_EQ(store_->ScanCached("a", "z")->status().code, ErrorCode::kWouldBlock);
+    RunTask(store_->LoadIntoCache({read}));
+    EXPECT_EQ(*store_->GetCached("key"), GenerateBytes(2000));
+    EXPECT_THAT(CollectKeys(store_->ScanCached("a", "z")), ElementsAre("key"));
+  }
+}
+
+TEST_F(RocksDbStoreTest, CachedReadsNeverSkipANewerTableThatIsNotCached) {
+  const auto get_key = [](int index) { return fmt::format("{:05}", index); };
+  for (const int step : {1, 3}) {
+    std::vector<KeyValueUpdate> updates;
+    for (int index = 0; index < 3000; index += step) updates.push_back({get_key(index), std::string(100 + step, 'x')});
+    ASSERT_EQ(RunTask(store_->Write(std::move(updates))), Status());
+    ASSERT_EQ(RunTask(store_->Sync()), Status());
+    // All of the older table is cached, and only the start of the newer.
+    CollectKeys(store_->Scan("", step == 1 ? "" : get_key(500)));
+  }
+  int miss_count = 0;
+  for (int index = 0; index < 3000; index += 3) {
+    const auto value = store_->GetCached(get_key(index));
+    miss_count += value.code() == ErrorCode::kWouldBlock ? 1 : 0;
+    ASSERT_TRUE(!value.ok() || *value == std::string(103, 'x')) << index;
+  }
+  EXPECT_GT(miss_count, 0);
+  const auto iterator = store_->ScanCached("", "");
+  for (int index = 0; iterator->is_valid(); iterator->Next(), ++index) {
+    ASSERT_EQ(iterator->key(), get_key(index));
+    ASSERT_EQ(iterator->value().size(), index % 3 == 0 ? 103 : 101);
+  }
+  EXPECT_EQ(iterator->status().code, ErrorCode::kWouldBlock);
+}
+
 TEST_F(RocksDbStoreTest, AppliesCancelledWritesInOrderBeforeClosing) {
   for (int index = 1; index <= 200; ++index) StartAndCancel(store_->Write({{"key", std::to_string(index)}}));
   store_.reset();
