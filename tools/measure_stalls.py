@@ -15,7 +15,6 @@ from pathlib import Path
 from harness import Cluster, Recorder, wait_until
 
 MIB = 1 << 20
-COPY_COUNT = 3
 SETTLE_SECONDS = 1.0
 
 
@@ -126,9 +125,9 @@ def measure_space(cluster: Cluster, arguments: argparse.Namespace) -> None:
     ratios = []
     for seconds in (0, 15, 30, 45, 60, 90):
         time.sleep(max(0.0, start_time + seconds - time.monotonic()))
-        ratio = cluster.measure_disk_bytes("store") / (COPY_COUNT * len(kept_paths) * MIB)
+        ratio = cluster.measure_disk_bytes("store") / (len(kept_paths) * MIB)
         ratios.append(f"{ratio:.2f}x after {seconds} s")
-    print(f"Disk use per live byte and copy, after deleting 3 of every 4 files: {', '.join(ratios)}.")
+    print(f"Disk use per live byte, after deleting 3 of every 4 files: {', '.join(ratios)}.")
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 #include "admin/object_checker.h"
 
+#include "payload/erasure_code.h"
 #include "payload/placement.h"
 #include "rpc/schema/node_check.h"
 #include "rpc/schema/store.h"
@@ -37,7 +38,13 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
       report.object_bytes += usage.size;
     }
     session_.runtime().Run(inspector_.InspectObjects(session_.topology(), inspections));
-    for (const Inspection& inspection : inspections) report.damaged_copy_count += inspection.damaged_count;
+    for (const Inspection& inspection : inspections) {
+      report.damaged_copy_count += inspection.damaged_count;
+      report.stored_count += inspection.expected_count;
+      for (size_t index = 0; index < inspection.expected_count; ++index) {
+        report.stored_bytes += GetStoredSize(GetStoredId(inspection.usage.object, index), inspection.usage.size);
+      }
+    }
     CountConclusive(inspections, report);
     suspects.insert(suspects.end(), inspections.begin(), inspections.end());
     on_progress(report);

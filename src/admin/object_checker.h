@@ -18,6 +18,9 @@ namespace rowan {
 struct VolumeCheckReport {
   uint64_t object_count = 0;
   uint64_t object_bytes = 0;
+  // The copies and fragments that these objects should have, and their size without checksums.
+  uint64_t stored_count = 0;
+  uint64_t stored_bytes = 0;
   // Can be read, but some store of its placement group lacks an intact copy or fragment.
   uint64_t under_replicated_object_count = 0;
   // Cannot be read from the stores that answered, but might be with the others.

@@ -34,6 +34,8 @@ Result<std::vector<VolumeInfo>> SelectVolumes(AdminSession& session, const std::
 Json ConvertToJson(const VolumeCheckReport& report) {
   return {{"object_count", report.object_count},
           {"object_bytes", report.object_bytes},
+          {"stored_count", report.stored_count},
+          {"stored_bytes", report.stored_bytes},
           {"lost_object_count", report.lost_object_count},
           {"unreachable_object_count", report.unreachable_object_count},
           {"under_replicated_object_count", report.under_replicated_object_count},
@@ -51,6 +53,8 @@ struct FsckReport {
   void AddVolume(const std::string& name, const VolumeCheckReport& report) {
     total.object_count += report.object_count;
     total.object_bytes += report.object_bytes;
+    total.stored_count += report.stored_count;
+    total.stored_bytes += report.stored_bytes;
     total.lost_object_count += report.lost_object_count;
     total.unreachable_object_count += report.unreachable_object_count;
     total.under_replicated_object_count += report.under_replicated_object_count;

@@ -14,12 +14,13 @@ ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Atta
       attachment_(attachment),
       volume_(volume),
       max_cached_write_bytes_(options.max_cached_write_bytes),
-      put_options_(options.puts),
+      short_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
       small_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
       large_writes_(runtime, options.large_writes, std::bind_front(&ObjectPacker::StoreObject, this)) {}
 
 Task<Result<PackedData>> ObjectPacker::Store(BufferList data) {
   const size_t size = data.size();
+  if (size <= kMaxShortWriteBytes) return short_writes_.Submit(std::move(data), size);
   return (size <= kMaxSmallWriteBytes ? small_writes_ : large_writes_).Submit(std::move(data), size);
 }
 
@@ -56,7 +57,7 @@ Task<Result<Attachment::ObjectReservation>> ObjectPacker::PutUnderFreshId(Buffer
   ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation reservation, attachment_.ReserveObject(volume_, choice));
   TaskGroup caching;
   if (should_cache) caching.Spawn(CacheWhileStoresWrite(*reservation, data));
-  ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data), put_options_));
+  ROWAN_CO_RETURN_IF_ERROR(co_await payload_client_.PutObject(*reservation, std::move(data)));
   co_await caching.Join();
   co_return reservation;
 }

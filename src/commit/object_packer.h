@@ -12,22 +12,23 @@ struct PackedData {
   Attachment::ObjectReservation reservation;
 };
 
+// Writes of each size class have objects of their own, so that a short one never waits for the bytes of longer ones.
+inline constexpr size_t kMaxShortWriteBytes = 16 * kKiB;
 inline constexpr size_t kMaxSmallWriteBytes = 64 * kKiB;
 
 struct PackingOptions {
   // A store has one flush in progress, so further small objects in flight would only be smaller, and each costs
-  // records on three stores and three meta servers.
+  // records on three stores and three meta servers. Short writes have the same limits.
   BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB};
   BatcherOptions large_writes{.max_in_flight = 16, .max_batch_cost = kMiB};
   // Writes of up to this size also enter the payload cache.
   size_t max_cached_write_bytes = kMaxSmallWriteBytes;
-  PutOptions puts;
 };
 
 class ObjectPacker {
  public:
   ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-               const PackingOptions& options = {.max_cached_write_bytes = 0});
+               const PackingOptions& options);
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);
@@ -42,7 +43,7 @@ class ObjectPacker {
   Attachment& attachment_;
   VolumeId volume_;
   size_t max_cached_write_bytes_;
-  PutOptions put_options_;
+  Batcher<BufferList, Result<PackedData>> short_writes_;
   Batcher<BufferList, Result<PackedData>> small_writes_;
   Batcher<BufferList, Result<PackedData>> large_writes_;
 };

@@ -44,6 +44,14 @@ size_t GetMapCacheBytes(const GatewayOptions& options, size_t worker_index) {
   return worker_index == 0 ? options.map_cache_bytes : options.map_cache_bytes / 8;
 }
 
+// The cluster's figure is for its current layout, so less fits into a volume with copies.
+uint64_t GetAvailableBytes(ClusterView& cluster, VolumeId volume_id) {
+  const VolumeInfo* volume = cluster.FindCachedVolume(volume_id);
+  if (volume != nullptr && volume->redundancy == Redundancy::kAuto) return cluster.GetAvailableBytes();
+  const uint64_t count = GetCurrentDataFragmentCount(cluster.topology());
+  return cluster.GetAvailableBytes() * (count + kParityFragmentCount) / (count * kCopyCount);
+}
+
 }  // namespace
 
 std::shared_ptr<GenerationState> GatewayWorker::Shared::GetGenerationState(GroupId group) {
@@ -110,14 +118,14 @@ Task<> GatewayWorker::ReportFailureUntilAttached(Attachment& attachment) {
 }
 
 Task<Result<VersionedAnswer>> GatewayWorker::HandleQuery(const PeerIdentity& peer, QueryRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
-                            co_await ResolveRoute(peer, request.query.view.volume, Access::kRead));
+  const VolumeId volume = request.query.view.volume;
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, volume, Access::kRead));
   Validator& validator = route.link->validator;
   if (route.is_root_squashed) ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(validator, answers_, request));
   ++query_count_;
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await validator.AnswerClient(answers_, std::move(request)));
   if (auto* usage = response.answer.ok() ? std::get_if<VolumeUsage>(&*response.answer) : nullptr) {
-    usage->cluster_available_bytes = context_.cluster.GetAvailableBytes();
+    usage->cluster_available_bytes = GetAvailableBytes(context_.cluster, volume);
   }
   co_return response;
 }

@@ -87,14 +87,16 @@ Task<Result<uint64_t>> Compactor::Relocate(std::vector<CompactionCandidate> cand
   }
   const auto object_size = static_cast<uint32_t>(SumLengths(sources));
   const Semaphore::Permit space = co_await buffer_space.Acquire(object_size);
-  // Without the catalog the new object is copied, and recoded later. Full stores cannot wait for all members of a
-  // group.
   const bool is_urgent = mode == CompactionMode::kUrgent;
-  const Result<VolumeInfo> volume = co_await context_.cluster.FindVolume(sources.front().object.volume);
-  Coding coding = is_urgent ? Coding::kWithQuorum : Coding::kWithAllFragments;
-  if (!volume.ok() || volume->redundancy == Redundancy::kCopies) coding = Coding::kNever;
+  Coding coding = Coding::kNever;
+  if (GetCurrentDataFragmentCount(context_.cluster.topology()) > 1) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume,
+                              co_await context_.cluster.FindVolume(sources.front().object.volume));
+    // Copies of coded data could take the whole reserve of full stores, and free nothing.
+    if (volume.redundancy == Redundancy::kAuto) coding = is_urgent ? Coding::kRequired : Coding::kWithAllFragments;
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, rewriter_.payload().ChoosePlacement(object_size, coding));
-  const PutOptions put_options{.needs_all_fragments = !is_urgent, .uses_reserve = is_urgent};
+  const PutOptions put_options{.needs_all_fragments = true, .uses_reserve = is_urgent};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation object,
                             co_await rewriter_.Rewrite(std::move(sources), choice, put_options));
 

@@ -9,10 +9,13 @@ Task<Result<Attachment::ObjectReservation>> ObjectRewriter::Rewrite(std::vector<
                             attachment_.ReserveObject(sources.front().object.volume, choice));
   RewriteRangesRequest request{std::move(sources), *target, options};
   // Before the upgrade is confirmed, a store may be too old to know the request.
-  ROWAN_CO_RETURN_IF_ERROR(co_await (context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)
-                                         ? payload_.RewriteOnStore(std::move(request))
-                                         : RewriteRanges(payload_, std::move(request))));
-  co_return target;
+  const Status status = co_await (context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)
+                                      ? payload_.RewriteOnStore(std::move(request))
+                                      : RewriteRanges(payload_, std::move(request)));
+  if (status.ok()) co_return target;
+  // No commit will name it, and what was written of it may take the reserve that the next attempt needs.
+  std::ignore = co_await payload_.DeleteObjects({*target});
+  co_return status;
 }
 
 }  // namespace rowan

@@ -7,15 +7,16 @@ namespace {
 
 // One volume's turn in a round.
 constexpr Duration kMaxTurnDuration = 2s;
-constexpr size_t kStoresPerBatch = 4;
-constexpr size_t kMaxConcurrentBatches = 64;
+constexpr size_t kMinWindowBytes = 256 * kKiB;
+constexpr size_t kWindowBytesPerStore = kMiB;
+constexpr size_t kMaxWindowBytes = 256 * kMiB;
 // Bounds the wait for the record cache of a busy shard to become clean.
 constexpr int kMaxPartialFlushes = 1024;
 
-size_t CountConcurrentBatches(const Topology& topology) {
+size_t GetWindowLimit(const Topology& topology) {
   const size_t store_count = std::ranges::count_if(
       topology.nodes, [](const auto& entry) { return entry.second.kind == NodeKind::kStore && entry.second.is_live; });
-  return std::min(1 + store_count / kStoresPerBatch, kMaxConcurrentBatches);
+  return std::clamp(store_count * kWindowBytesPerStore, kMaxObjectBytes, kMaxWindowBytes);
 }
 
 }  // namespace
@@ -42,49 +43,57 @@ Task<GarbageReport> Recoder::RunRound(bool is_forced) {
   std::erase_if(scanners_, [&](const auto& entry) { return !std::ranges::binary_search(volumes, entry.first); });
   for (const VolumeId volume : volumes) {
     RecodingScanner& scanner = scanners_.try_emplace(volume, context_.cluster, volume, options_).first->second;
-    report.relocated_bytes += co_await RecodeVolume(volume, scanner, is_forced);
-    report.has_more_work |= scanner.is_scanning() && !scanner.IsWaitingToRetry(context_.runtime.Now());
+    co_await RecodeVolume(volume, scanner, is_forced, report);
   }
   co_return report;
 }
 
-Task<uint64_t> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced) {
+Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report) {
   Runtime& runtime = context_.runtime;
   const Result<VolumeInfo> info = co_await context_.cluster.FindVolume(volume);
-  if (!info.ok()) {
-    scanner.RecordFailure(runtime.Now());
-    co_return 0;
-  }
+  if (!info.ok()) co_return;
   const uint32_t data_fragment_count =
       info->redundancy == Redundancy::kAuto ? GetCurrentDataFragmentCount(context_.cluster.topology()) : 1;
-  const bool is_coded = data_fragment_count > 1;
   scanner.Update(shard_.state(), data_fragment_count, runtime.Now(), is_forced);
-  uint64_t recoded_bytes = 0;
-  bool has_failed = false;
   for (const TimePoint deadline = runtime.Now() + kMaxTurnDuration;
-       scanner.is_scanning() && !has_failed && runtime.Now() < deadline;) {
+       scanner.is_scanning() && runtime.Now() < deadline;) {
     const TimePoint start_time = runtime.Now();
     // A listing flushes the record cache, which would otherwise stall the loop.
-    for (int count = 0; count < kMaxPartialFlushes && shard_.state().FlushCachesPartly(); ++count)
-      co_await runtime.Yield();
-    std::vector<Task<Result<uint64_t>>> batches;
-    for (size_t count = CountConcurrentBatches(context_.cluster.topology()); count > 0 && scanner.is_scanning();
-         --count) {
-      std::vector<ObjectRange> objects = scanner.TakeBatch(shard_.state());
-      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), is_coded));
+    for (int count = 0; count < kMaxPartialFlushes && shard_.state().FlushCachesPartly(); ++count) {
       co_await runtime.Yield();
     }
+    std::vector<Task<Result<uint64_t>>> batches;
+    std::vector<ObjectRange> taken_objects;
+    const size_t batch_bytes = std::min(window_bytes_, kMaxObjectBytes);
+    for (size_t count = window_bytes_ / batch_bytes; count > 0 && scanner.is_scanning(); --count) {
+      std::vector<ObjectRange> objects = scanner.TakeBatch(shard_.state(), batch_bytes);
+      std::ranges::copy(objects, std::back_inserter(taken_objects));
+      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count > 1));
+      co_await runtime.Yield();
+    }
+    Status error;
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(batches))) {
-      if (!byte_count.ok()) LogDebug("cannot recode objects of volume {:?}: {}", info->name, byte_count.status());
-      has_failed |= !byte_count.ok();
-      recoded_bytes += byte_count.ok() ? *byte_count : 0;
+      if (!byte_count.ok()) {
+        error = byte_count.status();
+        continue;
+      }
+      report.relocated_bytes += *byte_count;
+      runtime.metrics().GetValue("shard_recoded_bytes_total") += *byte_count;
+      window_bytes_ = std::min(window_bytes_ + *byte_count / 4, GetWindowLimit(context_.cluster.topology()));
+    }
+    if (!error.ok()) {
+      LogDebug("cannot recode objects of volume {:?}: {}", info->name, error);
+      scanner.RecordFailure(runtime.Now());
+      if (error.code != ErrorCode::kNoSpace) co_return;
+      scanner.ReturnBatch(shard_.state(), taken_objects);
+      report.has_more_work |= is_forced && window_bytes_ > kMinWindowBytes;
+      window_bytes_ = std::max(window_bytes_ / 4, kMinWindowBytes);
+      co_return;
     }
     // Foreground work gets the shard's loop and the stores to itself for half of the time.
     if (!is_forced) co_await runtime.Sleep(runtime.Now() - start_time);
   }
-  if (has_failed) scanner.RecordFailure(runtime.Now());
-  runtime.metrics().GetValue("shard_recoded_bytes_total") += recoded_bytes;
-  co_return recoded_bytes;
+  report.has_more_work |= scanner.is_scanning();
 }
 
 Task<Result<uint64_t>> Recoder::RecodeBatch(std::vector<ObjectRange> objects, bool is_coded) {

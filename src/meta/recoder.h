@@ -22,8 +22,8 @@ class Recoder {
  private:
   Task<> Run();
   Task<GarbageReport> RunRound(bool is_forced);
-  // These two return the number of bytes recoded.
-  Task<uint64_t> RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced);
+  Task<> RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report);
+  // Returns the number of bytes recoded.
   Task<Result<uint64_t>> RecodeBatch(std::vector<ObjectRange> objects, bool is_coded);
 
   NodeContext context_;
@@ -31,6 +31,8 @@ class Recoder {
   ObjectRewriter& rewriter_;
   const ShardOptions options_;
   std::map<VolumeId, RecodingScanner> scanners_;
+  // The bytes in flight. It shrinks after kNoSpace, so that the new objects fit into the reserve of full stores.
+  size_t window_bytes_ = kMaxObjectBytes;
   Semaphore round_mutex_{1};
   TaskGroup tasks_;
 };

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kObjectsPerPage = 512;
 constexpr size_t kMaxBatchObjects = 2048;
+constexpr size_t kMaxCandidates = 8 * kMaxBatchObjects;
 // A wider layout is worth a rewrite if the present one takes this much more space.
 constexpr double kMinOverheadRatio = 1.1;
 // As for compaction: a target that is left alone takes at most 1.25 times its live bytes.
@@ -43,7 +44,7 @@ void RecodingScanner::Update(ShardState& state, uint32_t data_fragment_count, Ti
     Restart();
     is_forced = true;
   }
-  if (pass_ || (IsWaitingToRetry(now) && !is_forced)) return;
+  if (pass_ || (retry_time_ && now < *retry_time_ && !is_forced)) return;
   if (std::exchange(retry_time_, std::nullopt)) {
     scanned_ = previously_scanned_;
     is_version_scanned_ = false;
@@ -77,32 +78,36 @@ void RecodingScanner::Restart() {
   is_version_scanned_ = false;
 }
 
-std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state) {
-  const auto has_full_batch = [this] {
-    return candidate_bytes_ >= kMaxObjectBytes || candidates_.size() >= kMaxBatchObjects;
-  };
-  if (!pass_->has_listed_all && !has_full_batch()) ListPage(state);
-  const bool is_last = !has_full_batch();
-  if (is_last && !pass_->has_listed_all) return {};
-  if (is_last) scanned_ = std::exchange(pass_, std::nullopt)->cold;
-
-  // A candidate may have died or been recoded since it was listed, and a repeated pass lists it twice.
-  std::vector<ObjectRange> batch;
-  std::set<ObjectId> seen_objects;
-  size_t batch_bytes = 0;
-  for (; !candidates_.empty() && batch_bytes + candidates_.front().length <= kMaxObjectBytes; candidates_.pop_front()) {
-    const ObjectRange& candidate = candidates_.front();
-    candidate_bytes_ -= candidate.length;
-    const std::optional<ObjectUsage> usage = state.garbage().FindObject(candidate.object);
-    if (!usage || !ShouldRecode(state, *usage) || !seen_objects.insert(candidate.object).second) continue;
-    batch_bytes += batch.emplace_back(candidate).length;
+std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state, size_t max_bytes) {
+  if (!pass_->has_listed_all && candidates_.size() < kMaxCandidates) {
+    ListPage(state);
+    return {};
   }
-  if (!is_last || data_fragment_count_ == 1 || has_closing_groups_ ||
-      batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes)
+  std::vector<ObjectRange> batch;
+  size_t batch_bytes = 0;
+  for (auto next = candidates_.begin(); next != candidates_.end() && batch.size() < kMaxBatchObjects;
+       next = candidates_.erase(next)) {
+    if (!batch.empty() && batch_bytes + next->second > max_bytes) break;
+    // It may have died or been recoded since it was listed.
+    const std::optional<ObjectUsage> usage = state.garbage().FindObject(next->first.second);
+    if (usage && ShouldRecode(state, *usage)) batch_bytes += batch.emplace_back(usage->object, 0, usage->size).length;
+  }
+  if (!candidates_.empty() || !pass_->has_listed_all) return batch;
+  scanned_ = std::exchange(pass_, std::nullopt)->cold;
+  if (data_fragment_count_ == 1 || has_closing_groups_ || batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes)
     return batch;
-  candidates_.assign(batch.begin(), batch.end());
-  candidate_bytes_ = batch_bytes;
+  ReturnBatch(state, batch);
   return {};
+}
+
+void RecodingScanner::ReturnBatch(ShardState& state, std::span<const ObjectRange> batch) {
+  for (const ObjectRange& range : batch) {
+    if (const std::optional<ObjectUsage> usage = state.garbage().FindObject(range.object)) AddCandidate(*usage);
+  }
+}
+
+void RecodingScanner::AddCandidate(const ObjectUsage& usage) {
+  candidates_[{usage.forward ? usage.forward->object : usage.object, usage.object}] = usage.size;
 }
 
 void RecodingScanner::RecordFailure(TimePoint now) {
@@ -119,7 +124,7 @@ void RecodingScanner::ListPage(ShardState& state) {
   for (const ObjectUsage& usage : *page) {
     if (!ShouldRecode(state, usage) || (scanned_ && scanned_->IsSealed(usage.object))) continue;
     if (pass_->cold.IsSealed(usage.object)) {
-      candidate_bytes_ += candidates_.emplace_back(ObjectRange{usage.object, 0, usage.size}).length;
+      AddCandidate(usage);
     } else {
       is_version_scanned_ = false;
     }

@@ -5,7 +5,7 @@
 // has been quiet for a while, and otherwise whatever is older than ShardOptions::recoding_age.
 #pragma once
 
-#include <deque>
+#include <map>
 #include <optional>
 
 #include "cluster/cluster_view.h"
@@ -23,10 +23,12 @@ class RecodingScanner {
   void Update(ShardState& state, uint32_t data_fragment_count, TimePoint now, bool is_forced);
   bool is_scanning() const { return pass_.has_value(); }
   // Continues the pass by a bounded step. Returns whole objects for one new object, or none if it has too few so far.
-  std::vector<ObjectRange> TakeBatch(ShardState& state);
+  // Only a batch of one object exceeds `max_bytes`.
+  std::vector<ObjectRange> TakeBatch(ShardState& state, size_t max_bytes);
+  // Makes the objects of a batch that found no space the next candidates again.
+  void ReturnBatch(ShardState& state, std::span<const ObjectRange> batch);
   // Says that a batch has not been recoded, so a later pass must list its objects again.
   void RecordFailure(TimePoint now);
-  bool IsWaitingToRetry(TimePoint now) const { return retry_time_ && now < *retry_time_; }
 
  private:
   struct Pass {
@@ -36,6 +38,7 @@ class RecodingScanner {
   };
 
   void Restart();
+  void AddCandidate(const ObjectUsage& usage);
   void ListPage(ShardState& state);
   bool ShouldRecode(ShardState& state, const ObjectUsage& usage) const;
 
@@ -58,9 +61,9 @@ class RecodingScanner {
   std::optional<TimePoint> retry_time_;
   Duration retry_delay_{};
   std::optional<Pass> pass_;
-  // Candidates that are too few for a coded object wait here for the next pass.
-  std::deque<ObjectRange> candidates_;
-  size_t candidate_bytes_ = 0;
+  // The sizes of the candidates, by the object that has their bytes and then by their own id. In that order one sparse
+  // target is emptied after the other, so little space is needed. Too few for a coded object wait for the next pass.
+  std::map<std::pair<ObjectId, ObjectId>, uint32_t> candidates_;
 };
 
 }  // namespace rowan

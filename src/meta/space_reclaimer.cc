@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kCompactionDuration = 500ms;
 // Gateways avoid a store for a while after it was full, and report their watermarks once per second.
 constexpr Duration kRecentDeletionPeriod = 2s;
+// A pass can fail only because it did not yet know which stores are full.
+constexpr int kMaxIdlePasses = 3;
 
 }  // namespace
 
@@ -27,15 +29,19 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport collection, co_await collector_.Collect(Duration::zero()));
   if (collection.deleted_bytes > 0 || collection.has_more_work) co_return true;
 
-  for (const TimePoint deadline = runtime_.Now() + kCompactionDuration; runtime_.Now() < deadline;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor_.Compact(CompactionMode::kUrgent));
-    // Small overwrites of coded data are copied, and so take more space than what they replace.
-    const GarbageReport recoding = co_await recoder_.RecodeNow();
-    if (compaction.relocated_bytes + recoding.relocated_bytes == 0 && !compaction.has_more_work &&
-        !recoding.has_more_work) {
-      co_return collector_.HasDeletedSince(runtime_.Now() - kRecentDeletionPeriod);
+  const TimePoint deadline = runtime_.Now() + kCompactionDuration;
+  for (int idle_pass_count = 0; idle_pass_count > 0 || runtime_.Now() < deadline;) {
+    // Small overwrites of coded data are copied, and so take more space than what they replace. Recoding them comes
+    // first, because each of its commits frees space, while compaction must fit a whole pass into the reserve.
+    GarbageReport report = co_await recoder_.RecodeNow();
+    if (report.relocated_bytes == 0) {
+      const bool has_more_recoding = report.has_more_work;
+      ROWAN_CO_ASSIGN_OR_RETURN(report, co_await compactor_.Compact(CompactionMode::kUrgent));
+      report.has_more_work |= has_more_recoding;
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await collector_.Collect(Duration::zero()));
+    idle_pass_count = report.relocated_bytes > 0 || report.has_more_work ? 0 : idle_pass_count + 1;
+    if (idle_pass_count == kMaxIdlePasses) co_return collector_.HasDeletedSince(runtime_.Now() - kRecentDeletionPeriod);
   }
   co_return true;
 }

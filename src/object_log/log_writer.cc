@@ -5,6 +5,15 @@
 #include "base/log.h"
 
 namespace rowan {
+namespace {
+
+constexpr size_t kMinBulkObjectBytes = 128 * kKiB;
+
+bool IsBulk(const LogRecord& record) {
+  return record.object.placement.is_coded() || record.location.size >= kMinBulkObjectBytes;
+}
+
+}  // namespace
 
 LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index)
     : options_(options),
@@ -18,8 +27,8 @@ LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentS
 
 Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
                                  CachePolicy policy) {
-  Stream& stream = streams_[static_cast<size_t>(policy)];
   const LogRecord record{object, {.size = static_cast<uint32_t>(GetDecodedSize(blocks.size()))}};
+  Stream& stream = streams_[static_cast<size_t>(policy) + (IsBulk(record) ? kStreamCount / 2 : 0)];
   queued_bytes_ += record.location.GetRecordBytes();
   stream.queue.push_back({record, std::move(blocks), source});
   stream.record_queued.NotifyAll();
@@ -91,11 +100,14 @@ BufferList LogWriter::EncodeRecords(std::span<PendingRecord> records, SegmentPos
   return data;
 }
 
-// Zeros after relocations would be the garbage that compaction is to remove.
+// Zeros after relocations would be the garbage that compaction is to remove, and after fragments they would double
+// the bytes written.
 size_t LogWriter::GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t offset, size_t size) const {
   const bool has_relocations =
       std::ranges::any_of(batch, [](const PendingRecord& pending) { return pending.source.has_value(); });
-  if (has_relocations || size * 4 > options_.zero_fill_bytes || offset + size >= segment_bytes_) return 0;
+  if (has_relocations || IsBulk(batch.front().record) || size * 4 > options_.zero_fill_bytes ||
+      offset + size >= segment_bytes_)
+    return 0;
   return std::min(options_.zero_fill_bytes, segment_bytes_ - (offset + size));
 }
 
@@ -122,7 +134,9 @@ void LogWriter::CompleteBatch(std::span<const PendingRecord> batch, Status statu
     for (const PendingRecord& pending : batch) {
       if (!pending.source || index_.Find(pending.record.object) == pending.source) index_.Insert(pending.record);
     }
-    index_.SetReplayStart({segments_.next_number(), {streams_[0].position, streams_[1].position}});
+    ReplayStart start{segments_.next_number()};
+    for (const Stream& stream : streams_) start.active_positions.push_back(stream.position);
+    index_.SetReplayStart(std::move(start));
     status = index_.status();
   }
   for (const PendingRecord& pending : batch) {

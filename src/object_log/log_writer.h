@@ -1,8 +1,9 @@
 // Appends records with group commit: one write and one flush for all that queued meanwhile. A record enters the index
 // only when it is durable. After a failed write the segment is never written again.
 //
-// There are two streams, each with its own active segment. Standby copies bypass the page cache; they are two of an
-// object's three, so a put does not wait for the slower stream that keeps the third in memory for readers.
+// There are four streams, each with its own active segment. Standby copies and parity bypass the page cache, so that a
+// put does not wait for the slower streams that keep the rest in memory for readers. And short records are apart from
+// bulk data, so that they never wait for its batch, and do not pin its segments.
 #pragma once
 
 #include <array>
@@ -32,7 +33,7 @@ class LogWriter {
   WaitQueue& batch_completed() { return batch_completed_; }
 
  private:
-  static constexpr size_t kStreamCount = 2;
+  static constexpr size_t kStreamCount = 4;
 
   struct PendingRecord {
     LogRecord record;
@@ -64,8 +65,9 @@ class LogWriter {
   ObjectIndex& index_;
   uint64_t segment_bytes_;
 
-  // Indexed by CachePolicy.
-  std::array<Stream, kStreamCount> streams_{{{CachePolicy::kCached}, {CachePolicy::kUncached}}};
+  // Indexed by CachePolicy, first for short records and then for bulk data.
+  std::array<Stream, kStreamCount> streams_{
+      {{CachePolicy::kCached}, {CachePolicy::kUncached}, {CachePolicy::kCached}, {CachePolicy::kUncached}}};
   uint64_t queued_bytes_ = 0;  // Includes the batches in progress.
   WaitQueue batch_completed_;
   // A batch holds one unit, and a suspension all.

@@ -81,8 +81,9 @@ class StoreService {
       return MakeError(ErrorCode::kWouldBlock);
     }
     if (group->is_closed) return MakeError(ErrorCode::kReadOnly, "placement group {} is closed", id);
-    if (ContainsStore(group->stores, context_.GetSelf()) && context_.HoldsPartition(request.object.placement))
+    if (ContainsStore(group->stores, context_.GetSelf()) && context_.HoldsPartition(request.object.placement)) {
       return {};
+    }
     return MakeError(ErrorCode::kInvalidArgument, "object {} does not belong on {}", request.object,
                      context_.cluster.self().name);
   }
@@ -94,7 +95,7 @@ class StoreService {
     return group.is_coded() ? index < group.data_fragment_count : index == GetPreferredStoreIndex(object, kCopyCount);
   }
 
-  Task<Result<Empty>> PutObject(const PeerIdentity&, PutObjectRequest request) {
+  Task<Result<PutObjectResponse>> PutObject(const PeerIdentity&, PutObjectRequest request) {
     Status epoch_status = CheckEpoch(request);
     for (const TimePoint start_time = context_.runtime.Now(); epoch_status.code == ErrorCode::kWouldBlock;) {
       context_.cluster.RequestHeartbeat();
@@ -112,7 +113,9 @@ class StoreService {
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
     ++put_count_;
-    co_return Empty();
+    const ObjectLogUsage usage = context_.log.GetUsage();
+    const double fill = static_cast<double>(usage.live_bytes) / static_cast<double>(usage.capacity_bytes + 1);
+    co_return PutObjectResponse{static_cast<uint32_t>(std::min(fill, 2.0) * 1e6)};
   }
 
   Task<Result<Buffer>> ReadBlocks(const PeerIdentity&, ReadBlocksRequest request) {
@@ -169,10 +172,11 @@ class StoreService {
     co_return Empty();
   }
 
-  Task<Result<Empty>> HandleRewrite(const PeerIdentity&, RewriteRangesRequest request) {
+  Task<Result<RewriteRangesResponse>> HandleRewrite(const PeerIdentity&, RewriteRangesRequest request) {
     const Semaphore::Permit space = co_await rewrite_buffer_space_.Acquire(SumLengths(request.sources));
-    ROWAN_CO_RETURN_IF_ERROR(co_await RewriteRanges(payload_, std::move(request)));
-    co_return Empty();
+    const PlacementGroupId group = request.target.placement.group();
+    Status status = co_await RewriteRanges(payload_, std::move(request));
+    co_return RewriteRangesResponse{std::move(status), payload_.ListMemberSpace(group)};
   }
 
   Task<Result<StoreGarbageReport>> CollectGarbage(const PeerIdentity&, CollectStoreGarbageRequest) {

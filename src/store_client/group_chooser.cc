@@ -8,6 +8,8 @@ namespace {
 
 // How many groups are rated before a degraded one is good enough.
 constexpr size_t kMaxCandidateGroups = 64;
+// The emptiest of this many is chosen. It evens out the fill, and bounds the share of the writes that a new store gets.
+constexpr size_t kComparedGroups = 4;
 constexpr uint64_t kFractionResolution = 1 << 20;
 // Between two searches while no group can take an object.
 constexpr Duration kSearchRetryDelay = 20ms;
@@ -23,8 +25,13 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
       return PlacementChoice{MakeCodedPlacement(coded_cursor_.group, group.data_fragment_count, object_bytes)};
     }
   }
-  if (coding == Coding::kRequired)
-    return MakeError(ErrorCode::kUnavailable, "no coded group has all its stores available");
+  if (coding == Coding::kRequired) {
+    const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), coded_cursor_.group);
+    const bool is_full =
+        group != nullptr && std::ranges::any_of(group->stores, [this](NodeId store) { return health_.IsFull(store); });
+    return MakeError(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                     "no coded group has all its stores available");
+  }
   if (object_bytes <= options_.max_home_object_bytes) {
     if (const std::optional<PlacementChoice> choice = ChooseHomePlacement()) return *choice;
   }
@@ -55,6 +62,12 @@ GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {
   return full_count + group.GetWriteQuorum() > group.stores.size() ? GroupRating::kFull : GroupRating::kNoQuorum;
 }
 
+double GroupChooser::ComputeFillCost(const PlacementGroup& group) {
+  double cost = 0;
+  for (const NodeId store : group.stores) cost += static_cast<double>(health_.GetFill(store)) * health_.GetFill(store);
+  return cost;
+}
+
 void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
   const Topology& topology = context_.cluster.topology();
   const TimePoint now = context_.runtime.Now();
@@ -70,11 +83,20 @@ void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
     if (group->is_coded() == is_coded && group->data_fragment_count == data_fragment_count) candidates.push_back(id);
   }
   cursor = {};
+  double min_cost = 0;
+  size_t healthy_count = 0;
   for (size_t count = 0; count < candidates.size(); ++count) {
     std::swap(candidates[count], candidates[count + context_.runtime.GetRandomBelow(candidates.size() - count)]);
-    const GroupRating rating = RateGroup(*FindPlacementGroup(topology, candidates[count]));
-    if (rating > cursor.rating) cursor = {candidates[count], rating};
-    if (cursor.rating >= (count < kMaxCandidateGroups ? GroupRating::kHealthy : GroupRating::kDegraded)) break;
+    const PlacementGroup& group = *FindPlacementGroup(topology, candidates[count]);
+    const GroupRating rating = RateGroup(group);
+    const double cost = ComputeFillCost(group);
+    if (rating > cursor.rating || (rating == cursor.rating && cost < min_cost)) {
+      cursor = {candidates[count], rating};
+      min_cost = cost;
+    }
+    healthy_count += rating == GroupRating::kHealthy ? 1 : 0;
+    if (healthy_count == kComparedGroups || (count >= kMaxCandidateGroups && cursor.rating >= GroupRating::kDegraded))
+      break;
   }
   const bool should_retry = cursor.group && cursor.rating < GroupRating::kDegraded;
   cursor.rotation_time = now + (should_retry ? kSearchRetryDelay : options_.group_rotation_interval);

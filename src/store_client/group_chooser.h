@@ -28,6 +28,8 @@ class GroupChooser {
   };
 
   GroupRating RateGroup(const PlacementGroup& group);
+  // The sum of the squares of the members' fills.
+  double ComputeFillCost(const PlacementGroup& group);
   // Moves `cursor` to the best group that a short search finds, if its own has had its turn or has become worse.
   void UpdateCursor(Cursor& cursor, bool is_coded);
   // Nothing unless this node has a home store in a healthy group.

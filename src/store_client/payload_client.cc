@@ -27,9 +27,8 @@ struct PayloadClient::State {
       const Result<Empty> result = co_await context.rpc_client.Call(
           FindStore(context.cluster.topology(), store)->address, DeleteObjectsRequest{{page.begin(), page.end()}},
           options.timeout, options.silence_timeout);
-      if (result.ok()) continue;
-      health.RecordFailure(store, result.code());
-      co_return result.status();
+      result.ok() ? health.RecordFreeSpace(store) : health.RecordFailure(store, result.code());
+      ROWAN_CO_RETURN_IF_ERROR(result);
     }
     co_return Status();
   }
@@ -67,12 +66,25 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
     co_return MakeError(ErrorCode::kUnavailable, "no store of object {} is available", request.target);
   const NodeId store = stores[request.target.sequence % stores.size()];
   // The store queues the request, reads and puts.
-  const Result<Empty> result =
+  const Result<RewriteRangesResponse> result =
       co_await context.rpc_client.Call(FindStore(context.cluster.topology(), store)->address, request,
                                        3 * state_->options.timeout, state_->options.silence_timeout);
-  // Any other error may be that of a store which it has called.
-  if (result.code() == ErrorCode::kOutcomeUnknown) state_->health.RecordFailure(store, result.code());
-  co_return result.status();
+  if (!result.ok()) state_->health.RecordFailure(store, result.code());
+  ROWAN_CO_RETURN_IF_ERROR(result);
+  for (const StoreSpace& member : result->members) {
+    if (member.fill != 0) state_->health.GetFill(member.store) = member.fill;
+    if (member.is_full && !result->status.ok()) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
+  }
+  co_return result->status;
+}
+
+std::vector<StoreSpace> PayloadClient::ListMemberSpace(PlacementGroupId id) {
+  std::vector<StoreSpace> members;
+  if (const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), id)) {
+    for (const NodeId store : group->stores)
+      members.push_back({store, state_->health.GetFill(store), state_->health.IsFull(store)});
+  }
+  return members;
 }
 
 void PayloadClient::CacheObject(const ObjectId& object, const BufferList& data) {

@@ -40,7 +40,7 @@ enum class Coding : uint8_t {
   kNever,
   kWithQuorum,        // If a write quorum of some coded group is available.
   kWithAllFragments,  // If all members of some coded group are.
-  kRequired,          // As that, but whatever its size, and with kUnavailable instead of copies.
+  kRequired,          // As that, but whatever its size, and with an error instead of copies.
 };
 
 class PayloadClient : public RangeReader {
@@ -58,6 +58,7 @@ class PayloadClient : public RangeReader {
   Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});
   // Sends `request` to a member of its target's group.
   Task<Status> RewriteOnStore(RewriteRangesRequest request);
+  std::vector<StoreSpace> ListMemberSpace(PlacementGroupId id);
   // Copies an object that has been put into the cache.
   void CacheObject(const ObjectId& object, const BufferList& data);
   // Verifies checksums, hedges, and reports bad copies for repair (I9). It follows the forward of a recoded object.

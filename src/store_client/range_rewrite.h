@@ -7,7 +7,7 @@ namespace rowan {
 
 // For a client that only rewrites. Nobody waits for its reads, and a cache has to serve only neighbouring ranges.
 inline constexpr PayloadOptions kRewritePayloadOptions{
-    .cache_bytes = 4 * kMiB, .timeout = 5s, .min_hedge_delay = 150ms, .max_hedge_delay = 1s};
+    .cache_bytes = 4 * kMiB, .timeout = 5s, .min_hedge_delay = 150ms, .max_hedge_delay = 1s, .group_rotation_bytes = 1};
 
 size_t SumLengths(std::span<const ObjectRange> ranges);
 Task<Status> RewriteRanges(PayloadClient& payload, RewriteRangesRequest request);

@@ -97,7 +97,7 @@ void ReplicaWriter::StartCall(const std::shared_ptr<Attempt>& attempt, size_t in
 
 Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index) {
   Attempt::Member& member = attempt->members[index];
-  Result<Empty> result;
+  Result<PutObjectResponse> result;
   if (const NodeInfo* node = FindStore(context_.cluster.topology(), member.store)) {
     sent_bytes_ += member.request.blocks.size();
     result = co_await context_.rpc_client.Call(node->address, member.request,
@@ -105,6 +105,7 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   }
   if (result.ok()) {
     ++attempt->success_count;
+    health_.GetFill(member.store) = result->fill;
   } else {
     health_.RecordFailure(member.store, result.code());
     if (result.code() == ErrorCode::kNoSpace) ++attempt->full_count;

@@ -23,6 +23,11 @@ class StoreHealth {
   bool IsFarBehind(NodeId store) { return GetBacklogBytes(store) >= options_.max_backlog_bytes; }
   bool IsFull(NodeId store);
 
+  // PutObjectResponse::fill of the last put; 0 before the first.
+  uint32_t& GetFill(NodeId store) { return records_[store].fill; }
+
+  // After a deletion has succeeded.
+  void RecordFreeSpace(NodeId store) { records_[store].full_until = {}; }
   // Interprets the error of a call.
   void RecordFailure(NodeId store, ErrorCode code);
   // The bytes of the puts that the store has not answered, although they succeeded elsewhere.
@@ -31,6 +36,7 @@ class StoreHealth {
  private:
   struct Record {
     bool is_suspect = false;
+    uint32_t fill = 0;
     TimePoint full_until;
     size_t backlog_bytes = 0;
   };

@@ -177,6 +177,11 @@ def test_filling_the_stores_during_recoding(create_cluster):
     collection.communicate(timeout=TIMEOUT)
     # No write is refused while recoding could still free space.
     assert get_status(cluster)["used_bytes"] < 1.7 * len(files) * MIB
+    verify_without_caches(cluster, mount, files)
+    # A full store cannot take the fragments that it has missed.
+    for name in list(files)[-16:]:
+        (mount.path / name).unlink()
+        del files[name]
     wait_until_consistent(cluster)
     destroy_nodes(cluster, "store-0")
     verify_without_caches(cluster, mount, files)

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import wait_until
-from workload import (COPY_COUNT, TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, get_status,
+from workload import (TIMEOUT, WAIT_FOREVER, Workload, count_log_lines, create_volumes, get_status,
                       start_clients, start_workload, wait_until_consistent)
 
 PAUSE_SECONDS = 30
@@ -66,8 +66,8 @@ def test_paused_gateway_without_failover_fails_uncommitted_writes(cluster, execu
     def has_no_orphans():
         cluster.run("gc")
         objects = cluster.run_json("fsck", "--quick")
-        # Checksums add 0.2% to an object, and its header at most 64 bytes.
-        expected_bytes = COPY_COUNT * (1.002 * objects["object_bytes"] + 64 * objects["object_count"])
+        # Checksums add 0.2% to a copy or fragment, and its header at most 64 bytes.
+        expected_bytes = 1.002 * objects["stored_bytes"] + 64 * objects["stored_count"]
         return get_status(cluster)["used_bytes"] <= expected_bytes
 
     wait_until(has_no_orphans, "the objects of the failed writes are collected", TIMEOUT)

@@ -27,7 +27,7 @@ def test_directory_layout(cluster):
         assert cluster.get_address(name)[0] == "127.0.0.1"
         assert all(path.read_bytes() != authority_key for path in directory.rglob("*.pem"))
     key_modes = [stat.S_IMODE(path.stat().st_mode) for path in cluster.directory.rglob("*private_key.pem")]
-    assert key_modes == [0o600] * 15
+    assert key_modes == [0o600] * 18
 
 
 def test_global_options_before_and_after_the_command(cluster):
@@ -53,7 +53,7 @@ def test_up_starts_only_stopped_nodes(cluster):
 
 def test_down_stops_paused_nodes(cluster):
     cluster.pause_node("meta-1")
-    assert cluster.run_json("cluster", "down", cluster.directory) == {"stopped_count": 13}
+    assert cluster.run_json("cluster", "down", cluster.directory) == {"stopped_count": 16}
     assert not any(map(cluster.find_pid, cluster.list_nodes()))
     assert cluster.run_json("cluster", "down", cluster.directory) == {"stopped_count": 0}
 

@@ -85,8 +85,9 @@ def test_removal_keeps_the_last_copies_and_the_quorum(create_cluster):
     cluster = create_cluster("--meta", 5, "--sites", 0, "--gateways", 1)
     names = ["store-0", "store-1", "meta-3", "meta-4"]
     cluster.kill_nodes(*names)
-    wait_until(lambda: [node["state"] for node in cluster.try_json("status").get("nodes", [])].count("down") == 4,
-               "the nodes are down")
+    # `status` shows them as down at once, but a removal depends on what the catalog has committed.
+    wait_until(lambda: all(f"node {name} is not live" in str(cluster.read_logs()) for name in names),
+               "the catalog knows that the nodes are down")
     with pytest.raises(CommandError, match="store-1, which is down too"):
         cluster.run("node", "remove", "store-0")
     with pytest.raises(CommandError, match="only 2 of the 4 meta servers"):

@@ -21,17 +21,22 @@ WORKLOADS = {
 }
 
 
+def run_fio(fio_command: list[str], size: str, options: str, duration: float) -> Any:
+    """Returns the report of the job, which runs for `duration` seconds, or once over `size` if that is 0."""
+    time_options = ["--time_based", f"--runtime={round(duration * 1000)}ms"] if duration else []
+    # Options before --name are global, and the engine's own must follow --ioengine.
+    output = subprocess.run([*fio_command, "--name=job", "--output-format=json", "--group_reporting", "--thread",
+                             f"--size={size}", "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
+                             "--refill_buffers", *time_options, *options.split()],
+                            check=True, stdout=subprocess.PIPE, text=True).stdout
+    # The engine prints lines of its own around the report.
+    return json.JSONDecoder().raw_decode(output[output.index("{"):])[0]["jobs"][0]
+
+
 def run_block_workloads(fio_command: list[str], size: str, duration: float) -> Iterator[dict[str, Any]]:
     """The latencies of a mixed workload are those of its reads."""
     for name, options in WORKLOADS.items():
-        time_options = [] if name == FILL_WORKLOAD else ["--time_based", f"--runtime={round(duration * 1000)}ms"]
-        # Options before --name are global, and the engine's own must follow --ioengine.
-        output = subprocess.run([*fio_command, "--name=job", "--output-format=json", "--group_reporting", "--thread",
-                                 f"--size={size}", "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
-                                 "--refill_buffers", *time_options, *options.split()],
-                                check=True, stdout=subprocess.PIPE, text=True).stdout
-        # The engine prints lines of its own around the report.
-        job = json.JSONDecoder().raw_decode(output[output.index("{"):])[0]["jobs"][0]
+        job = run_fio(fio_command, size, options, 0 if name == FILL_WORKLOAD else duration)
         percentiles = job["read" if job["read"]["total_ios"] else "write"]["lat_ns"]["percentile"]
         yield {"workload": name, "operations_per_second": job["read"]["iops"] + job["write"]["iops"],
                "latency_ms": {"p50": percentiles["50.000000"] / 1e6, "p99": percentiles["99.000000"] / 1e6},

@@ -16,10 +16,15 @@ namespace rowan {
 // The most entries in one list of a request or response below, except for lists of placement groups.
 inline constexpr size_t kMaxStoreListSize = 4096;
 
+struct PutObjectResponse {
+  static constexpr size_t kBaseFieldCount = 0;
+  uint32_t fill = 0;  // The store's live bytes, in millionths of what new objects may take.
+};
+
 // Succeeds once the object is durable, and only if `epoch` is still the store's then; otherwise kStaleEpoch.
 struct PutObjectRequest {
   static constexpr Method kMethod{400, "PutObject", Role::kServer};
-  using Response = Empty;
+  using Response = PutObjectResponse;
 
   ObjectId object;
   Epoch epoch;
@@ -40,11 +45,23 @@ struct PutOptions {
   bool leaves_headroom = false;
 };
 
+// What a writer has learned about the space of one store.
+struct StoreSpace {
+  NodeId store;
+  uint32_t fill = 0;  // As in PutObjectResponse.
+  bool is_full = false;
+};
+
+struct RewriteRangesResponse {
+  Status status;
+  std::vector<StoreSpace> members;  // Of the target's group, so that the caller can choose the next one.
+};
+
 // Has the store read `sources` from their stores, and put their concatenation as the whole object `target`. It keeps
 // the payload of compaction and recoding away from the shard's leader.
 struct RewriteRangesRequest {
   static constexpr Method kMethod{410, "RewriteRanges", Role::kServer};
-  using Response = Empty;
+  using Response = RewriteRangesResponse;
 
   std::vector<ObjectRange> sources;
   ObjectId target;

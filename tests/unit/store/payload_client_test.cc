@@ -118,6 +118,15 @@ TEST_P(PayloadClientTest, PrefersAGroupWithoutTheDeadStore) {
   }
 }
 
+TEST_P(PayloadClientTest, PrefersGroupsWithEmptierStores) {
+  topology_.placement_groups[2].stores = {NodeId(3), NodeId(4), NodeId(5)};
+  store_options_.capacity_bytes = 16 * kMiB;
+  payload_options_.group_rotation_bytes = 1;
+  StartCluster();
+  PutObjects(100);
+  EXPECT_NEAR(CountCopies(5), 50, 5);
+}
+
 TEST_P(PayloadClientTest, FullStoresRefusePutsUntilObjectsAreDeleted) {
   store_options_.capacity_bytes = 4 * kMiB;
   StartCluster();

@@ -68,7 +68,7 @@ TEST_P(PlacementChangeTest, SealRejectsAPutInFlight) {
   StartCluster();
   GetStore(1).SetDiskLatency(1000s);
   RpcClient rpc_client(simulator_.runtime());
-  std::optional<Result<Empty>> result;
+  std::optional<Result<PutObjectResponse>> result;
   TaskGroup tasks;
   tasks.Spawn(internal::StoreResult(rpc_client.Call("store1:1", MakePut(Epoch(1)), 10h), result));
   simulator_.RunFor(100ms);

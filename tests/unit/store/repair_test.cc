@@ -1,4 +1,5 @@
 #include "runtime/disk.h"
+#include "store/scrubber.h"
 #include "unit/store/store_cluster.h"
 
 namespace rowan {
@@ -113,6 +114,15 @@ TEST_P(RepairTest, IdleStoresSendLittleBesidesHeartbeats) {
   ASSERT_GT(initial_bytes, 0);
   simulator_.RunFor(60s);
   EXPECT_LT(GetMetric(1, "rpc_bytes_sent_total") - initial_bytes, 16 * kKiB);
+}
+
+TEST(ScrubRateTest, PassTakesAWeekUnlessTheDiskIsTooSlow) {
+  constexpr uint64_t kObjectCount = 60'000'000;
+  const auto get_pass_duration = [&](Duration read_duration) {
+    return (ComputeScrubDelay({}, kObjectCount * kMiB, kMiB, read_duration) + read_duration) * kObjectCount;
+  };
+  EXPECT_NEAR(get_pass_duration(1ms) / 1.0h, 7 * 24, 1);
+  EXPECT_EQ(get_pass_duration(5ms), 4 * 5ms * kObjectCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepairTest, testing::Range<uint64_t>(1, 5));

@@ -1,0 +1,46 @@
+# Erasure coding on the write path
+
+## Problem
+
+Three copies were the first limit of the render wave: halving the frame doubled its rate, and across machines each
+gateway sent 20 MiB per task. They also make 2 PB cost 7.5 PB of disk. Objects are immutable, so parity needs no
+read-modify-write, and there is no write hole.
+
+## How a reader finds a range
+
+An extent has an object id and a range, but not the object's size, and a fragment is a k-th of that size.
+
+| Option | Verdict |
+|---|---|
+| A fixed stripe unit, such as 64 KiB | Needs no size. But parity is at least two units, so 256 KiB at 8+2 takes 1.5x, and 128 KiB at 4+2 takes 2x. A smaller unit splits most tile reads. |
+| The size in every extent | Changes the chunk format, the differences that sites hold, and every answer. |
+| The size in the low bits of the sequence | Each object would have a digest bucket of its own. |
+| **k and the blocks per fragment in the id's placement field** | An extent stores 32 bits of it, and no cluster had more than 4,096 groups. No map format changes. |
+
+The fragment index goes above those 32 bits. So a fragment is an ordinary object of a store's log, with its own id, and
+replay, compaction and scrubbing did not change. The index keys and the digests use the group and the fragment index, but
+digests hash the whole object's id. So members compare digests as before, and a store that rejoins a group at another
+index does not take its old fragments for its new ones.
+
+The writer pads an object to k equal fragments of whole blocks. That costs k × 2 KiB on average, 3% of an unaligned 256 KiB
+write at 4+2, and spares every reader and repairer short and empty fragments.
+
+Parity covers the blocks together with their checksums. Decoding therefore returns the writer's checksums, and a data
+fragment is a slice of the buffer that three copies would have sent.
+
+## Repair
+
+Copies are the layout with k = 1, so the quorum (k + 1), the seal and the rule of two sealed sources are the same code.
+What is new is that a listed object may not be restorable. Fewer than k fragments can be a put in flight, a failed put or a
+loss. A pull passes over such an object only if the shard called it referenced *before* the fragments were read. Otherwise
+the pull fails, after it has restored everything else, and the writer's watermark decides within seconds.
+`specs/coded_placement_change.pml` has 2.9 million states, and fails without that rule, the quorum, the index, the
+catch-up or the handover.
+
+The model's first run failed on a claim that was too strong. A change must be able to finish with two members dead, or
+such a group could never be repaired, and then readers find only k fragments until the next change.
+
+A simulator test found that a reader with an old epoch could wait for a replaced, dead member while its replacement had
+the fragment: only a store that lacks an object says that the epoch is stale. A failed read now retries if the epoch has changed.
+
+MEASUREMENTS

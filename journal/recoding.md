@@ -1,0 +1,45 @@
+# Recoding, and clusters that grow or shrink
+
+## Problem
+
+Small writes must be copied, and a snapshot kept them at 3x for ever: compaction may not change extents that a snapshot
+covers, because sites hold those maps. Volumes from format 1 need converting. And a cluster that began with 3 stores kept
+64 groups, so after 216 stores were added, 27 held nothing.
+
+## Forward whole objects, always
+
+The first plan relocated live extents, as compaction does, and forwarded only what snapshots cover. Forwarding everything
+is one mechanism, scans the object table instead of the maps, changes no version, ends no lease and conflicts with no write.
+A target is never forwarded itself; its sources are forwarded again. So there are no chains, and the same step converts,
+widens and compacts sparse targets.
+
+The price is a miss and a call to the shard on a gateway's first read. Sending forwards with each extent map would avoid
+that, but would cost the leader a lookup per extent on every read of every volume. Instead a reply has up to 128
+neighbours, and the reader asks the shard after the first miss, not the third.
+
+The leader only chooses, reserves the id and commits. A store reads, codes and puts (`RewriteRanges`), for compaction too.
+
+Objects have no timestamps. The scanner remembers the attachments' watermarks, so "sealed half an hour ago" is a range of
+sequences per generation, and a pass seeks over what it has seen. A new leader lists everything once.
+
+## Full stores
+
+Overwriting a file in 64 KiB calls at 80% fill failed with ENOSPC as soon as coding was the default, and took four changes.
+
+| Cause | Change |
+|---|---|
+| An overwrite is copied, so it takes twice the space that it replaces | A write that finds the stores full starts recoding |
+| Two batches of 4 MiB did not fit into the reserve of a small store, and their remains stayed in it | The window shrinks to 256 KiB, and a failed target is deleted at once |
+| Fill ranged from 69 to 86%, and one full store blocks 6 of 7 groups | Puts return the fill, and a writer takes the emptiest of 4 groups: 78 to 82% |
+| Urgent compaction fell back to copies, which filled all reserves and freed nothing | It must code, and runs only when recoding has nothing to do |
+
+## Growth
+
+The groups of a layout double so that a store has at least 48 memberships. Old groups hold more data than new ones, so
+balancing by count alone would leave the old ones where they are. Each doubling is therefore balanced in turn, oldest
+first. Splitting groups was rejected: the group is part of every object id.
+
+The weight is the nominal capacity. The usable one varies with other programs' files, and would move groups for ever.
+
+Widening has a trap: replacing 7 servers by adding 7 and draining 7 passes through 14 domains, and 8+2 groups do not fit
+into 7. Refusing the drain was the first answer. Now such groups are closed in a new epoch, recoded, and emptied.
