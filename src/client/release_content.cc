@@ -17,6 +17,7 @@ constexpr size_t kMaxKnownBlockCount = 32 * 1024;
 constexpr size_t kMaxQueuedRangeCount = 4096;
 // Reads that miss share the host's link with this many prefetched bytes.
 constexpr size_t kWindowBytes = 4 * kMiB;
+constexpr size_t kBackgroundWindowBytes = 1 * kMiB;
 constexpr size_t kMinRequestCostBytes = 16 * kKiB;
 // A read may be waiting for the block, so a prefetch gives up sooner than a read would.
 constexpr Duration kFetchTimeout = 1s;
@@ -37,8 +38,7 @@ ReleaseContent::ReleaseContent(ServerPool& sites, DiskCache& disk_cache)
       runtime_(sites.runtime()),
       disk_cache_(disk_cache),
       credit_bytes_(kMaxCreditBytes),
-      blocks_(kMaxKnownBlockCount),
-      window_(kWindowBytes) {}
+      blocks_(kMaxKnownBlockCount) {}
 
 std::shared_ptr<ReleaseContent::Block> ReleaseContent::FindBlock(const ReleasedFile& file, uint64_t offset) {
   const std::shared_ptr<Block>* block = blocks_.Find({file.content, GetBlockOffset(offset)});
@@ -124,9 +124,10 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
 void ReleaseContent::Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind) {
   if (range.offset >= file.size || range.length == 0) return;
   const uint64_t end_offset = range.offset + std::min(range.length, file.size - range.offset);
-  queue_.insert(kind == PrefetchKind::kAdvised ? queue_.end() : queue_.begin(),
+  queue_.insert(kind == PrefetchKind::kBackground ? queue_.end() : queue_.begin(),
                 {std::move(file), GetBlockOffset(range.offset), end_offset, kind});
   if (queue_.size() > kMaxQueuedRangeCount) queue_.pop_back();
+  queue_or_window_changed_.NotifyAll();
   if (queue_runner_.size() == 0) queue_runner_.Spawn(RunQueue());
 }
 
@@ -134,8 +135,10 @@ Task<> ReleaseContent::RunQueue() {
   // The read that caused the prefetch sends its own request first.
   co_await runtime_.Yield();
   while (!queue_.empty()) {
-    // The queue may change during the wait, so the block is chosen afterwards.
-    std::ignore = co_await window_.Acquire(kBlockBytes);
+    if (window_bytes_ >= (queue_.front().kind == PrefetchKind::kBackground ? kBackgroundWindowBytes : kWindowBytes)) {
+      co_await queue_or_window_changed_.Wait();
+      continue;
+    }
     const auto [file, offset, end_offset, kind] = queue_.front();
     queue_.front().offset += kBlockBytes;
     if (offset + kBlockBytes >= end_offset) queue_.pop_front();
@@ -146,8 +149,8 @@ Task<> ReleaseContent::RunQueue() {
     credit_bytes_ -= cost;
     const auto block = blocks_.Insert({file.content, offset}, std::make_shared<Block>());
     block->unread_bytes = cost;
-    fetches_.Spawn(
-        FetchBlock(file, range, block, co_await window_.Acquire(std::max(range.length, kMinRequestCostBytes))));
+    window_bytes_ += std::max(range.length, kMinRequestCostBytes);
+    fetches_.Spawn(FetchBlock(file, range, block));
   }
 }
 
@@ -164,8 +167,7 @@ Address ReleaseContent::ChooseSource() {
   return *best;
 }
 
-Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block,
-                                  Semaphore::Permit /*permit*/) {
+Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block) {
   const Address address = ChooseSource();
   Source& source = sources_[address];
   source.in_flight_bytes += range.length;
@@ -173,6 +175,8 @@ Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::share
   const Result<ReadResponse> response =
       co_await sites_.rpc_client().Call(address, request, kFetchTimeout, kFetchSilenceTimeout);
   source.in_flight_bytes -= range.length;
+  window_bytes_ -= std::max(range.length, kMinRequestCostBytes);
+  queue_or_window_changed_.NotifyAll();
   block->is_in_flight = false;
   block->arrived.NotifyAll();
   if (!response.ok() || response->data.size() != range.length) {

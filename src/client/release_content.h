@@ -25,9 +25,9 @@ struct ReleasedFile {
 };
 
 enum class PrefetchKind : uint8_t {
-  kStream,    // Continues a sequential read. It needs no credit, because the stream's own length bounds it.
-  kNeighbor,  // A guess from this host's latest miss.
-  kAdvised,   // A guess from other hosts' reads, or from an earlier release. It waits for the other kinds.
+  kStream,      // Continues a sequential read. It needs no credit, because the stream's own length bounds it.
+  kNeighbor,    // A guess from this host's latest miss.
+  kBackground,  // A less urgent guess. It waits for the other kinds, and leaves most of the window to them.
 };
 
 class ReleaseContent {
@@ -40,7 +40,7 @@ class ReleaseContent {
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
   // Whether Read would send no request of its own.
   bool Contains(const ReleasedFile& file, ByteRange range);
-  // Queues the blocks that overlap `range`. The latest call's blocks are fetched first, except those of kAdvised.
+  // Queues the blocks that overlap `range`. The latest call's blocks are fetched first, except those of kBackground.
   void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
   // Brings `range` into the disk cache, at the disk's pace and without credit.
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
@@ -80,7 +80,7 @@ class ReleaseContent {
 
   Task<> RunQueue();
   Address ChooseSource();
-  Task<> FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block, Semaphore::Permit permit);
+  Task<> FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
   void EvictOldestBlock();
   Task<> RunExpiry();
 
@@ -95,7 +95,8 @@ class ReleaseContent {
   uint64_t resident_bytes_ = 0;
   std::deque<QueuedRange> queue_;
   std::map<Address, Source> sources_;
-  Semaphore window_;
+  uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
+  WaitQueue queue_or_window_changed_;
   TaskGroup fetches_;
   TaskGroup queue_runner_;
   TaskGroup expiry_;

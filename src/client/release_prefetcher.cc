@@ -17,13 +17,11 @@ constexpr uint64_t kMaxAheadBytes = 16 * kMiB;
 constexpr uint64_t kGuessesPerCredit = 48;
 constexpr uint32_t kMaxGuessDoublings = 4;
 constexpr size_t kMaxSiblingCount = 128;
+// The siblings of a large file are fetched once this many files of their directory have had a miss.
+constexpr uint32_t kMinDirectoryMissCount = 3;
 constexpr size_t kMaxResolutionCount = 8;
 constexpr Duration kMinAdviceInterval = 25ms;
 constexpr Duration kMaxAdviceInterval = 3s;
-
-bool IsSmallFile(const Attributes& attributes) {
-  return S_ISREG(attributes.mode) && attributes.size <= kSmallFileBytes;
-}
 
 }  // namespace
 
@@ -34,12 +32,13 @@ ReleasePrefetcher::ReleasePrefetcher(ServerPool& sites, std::string channel, Rel
       content_(content),
       directories_(directories),
       files_(kMaxFileStateCount),
+      directory_miss_counts_(kMaxFileStateCount),
       next_request_{std::move(channel), SessionId(runtime_.GetRandom())} {}
 
 void ReleasePrefetcher::RecordRead(const ReleasedFile& file, InodeId directory, ByteRange range) {
   FileState& state = GetFileState(file, directory);
   if (!content_.Contains(file, range)) {
-    if (file.size <= kSmallFileBytes) PrefetchSiblings(file, directory);
+    if (state.miss_count == 0) PrefetchSiblings(file, directory);
     if (const uint64_t length = GetGuessBytes(state.miss_count++); length >= ReleaseContent::kBlockBytes) {
       // Files are read forwards more often than backwards, and the later call has priority.
       const uint64_t preceding_bytes = range.offset % length;
@@ -87,20 +86,30 @@ uint64_t ReleasePrefetcher::GetGuessBytes(uint32_t miss_count) const {
 
 // Inode numbers follow the order of creation, and files that were written together tend to be read together.
 void ReleasePrefetcher::PrefetchSiblings(const ReleasedFile& file, InodeId directory) {
+  const bool is_small = file.size <= kSmallFileBytes;
+  const std::pair key(file.content.volume, directory);
+  const uint32_t* previous_count = directory_miss_counts_.Find(key);
+  const uint32_t miss_count = directory_miss_counts_.Insert(key, previous_count != nullptr ? *previous_count + 1 : 1);
+  if (!is_small && miss_count < kMinDirectoryMissCount) return;
+  const uint64_t max_bytes = GetGuessBytes(miss_count - 1);
+
   std::vector<const Attributes*> siblings;
-  for (const DirectoryEntry& entry : directories_.FindEntries(file.reader->view(), directory)) {
-    if (IsSmallFile(entry.attributes)) siblings.push_back(&entry.attributes);
+  for (const auto& [name, cookie, attributes] : directories_.FindEntries(file.reader->view(), directory)) {
+    if (S_ISREG(attributes.mode) && (attributes.size <= kSmallFileBytes) == is_small && attributes.size <= max_bytes) {
+      siblings.push_back(&attributes);
+    }
   }
   const auto nearest_end = siblings.begin() + std::min(siblings.size(), kMaxSiblingCount);
   std::ranges::partial_sort(siblings, nearest_end, {}, [&](const Attributes* sibling) {
     return std::abs(static_cast<int64_t>(sibling->inode.value() - file.content.inode.value()));
   });
-  auto sibling = siblings.begin();
-  for (uint64_t bytes = 0; sibling != nearest_end && bytes + (*sibling)->size <= GetGuessBytes(0); ++sibling) {
-    bytes += (*sibling)->size;
-  }
-  while (sibling != siblings.begin()) {
-    content_.Prefetch({file.reader, **--sibling}, {0, kSmallFileBytes}, PrefetchKind::kNeighbor);
+  uint64_t bytes = 0;
+  for (const Attributes* attributes : std::span(siblings.begin(), nearest_end)) {
+    ReleasedFile sibling(file.reader, *attributes);
+    if (content_.Contains(sibling, {0, attributes->size})) continue;
+    if ((bytes += attributes->size) > max_bytes) break;
+    content_.Prefetch(std::move(sibling), {0, attributes->size},
+                      is_small ? PrefetchKind::kNeighbor : PrefetchKind::kBackground);
   }
 }
 
@@ -161,7 +170,7 @@ Task<> ReleasePrefetcher::PrefetchRegions(std::vector<RegionUse> uses) {
     if (!target || content_.Contains(target->first, target->second)) continue;
     if (target->second.length > remaining_bytes) break;
     remaining_bytes -= target->second.length;
-    content_.Prefetch(std::move(target->first), target->second, PrefetchKind::kAdvised);
+    content_.Prefetch(std::move(target->first), target->second, PrefetchKind::kBackground);
   }
 }
 

@@ -1,6 +1,6 @@
 // Decides what a host fetches ahead from its releases (journal/cold-hosts.md):
 //   - the continuation of a sequential read;
-//   - after a miss, the surrounding part of a large file, or the siblings of a small one;
+//   - after a miss, the surrounding part of the file, and its siblings;
 //   - what hosts with similar reads have read, as the site advises;
 //   - the new versions of the files that the host has read, from the time at which the site has staged them.
 #pragma once
@@ -50,6 +50,7 @@ class ReleasePrefetcher {
   ReleaseContent& content_;
   DirectoryCache& directories_;
   LruCache<ContentKey, FileState> files_;
+  LruCache<std::pair<VolumeId, InodeId>, uint32_t> directory_miss_counts_;
   // The newest snapshot that the host has read of each volume.
   std::map<VolumeId, std::shared_ptr<ViewReader>> readers_;
   std::deque<RegionUse> history_;                                       // Oldest first.

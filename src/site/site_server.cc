@@ -5,6 +5,7 @@
 #include "payload/block_checksums.h"
 #include "rpc/schema/gateway.h"
 #include "site/channel_reader.h"
+#include "site/read_advisor.h"
 #include "site/site_storage.h"
 #include "site/site_worker.h"
 
@@ -63,6 +64,18 @@ struct SiteServer::State {
   Task<Result<ChannelState>> HandleReportHost(const PeerIdentity& peer, ReportHostRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.report.channel));
     co_return co_await channels.ReadChannel(request.report.channel, request.report);
+  }
+
+  Task<Result<ReadAdvice>> HandleAdviseReads(const PeerIdentity& peer, AdviseReadsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.channel));
+    ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
+    ReadAdvice advice;
+    ROWAN_CO_ASSIGN_OR_RETURN(advice.regions, advisor.AdviseHost(request));
+    for (auto staged = maps->staged_releases().lower_bound({request.channel});
+         staged != maps->staged_releases().end() && staged->first.channel == request.channel; ++staged) {
+      advice.newest_release = staged->second;
+    }
+    co_return advice;
   }
 
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity&, SyncClientLeasesRequest request) {
@@ -128,6 +141,7 @@ struct SiteServer::State {
   uint64_t& resolution_count = context.runtime.metrics().GetValue("site_resolutions_total");
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
+  ReadAdvisor advisor;
   SiteStorage storage;
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
   const SiteWorker::Shared shared{options, storage_receiver.remote(), storage.view_change_count(),
@@ -153,6 +167,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleReadChannel);
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
+  server.Register(state_.get(), &State::HandleAdviseReads);
   server.Register(state_.get(), &State::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);

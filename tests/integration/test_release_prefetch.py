@@ -72,6 +72,15 @@ def test_one_miss_brings_small_siblings_and_nearby_tiles(show):
     assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
 
 
+def test_misses_in_several_large_files_bring_their_siblings(show):
+    for index in range(6):
+        show.write(f"skin/{1001 + index}.tx", MIB + index)
+    host = show.publish_and_mount()
+    assert show.check(host, *list(show.contents)[:3])
+    wait_for_bytes(host, 6 * MIB)
+    assert show.check_without_sites(host.path / "releases/1/assets", *show.contents)
+
+
 def test_no_prefetch_fetches_only_what_is_read(show):
     for index in range(40):
         show.write(f"{index}.py", 100_000)
