@@ -24,7 +24,7 @@ sequences per generation, and a pass seeks over what it has seen. A new leader l
 
 ## Full stores
 
-Overwriting a file in 64 KiB calls at 80% fill failed with ENOSPC as soon as coding was the default, and took four changes.
+Overwriting a file in 64 KiB calls at 80% fill failed with ENOSPC as soon as coding was the default, and took five changes.
 
 | Cause | Change |
 |---|---|
@@ -32,6 +32,7 @@ Overwriting a file in 64 KiB calls at 80% fill failed with ENOSPC as soon as cod
 | Two batches of 4 MiB did not fit into the reserve of a small store, and their remains stayed in it | The window shrinks to 256 KiB, and a failed target is deleted at once |
 | Fill ranged from 69 to 86%, and one full store blocks 6 of 7 groups | Puts return the fill, and a writer takes the emptiest of 4 groups: 78 to 82% |
 | Urgent compaction fell back to copies, which filled all reserves and freed nothing | It must code, and runs only when recoding has nothing to do |
+| Recoding took the live parts of many sparse targets in id order, and filled the reserve before any target was empty | It takes one target after the other, and retries a failed batch first |
 
 ## Growth
 
