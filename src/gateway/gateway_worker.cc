@@ -63,7 +63,8 @@ GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
     : validator(worker.context_, group, worker.shared_.options.validation),
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
                  worker.GetAttachFunction(group)),
-      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing),
+      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing,
+             worker.write_counters_),
       recalls(worker.context_, group) {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)

@@ -74,6 +74,7 @@ class GatewayWorker final : public Worker {
   // Nullopt for the main loop's own.
   const std::optional<Remote<GatewayWorker>> main_worker_;
   uint64_t& query_count_;
+  WriteCounters write_counters_{context_.runtime.metrics()};
   PayloadClient payload_;
   AnswerCache answers_;
   FileReader file_reader_;

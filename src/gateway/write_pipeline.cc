@@ -3,15 +3,13 @@
 namespace rowan {
 
 WritePipeline::WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                             const PackingOptions& packing)
+                             const PackingOptions& packing, WriteCounters counters)
     : context_(context),
       payload_(payload),
       attachment_(attachment),
       leases_(leases),
       packing_(packing),
-      write_count_(context.runtime.metrics().GetValue("gateway_writes_total")),
-      written_bytes_(context.runtime.metrics().GetValue("gateway_written_bytes_total")),
-      metadata_mutation_count_(context.runtime.metrics().GetValue("gateway_metadata_mutations_total")) {
+      counters_(counters) {
   attachment.SetLeaseReturnSource([&leases] { return leases.TakeReturn(); });
 }
 
@@ -30,8 +28,8 @@ Task<Result<MutationResult>> WritePipeline::Apply(MutateRequest request) {
   for (auto& [query, response] : result->leased_answers) {
     response.lease = leases_.PassOn(request.claim, leases_.Accept(response.lease));
   }
-  ++(packed.reservation ? write_count_ : metadata_mutation_count_);
-  written_bytes_ += packed.payload.range.length;
+  ++(packed.reservation ? counters_.write_count : counters_.metadata_mutation_count);
+  counters_.written_bytes += packed.payload.range.length;
   co_return result;
 }
 

@@ -10,10 +10,22 @@
 
 namespace rowan {
 
+// A worker creates them at its start, so that they are exported before the first write.
+struct WriteCounters {
+  explicit WriteCounters(Metrics& metrics)
+      : write_count(metrics.GetValue("gateway_writes_total")),
+        written_bytes(metrics.GetValue("gateway_written_bytes_total")),
+        metadata_mutation_count(metrics.GetValue("gateway_metadata_mutations_total")) {}
+
+  uint64_t& write_count;
+  uint64_t& written_bytes;
+  uint64_t& metadata_mutation_count;
+};
+
 class WritePipeline {
  public:
   WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                const PackingOptions& packing);
+                const PackingOptions& packing, WriteCounters counters);
 
   // The caller has checked the client's grant, and has set the mutation's principal and privilege.
   Task<Result<MutationResult>> Apply(MutateRequest request);
@@ -30,9 +42,7 @@ class WritePipeline {
   LeaseRelay& leases_;
   const PackingOptions& packing_;
   std::map<VolumeId, ObjectPacker> packers_;
-  uint64_t& write_count_;
-  uint64_t& written_bytes_;
-  uint64_t& metadata_mutation_count_;
+  WriteCounters counters_;
 };
 
 }  // namespace rowan
