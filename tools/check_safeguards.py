@@ -88,6 +88,9 @@ SAFEGUARDS = {
     "lease-handover": [
         Edit("src/lease/lease_authority.cc", "+ kLeaseDuration - predecessor_silence", "- predecessor_silence"),
     ],
+    "write-lease-recall": [
+        return_early("src/client/view_reader.cc", "NeedsRecall(SessionId write_lease_holder) const {", "return false"),
+    ],
     "draining-voter": [
         Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
     ],

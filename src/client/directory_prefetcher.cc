@@ -20,7 +20,8 @@ constexpr size_t kMaxListingBytes = 12 * kMiB;
 constexpr size_t kListingOverheadBytes = 1024;
 constexpr size_t kNameOverheadBytes = 96;
 
-// How many files a read pays for. The first bounds the waste, and the second keeps the prefetch ahead of its reader.
+// Prefetch credits, in files, that one read adds after a cache miss and after a hit. The first bounds the waste, and
+// the second keeps the prefetch ahead of its reader.
 constexpr size_t kCreditPerUnfetchedFile = 4;
 constexpr size_t kCreditPerPrefetchedFile = 2;
 constexpr size_t kFilesPerFetch = 16;

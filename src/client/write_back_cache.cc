@@ -189,6 +189,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   const absl::Cleanup finish = [&] {
     link_change_count_ += changes_links;
     link_changes_in_flight_ -= changes_links;
+    if (changes_links && !is_outcome_known) ForgetLinks(InodeId());
     // The buffer may now be wrong about the file.
     if (!is_outcome_known && file->lease) StartReturn(inode, file->lease->buffer.epoch());
   };
@@ -197,6 +198,8 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   Result<MutationResult> result = co_await backend_.Commit(operation, std::move(data), options);
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   if (!result.ok()) co_return result;
+  if (changes_links && result->attributes) ForgetLinks(result->attributes->inode);
+  if (result->leased_target) ForgetLinks(result->leased_target);
   if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && set->size == 0) {
     if (file->lease && !file->lease->buffer.error().ok()) DropLease(*file);
     file->error = {};
@@ -204,7 +207,8 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   }
   file->committed_version = std::max(file->committed_version, result->version);
   if (file->lease && result->attributes) file->lease->buffer.ResetContent(*result->attributes);
-  if (options.requests_write_lease && result->lease_epoch) AdoptLease(operation, *result, link_change_count);
+  if (options.requests_write_lease && result->lease_epoch)
+    AdoptLease(operation, *result, link_change_count == link_change_count_);
   co_return result;
 }
 
@@ -217,8 +221,8 @@ Task<Status> WriteBackCache::FlushTargets(const Operation& operation) {
       // Setting attributes reports no lost write, and can truncate the file to get rid of it.
       if (!std::holds_alternative<SetAttributes>(operation)) ROWAN_CO_RETURN_IF_ERROR(status);
     } else if (rename != nullptr && (&target == &targets.front() || rename->mode == RenameMode::kExchange)) {
-      const KnownName* name = names_.Find({target.inode, std::string(target.name)});
-      if (name != nullptr) ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeRename(name->inode));
+      const InodeId* inode = names_.Find({target.inode, std::string(target.name)});
+      if (inode != nullptr) ROWAN_CO_RETURN_IF_ERROR(co_await FlushBeforeRename(*inode));
     }
   }
   co_return Status();
@@ -272,6 +276,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
   }
   const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
   co_await FlushFile(*file);
+  if (file->lease && file->lease->name) close.follow_up_lookup = std::apply(MakePathLookup, *file->lease->name);
   DropLease(*file);
   if (!file->error.ok()) close.failure = UnfinishedCause::kWriteBackFailed;
   Result<MutationResult> result = co_await backend_.Commit(close, {}, {});
@@ -287,7 +292,16 @@ Task<Result<MutationResult>> WriteBackCache::CommitPiece(Operation operation, Bu
   return backend_.Commit(std::move(operation), std::move(data), {.gateway_index = gateway_index});
 }
 
-void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult& result, uint64_t link_change_count) {
+void WriteBackCache::ForgetLinks(InodeId inode) {
+  const auto [begin, end] = inode ? files_.equal_range(inode) : std::pair(files_.begin(), files_.end());
+  for (const auto& [id, file] : std::ranges::subrange(begin, end)) {
+    if (!file.lease) continue;
+    file.lease->is_link_count_known = false;
+    file.lease->name.reset();
+  }
+}
+
+void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult& result, bool are_links_known) {
   if (!result.attributes) return;
   const InodeId inode = result.attributes->inode;
   const Version epoch = result.lease_epoch;
@@ -298,9 +312,10 @@ void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult
   if (is_stopped_ || watcher_.MayHaveMissedRecall(epoch) || file->committed_version > epoch)
     return StartReturn(inode, epoch);
   file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
-  file->lease->link_change_count = link_change_count;
-  if (const auto* create = std::get_if<CreateInode>(&operation)) {
-    names_.Insert({create->directory, create->name}, {inode, epoch, link_change_count});
+  file->lease->is_link_count_known = are_links_known;
+  if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && !create->is_anonymous) {
+    names_.Insert({create->directory, create->name}, inode);
+    if (are_links_known) file->lease->name.emplace(create->directory, create->name);
   }
 }
 

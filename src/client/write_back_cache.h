@@ -41,8 +41,9 @@ class WriteBackCache final : public ReadOverlay {
     WriteBuffer buffer;
     SessionId session;
     bool is_ending = false;
-    // The value of `link_change_count_` at which the link count in `buffer` was known to be right.
-    uint64_t link_change_count = 0;
+    // Under the lease, only this client's own mutations can outdate these two.
+    bool is_link_count_known = false;
+    std::optional<EntryName> name;
     TimePoint change_time;
     size_t remote_read_count = 0;  // Since the last change.
   };
@@ -65,12 +66,6 @@ class WriteBackCache final : public ReadOverlay {
     Version epoch;
   };
 
-  struct KnownName {
-    InodeId inode;
-    Version epoch;  // Of the lease under which it was found, if any. Under it, only this client can remove the name.
-    uint64_t link_change_count = 0;
-  };
-
   // Mutations: write_back_cache.cc.
   bool CanBuffer(const File& file) const;
   bool CanBufferWrite(const File& file, const WriteData& write, size_t length) const;
@@ -84,7 +79,9 @@ class WriteBackCache final : public ReadOverlay {
   Task<> FlushFile(File& file);
   Task<Result<MutationResult>> CommitClose(CloseFile close);
   Task<Result<MutationResult>> CommitPiece(Operation operation, BufferList data);
-  void AdoptLease(const Operation& operation, const MutationResult& result, uint64_t link_change_count);
+  // Call it when the links of `inode` may have changed, or those of any file for InodeId().
+  void ForgetLinks(InodeId inode);
+  void AdoptLease(const Operation& operation, const MutationResult& result, bool are_links_known);
   // Ends the file's lease, if its epoch is at most `epoch`, and returns that epoch to the shard.
   void StartReturn(InodeId inode, Version epoch);
   Task<> RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Version epoch);
@@ -113,7 +110,7 @@ class WriteBackCache final : public ReadOverlay {
   uint64_t link_change_count_ = 1;
   size_t link_changes_in_flight_ = 0;
   // The names of files in `files_`, so that a rename finds what to flush without a lookup.
-  LruCache<EntryName, KnownName> names_;
+  LruCache<EntryName, InodeId> names_;
   // The content version with which each recent lease ended. An answer below it lacks changes that were buffered.
   LruCache<InodeId, Version> flushed_versions_;
   size_t large_piece_count_ = 0;

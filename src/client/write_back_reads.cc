@@ -29,11 +29,11 @@ std::optional<Result<Answer>> WriteBackCache::AnswerLocally(const Query& query) 
   std::shared_ptr<Lease> lease;
   if (const auto* get = std::get_if<GetAttributesQuery>(&query)) lease = FindCurrentLease(get->inode);
   if (const auto* lookup = std::get_if<LookupQuery>(&query); lookup != nullptr && !files_.empty()) {
-    const KnownName* name = names_.Find({lookup->directory, lookup->name});
-    if (name != nullptr && name->link_change_count == link_change_count_) lease = FindCurrentLease(name->inode);
-    if (lease && lease->buffer.epoch() != name->epoch) return std::nullopt;
+    const EntryName name{lookup->directory, lookup->name};
+    if (const InodeId* inode = names_.Find(name)) lease = FindCurrentLease(*inode);
+    if (lease && lease->name != name) return std::nullopt;
   }
-  if (lease && lease->link_change_count == link_change_count_) return Answer(lease->buffer.attributes());
+  if (lease && lease->is_link_count_known && link_changes_in_flight_ == 0) return Answer(lease->buffer.attributes());
   return std::nullopt;
 }
 
@@ -58,17 +58,16 @@ Task<Result<Answer>> WriteBackCache::FetchAttributes(Query query) {
     const Attributes* committed = GetAttributes(answer);
     if (committed == nullptr || committed->inode == flushed_inode) co_return answer;
     const std::shared_ptr<Lease> lease = FindCurrentLease(committed->inode);
-    const bool is_under_lease = lease && committed->content_version >= lease->buffer.epoch();
-    if (lookup != nullptr && files_.contains(committed->inode)) {
-      names_.Insert({lookup->directory, lookup->name},
-                    {committed->inode, is_under_lease ? lease->buffer.epoch() : Version(), link_change_count});
-    }
-    if (is_under_lease) {
-      if (lease->link_change_count != link_change_count_) {
-        lease->buffer.UpdateLinks(*committed);
-        lease->link_change_count = link_change_count;
-      }
-      co_return Answer(lease->buffer.attributes());
+    if (lookup != nullptr && files_.contains(committed->inode))
+      names_.Insert({lookup->directory, lookup->name}, committed->inode);
+    if (lease && committed->content_version >= lease->buffer.epoch()) {
+      const bool are_links_known = link_change_count == link_change_count_;
+      if (are_links_known || !lease->is_link_count_known) lease->buffer.UpdateLinks(*committed);
+      lease->is_link_count_known |= are_links_known;
+      if (are_links_known && lookup != nullptr) lease->name.emplace(lookup->directory, lookup->name);
+      Attributes attributes = lease->buffer.attributes();
+      attributes.link_count = committed->link_count;
+      co_return Answer(attributes);
     }
     const Version* flushed_version = flushed_versions_.Find(committed->inode);
     if (!FindLease(committed->inode) &&

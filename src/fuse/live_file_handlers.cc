@@ -164,7 +164,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   const auto open_file = FindOpenFile(node);
   open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->ReleaseProcessLocks(file.lock_owner));
-  co_return co_await Sync(request, node, 0, file);
+  co_return open_file->IsWritable(file.fh) ? co_await Sync(request, node, 0, file) : ReplySuccess(request);
 }
 
 Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info) {

@@ -42,6 +42,11 @@ bool OpenFile::has_writable_handles() const {
   return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
 }
 
+bool OpenFile::IsWritable(uint64_t handle) const {
+  const auto found = state_.handles.find(handle);
+  return found != state_.handles.end() && found->second;
+}
+
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   const bool was_writable = std::exchange(state_.handles[handle], false);
   if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
@@ -96,8 +101,7 @@ void OpenFile::RecordDescriptorClose(pid_t thread_id) {
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
-  const auto found = state_.handles.find(handle);
-  if (found != state_.handles.end() && found->second) state_.writers.AddMapper(thread_id);
+  if (IsWritable(handle)) state_.writers.AddMapper(thread_id);
   RetainState();
 }
 

@@ -23,6 +23,7 @@ class OpenFile {
   Task<> RemoveHandle(uint64_t handle);
   bool has_handles() const { return !state_.handles.empty(); }
   bool has_writable_handles() const;
+  bool IsWritable(uint64_t handle) const;
 
   // Call it before each change through a handle: the volume then counts the file as unfinished until Finish (I17).
   // `thread_id` is the caller, or 0 for the kernel's own writes of pages.

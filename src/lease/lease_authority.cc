@@ -24,8 +24,8 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
   return grantor_.Grant(holder, keys);
 }
 
-std::vector<std::optional<LeaseGrant>> LeaseAuthority::GrantToWriter(LeaseHolderId holder,
-                                                                     std::span<const LeaseKeys> requests) {
+std::vector<std::optional<LeaseGrant>> LeaseAuthority::GrantAfterChange(LeaseHolderId holder,
+                                                                        std::span<const LeaseKeys> requests) {
   const absl::flat_hash_set<LeaseKey> unapplied_keys = ListUnappliedKeys();
   const bool grants_any = grants_leases_ && !unapplied_keys.contains(kAllLeaseKeys);
   const auto is_grantable = [&](LeaseKey key) {

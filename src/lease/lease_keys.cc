@@ -101,6 +101,9 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
   if (const auto* rename = std::get_if<RenameEntry>(&operation); rename != nullptr && accepts_partial_files) {
     queries.emplace_back(MakePathLookup(rename->target_directory, rename->target_name));
   }
+  if (const auto* close = std::get_if<CloseFile>(&operation); close != nullptr && close->follow_up_lookup) {
+    queries.emplace_back(*close->follow_up_lookup);
+  }
   return queries;
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 // A release holds a volume for milliseconds. Waiting is cheaper than having clients send their payload again.
 constexpr Duration kMaxHoldWait = 500ms;
+constexpr uint64_t kMinStreamedFileBytes = 512 * kKiB;
 // Even at their longest encoding, they fit into one message.
 constexpr size_t kMaxExtentsPerBatch = 2 * kMaxExtentsPerAnswer;
 
@@ -82,12 +83,37 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
     }
   }
   if (keys.empty() || !shard.CheckStorage().ok()) return;
-  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantToWriter(holder, keys);
+  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
   for (size_t index = 0; index < grants.size(); ++index) {
     auto& [result, leased] = candidates[index];
     leased.response.lease = grants[index];
     if (grants[index]) result->leased_answers.push_back(std::move(leased));
   }
+}
+
+// A host reads ahead only under a lease. So a large file that its writers have closed is leased at once, without the
+// quiet period, because such files are often read right after they were written. Otherwise as GrantLeases.
+bool LeaseFinishedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
+                        const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
+  std::vector<VersionedAnswer*> candidates;
+  std::vector<LeaseKeys> keys;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const ViewQuery& query = queries[index];
+    VersionedAnswer& answer = answers[index];
+    const Attributes* file = GetAttributes(answer.answer);
+    if (file == nullptr || file->size < kMinStreamedFileBytes) continue;
+    const LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
+    const bool is_leased = answer.lease && answer.lease->keys.subject == file_keys.subject;
+    if (!file_keys.subject || is_leased || !state.queries().IsFinished(query.view.volume, file->inode)) continue;
+    candidates.push_back(&answer);
+    keys.push_back(file_keys);
+  }
+  if (keys.empty()) return false;
+  const std::vector<std::optional<LeaseGrant>> grants = leases.GrantAfterChange(holder, keys);
+  for (size_t index = 0; index < grants.size(); ++index) {
+    if (grants[index]) candidates[index]->lease = grants[index];
+  }
+  return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
 }
 
 // `inode` is as in RecallRequest.
@@ -288,7 +314,8 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
 
   Leadership& leadership = *hosted->leadership;
   const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
-  const bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
+  bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
+  is_any_leasable |= LeaseFinishedFiles(shard.state(), *leadership.leases, holder, request.queries, response.answers);
   if (is_any_leasable && holder != request.lease_holder) {
     // A lease saves more than the quorum round that it needs.
     request.polls_followers = false;

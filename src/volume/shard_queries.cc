@@ -123,6 +123,11 @@ Result<Version> ShardQueries::GetLastBreakVersion(VolumeId id, SessionId session
   return LoadSession(*volume, session)->last_break_version;
 }
 
+bool ShardQueries::IsFinished(VolumeId id, InodeId inode) {
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  return volume.ok() && !(*volume)->header.is_block && (*volume)->map.Load<Inode>(inode)->writers.empty();
+}
+
 std::optional<HeldLease> ShardQueries::FindLease(VolumeId id, InodeId inode, LeaseKind kind) {
   shard_.cache.Trim();
   const Result<LiveVolume*> volume = shard_.FindVolume(id);

@@ -56,6 +56,8 @@ class ShardQueries {
   bool HasSession(VolumeId id, SessionId session, PrincipalId principal = {});
   // Returns RecallNotice::last_break_version, or kSessionExpired unless `principal` has opened `session`.
   Result<Version> GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal);
+  // Returns true for an inode of a file volume that every writer has closed in good order.
+  bool IsFinished(VolumeId id, InodeId inode);
   std::optional<HeldLease> FindLease(VolumeId id, InodeId inode, LeaseKind kind);
 
  private:

@@ -123,6 +123,42 @@ TEST_F(WriteLeaseTest, HolderSeesItsOwnChangesOfLinksAndRenamesOnlyAfterAFlush) 
   EXPECT_EQ(Run(holder_->reader().Ask(GetAttributesQuery{file_}))->link_count, 0);
 }
 
+TEST_F(WriteLeaseTest, UnlinkOutdatesOnlyItsOwnFile) {
+  const InodeId journal = CreateOpenFile("journal");
+  ASSERT_THAT(Run(holder_->volume().Mutate(RemoveEntry{kRootInode, "journal"})), IsOk());
+  const uint64_t request_count = CountRequests();
+  EXPECT_EQ(Run(holder_->reader().Ask(LookupQuery{kRootInode, "frame"}))->link_count, 1);
+  EXPECT_EQ(CountRequests(), request_count);
+  EXPECT_EQ(Run(holder_->reader().Ask(GetAttributesQuery{journal}))->link_count, 0);
+  EXPECT_EQ(Run(holder_->reader().Ask(LookupQuery{kRootInode, "journal"})).code(), ErrorCode::kNotFound);
+}
+
+TEST_F(WriteLeaseTest, NameStaysLeasedAcrossOtherRenamesAndTheClose) {
+  ASSERT_THAT(Run(holder_->CreateFile("other")), IsOk());
+  ASSERT_THAT(Run(holder_->volume().Mutate(RenameEntry{kRootInode, "other", kRootInode, "final"})), IsOk());
+  ASSERT_THAT(Run(holder_->volume().Mutate(CloseFile{file_})), IsOk());
+  const uint64_t request_count = CountRequests();
+  EXPECT_EQ(Run(holder_->reader().Ask(MakePathLookup(kRootInode, "frame")))->inode, file_);
+  EXPECT_EQ(CountRequests(), request_count);
+}
+
+TEST_F(WriteLeaseTest, LargeFileGetsAReadLeaseAsSoonAsItIsClosed) {
+  const auto is_leased = [&] {
+    EXPECT_THAT(Run(other_->reader().Ask(GetAttributesQuery{file_})), IsOk());
+    return other_->reader().FindLeasedAttributes(GetAttributesQuery{file_}).has_value();
+  };
+  ASSERT_TRUE(cluster_->WaitUntil(is_leased));
+  file_ = *Run(holder_->CreateFile("temporary"));
+  ASSERT_THAT(Run(holder_->WritePattern(file_, {0, kMiB}, 1)), IsOk());
+  EXPECT_FALSE(is_leased());
+  ASSERT_THAT(Run(holder_->volume().Mutate(CloseFile{file_})), IsOk());
+  ASSERT_THAT(Run(holder_->volume().Mutate(RenameEntry{kRootInode, "temporary", kRootInode, "final"})), IsOk());
+  EXPECT_TRUE(is_leased());
+  EXPECT_THAT(Read(*other_, file_, {0, kMiB}), IsOkAndHolds(1));
+  ASSERT_THAT(Run(holder_->WritePattern(file_, {0, kMiB}, 2)), IsOk());
+  EXPECT_THAT(Read(*other_, file_, {0, kMiB}), IsOkAndHolds(2));
+}
+
 TEST_F(WriteLeaseTest, FlushThroughSeveralGatewaysShowsNoHoleWhenOneIsSlowAndTheHolderDies) {
   constexpr uint64_t kPieceCount = 8;
   for (uint64_t index = 0; index < kPieceCount; ++index) BufferWrite(1, {index * kMiB, kMiB});

@@ -264,10 +264,12 @@ struct CloseFile {
 
   static constexpr size_t kBaseFieldCount = 1;
   std::optional<UnfinishedCause> failure;  // What has cut the writing short.
+  // A name of the file, for the read lease that its creation could not bring while the file had a write lease.
+  std::optional<LookupQuery> follow_up_lookup;
 
   OperationProperties GetProperties() const {
-    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
-            OperationTargets()};
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence,
+            follow_up_lookup ? FollowUpLeases::kRequested : FollowUpLeases::kNone, OperationTargets()};
   }
 };
 
@@ -366,6 +368,7 @@ struct MutationResult {
   Version lease_epoch;  // Set if the requested write lease or lock delegation was granted.
   // Of a BufferedChange that has applied: the error of a later one that had arrived first.
   Status queued_change_error;
+  InodeId leased_target;  // Of a rename: the file that had the target name, if it has a write lease.
 };
 
 // True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other

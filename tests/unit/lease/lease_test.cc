@@ -40,7 +40,7 @@ class LeaseTest : public testing::Test {
 
   // The grant that follows a change, as it leaves the relay.
   std::optional<LeaseGrant> GrantToWriter(LeaseKey key) {
-    const auto grant = authority_->GrantToWriter(relay_.id(), std::vector<LeaseKeys>{{key}}).front();
+    const auto grant = authority_->GrantAfterChange(relay_.id(), std::vector<LeaseKeys>{{key}}).front();
     return relay_.PassOn({client_.id(), true, true}, relay_.Accept(grant));
   }
 
