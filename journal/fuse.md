@@ -5,6 +5,8 @@ Request counts are exact (`strace` on `/dev/fuse`); times are only indications.
 
 ## One thread
 
+This section and "Replies on helper threads" describe the first design; see [mount-threads.md](mount-threads.md).
+
 A FUSE request to an idle core costs 115 µs here, so a hop between a libfuse worker and the event loop would cost as
 much as the request. The session therefore reads a non-blocking `/dev/fuse` on the event loop and starts handlers only
 once the device is empty, so that concurrent requests share RPC frames. libfuse's thread pool was not measured.

@@ -18,10 +18,16 @@ constexpr size_t kCoresPerThread = 4;
 constexpr Duration kLoadWindow = 1ms;
 constexpr int kMaxBusyPercent = 70;
 constexpr int kMinBusyPercent = 30;
+// With fewer callers or a lower rate, the loop has time to spare and a thread only adds a wake-up.
+constexpr size_t kMinOtherRequestCount = 2;
+constexpr size_t kMinRepliesPerWindow = 24;
 constexpr Duration kMaxIdlePollDuration = 200us;
 // Requests that are dispatched together share their messages to the server.
 constexpr int kMaxBatchRequestCount = 16;
-constexpr size_t kLargeRequestBytes = 128 * kKiB;
+constexpr size_t kLargeMessageBytes = 128 * kKiB;
+// The loop handles other events after this much input. A small request costs 1.
+constexpr size_t kMaxLoopBatchCost = 256;
+constexpr size_t kLargeRequestCost = 32;
 // A larger reply costs as much to copy as to write.
 constexpr size_t kMaxCopiedReplyBytes = 32 * kKiB;
 
@@ -36,22 +42,48 @@ DeviceThreads::DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& sl
       device_(device),
       slots_(slots),
       handler_(handler),
-      max_thread_count_(std::clamp<size_t>(CountUsableCores() / kCoresPerThread, 1, kMaxThreadCount)),
       wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   ROWAN_CHECK(wake_event_.is_valid());
 }
 
-void DeviceThreads::Start() { ChangeActiveCount(+1); }
+void DeviceThreads::Start(bool has_permanent_thread) {
+  min_thread_count_ = has_permanent_thread ? 1 : 0;
+  max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_, kMaxThreadCount);
+  has_permanent_thread ? ChangeActiveCount(+1) : loop_reading_.Spawn(ReadOnLoop());
+}
+
+Task<> DeviceThreads::ReadOnLoop() {
+  const auto watcher = runtime_.Watch(device_);
+  while (!is_stopping_) {
+    if (active_count_ > 0) {
+      co_await threads_parked_.Wait();
+    } else {
+      co_await (ReadBatchOnLoop(kMaxLoopBatchCost) ? runtime_.Yield() : watcher->WaitUntilReadable());
+    }
+  }
+}
+
+bool DeviceThreads::ReadBatchOnLoop(size_t max_cost) {
+  ReadOutcome outcome{};
+  for (size_t cost = 0; cost < max_cost && (outcome = ReadRequest(loop_reader_)) != ReadOutcome::kNothing;) {
+    cost += outcome == ReadOutcome::kQueuedLarge ? kLargeRequestCost : 1;
+  }
+  DispatchRequests();
+  return outcome != ReadOutcome::kNothing;
+}
+
+void DeviceThreads::ResumeLoopReader() {
+  while (WriteQueuedReply()) {
+  }
+  threads_parked_.NotifyAll();
+}
 
 Task<> DeviceThreads::Stop() {
   co_await runtime_.Yield();  // Resumes on the loop's own thread.
   JoinThreads();
-  while (WriteQueuedReply()) {
-  }
-  // A file may have been closed just now. The bound is for callers whose requests are answered concurrently.
-  for (int count = 0; count < 4096 && ReadRequest(readers_[0]) != ReadOutcome::kNothing; ++count) {
-  }
-  DispatchRequests();
+  loop_reading_.Cancel();
+  ResumeLoopReader();
+  ReadBatchOnLoop(16 * kMaxLoopBatchCost);  // A file may have been closed just now.
 }
 
 void DeviceThreads::JoinThreads() {
@@ -68,7 +100,10 @@ void DeviceThreads::JoinThreads() {
 }
 
 void DeviceThreads::ChangeActiveCount(int change) {
-  const auto compute_count = [&] { return std::clamp<size_t>(active_count_ + change, 1, max_thread_count_); };
+  const auto compute_count = [&] {
+    const size_t count = active_count_;
+    return count == (change > 0 ? max_thread_count_ : min_thread_count_) ? count : count + change;
+  };
   if (compute_count() == active_count_) return;
   const std::lock_guard lock(thread_mutex_);
   if (is_stopping_) return;
@@ -77,10 +112,12 @@ void DeviceThreads::ChangeActiveCount(int change) {
     ++started_count_;
     readers_[index].thread = std::thread([this, index] {
       pthread_setname_np(pthread_self(), "fuse");
-      index == 0 ? RunFirstThread() : RunExtraThread(index);
+      index < min_thread_count_ ? RunPermanentThread() : RunExtraThread(index);
     });
   } else if (change > 0) {
     readers_[active_count_ - 1].activated.notify_one();
+  } else if (active_count_ == 0) {
+    receiver_.remote().Post([](DeviceThreads& self) { self.ResumeLoopReader(); });
   }
 }
 
@@ -93,7 +130,7 @@ void DeviceThreads::AdjustThreadCount(Reader& reader, TimePoint now) {
   if (busy_percent < kMinBusyPercent) ChangeActiveCount(-1);
 }
 
-void DeviceThreads::RunFirstThread() {
+void DeviceThreads::RunPermanentThread() {
   Reader& reader = readers_[0];
   PollPolicy policy(EventLoop::Now);
   policy.Enable(CountUsableCores());
@@ -114,9 +151,9 @@ bool DeviceThreads::WaitForDevice(int timeout_milliseconds) const {
 
 // This and SendReply each set their flag before they read the other's, so no reply is left without a thread.
 void DeviceThreads::SleepOnDevice() {
-  is_first_thread_sleeping_ = true;
+  is_permanent_thread_sleeping_ = true;
   if (!has_replies_) WaitForDevice(-1);
-  is_first_thread_sleeping_ = false;
+  is_permanent_thread_sleeping_ = false;
 }
 
 void DeviceThreads::RunExtraThread(size_t index) {
@@ -195,15 +232,17 @@ DeviceThreads::ReadOutcome DeviceThreads::ReadRequest(Reader& reader) {
   }
   if (!IsUnaffectedByRelease(slot.header.opcode)) WaitForEarlierReads();
   QueueRequest(reader);
-  return std::cmp_less(size, kLargeRequestBytes) ? ReadOutcome::kQueued : ReadOutcome::kQueuedLarge;
+  return std::cmp_less(size, kLargeMessageBytes) ? ReadOutcome::kQueued : ReadOutcome::kQueuedLarge;
 }
 
 // close(2) does not wait for its RELEASE, which ends a flock. The caller's next request must not overtake it.
 void DeviceThreads::WaitForEarlierReads() const {
-  for (const Reader& reader : std::span(readers_).first(started_count_)) {
+  const auto wait_for = [](const Reader& reader) {
     const uint64_t sequence = reader.read_sequence;
     while (sequence % 2 == 1 && reader.read_sequence == sequence) sched_yield();
-  }
+  };
+  wait_for(loop_reader_);
+  std::ranges::for_each(std::span(readers_).first(started_count_), wait_for);
 }
 
 void DeviceThreads::QueueRequest(Reader& reader) {
@@ -219,11 +258,24 @@ void DeviceThreads::DispatchRequests() {
   for (RequestSlot* request : requests) handler_.HandleRequest(*request);
 }
 
-void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data) {
-  const bool is_cheap_to_keep =
-      !data.empty() || static_cast<const fuse_out_header*>(parts[0].iov_base)->len <= kMaxCopiedReplyBytes;
+bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_count) {
+  if (active_count_ > min_thread_count_) return true;
+  if (const TimePoint now = EventLoop::Now(); now > reply_window_start_time_ + kLoadWindow) {
+    reply_window_start_time_ = now;
+    window_reply_count_ = 0;
+  }
+  const bool is_costly = ++window_reply_count_ >= kMinRepliesPerWindow || reply_bytes > 2 * kLargeMessageBytes;
+  if (is_costly && other_request_count >= kMinOtherRequestCount) ChangeActiveCount(+1);
+  return active_count_ > min_thread_count_;
+}
+
+void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data,
+                              size_t other_request_count) {
+  const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+  const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
   const bool is_own = own_reply_ != nullptr && own_reply_->request == nullptr;
-  if (!is_cheap_to_keep || (!is_own && active_count_ <= 1)) return WriteReply(request, parts);
+  if (!is_cheap_to_keep || (!is_own && !ShouldQueueReply(reply_bytes, other_request_count)))
+    return WriteReply(request, parts);
   Reply reply{.request = &request, .data = std::move(data)};
   for (const iovec& part : reply.data.empty() ? parts : parts.first(1)) {
     const auto* bytes = static_cast<const char*>(part.iov_base);
@@ -238,7 +290,8 @@ void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts
     replies_.push_back(std::move(reply));
     has_replies_ = true;
   }
-  if (is_first_thread_sleeping_ && is_first_thread_sleeping_.exchange(false)) eventfd_write(wake_event_.get(), 1);
+  if (is_permanent_thread_sleeping_ && is_permanent_thread_sleeping_.exchange(false))
+    eventfd_write(wake_event_.get(), 1);
 }
 
 bool DeviceThreads::WriteQueuedReply() {

@@ -4,9 +4,9 @@
 // parallel. Handlers run one at a time, as turns of the mount's event loop: on the reading thread if the loop is idle,
 // and else on the loop's own. So an answer from a cache needs no thread hop, and handlers need no locks.
 //
-// The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only the
-// first thread ever sleeps on the device. Others start while those that run are busy, poll it, and are parked
-// afterwards.
+// The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only one
+// reader ever sleeps on the device: the loop itself, or else a permanent thread. Extra threads start when the loop
+// spends much of its time on replies, poll the device, and are parked when the load ends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -42,12 +42,14 @@ class DeviceThreads {
   DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& slots, Handler& handler);
   ~DeviceThreads() { JoinThreads(); }
 
-  void Start();
+  // A permanent thread lets TryAnswerConcurrently run while the loop is busy, but costs other requests CPU time.
+  void Start(bool has_permanent_thread);
   // Ends the threads, and handles the requests that the kernel has queued. Replies can still be sent.
   Task<> Stop();
 
   // The reply is `parts`. If `data` is not empty, it owns all of them but the first, which saves their copy.
-  void SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data);
+  // `other_request_count` is the number of other requests in progress.
+  void SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data, size_t other_request_count);
   // Returns after the kernel has received the reply.
   void WriteReply(RequestSlot& request, std::span<const iovec> parts);
 
@@ -76,7 +78,12 @@ class DeviceThreads {
 
   enum class ReadOutcome : uint8_t { kNothing, kAnswered, kQueued, kQueuedLarge };
 
-  void RunFirstThread();
+  Task<> ReadOnLoop();
+  // Returns false if the device has become empty.
+  bool ReadBatchOnLoop(size_t max_cost);
+  void ResumeLoopReader();
+  bool ShouldQueueReply(size_t reply_bytes, size_t other_request_count);
+  void RunPermanentThread();
   void RunExtraThread(size_t index);
   bool WaitForDevice(int timeout_milliseconds) const;
   void SleepOnDevice();
@@ -97,16 +104,18 @@ class DeviceThreads {
   const int device_;
   RequestSlots& slots_;
   Handler& handler_;
-  const size_t max_thread_count_;
-  // Ends the first thread's sleep.
+  size_t min_thread_count_ = 0;
+  size_t max_thread_count_ = 0;
+  // Ends the permanent thread's sleep.
   const FileDescriptor wake_event_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> is_first_thread_sleeping_ = false;
+  std::atomic<bool> is_permanent_thread_sleeping_ = false;
   // The threads with a lower index run, and the others are parked.
   std::atomic<size_t> active_count_ = 0;
   std::atomic<size_t> started_count_ = 0;
   std::mutex thread_mutex_;  // Guards changes of the two counts.
   std::array<Reader, kMaxThreadCount> readers_;
+  Reader loop_reader_;
 
   alignas(kCacheLineBytes) SpinMutex request_mutex_;  // Guards the two members below.
   absl::InlinedVector<RequestSlot*, 8> requests_;
@@ -118,6 +127,11 @@ class DeviceThreads {
 
   // During a reader's turn: the reply that it will write itself.
   alignas(kCacheLineBytes) Reply* own_reply_ = nullptr;
+  // The replies that the loop has written itself.
+  TimePoint reply_window_start_time_;
+  size_t window_reply_count_ = 0;
+  WaitQueue threads_parked_;
+  TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
 };
 

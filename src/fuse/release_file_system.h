@@ -26,6 +26,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
   fuse_lowlevel_ops GetOperations() const override;
+  bool HasConcurrentLookups() const override { return true; }
   std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
                                                       pid_t thread_id) override;
 

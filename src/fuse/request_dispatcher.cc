@@ -43,7 +43,7 @@ void RequestDispatcher::Start(std::function<void()> on_ready) {
   if (const auto message = init_record_.Inherit<std::string>()) HandleInit(*message);
   for (RequestSlot* request : slots_.TakeInheritedSlots()) RepeatRequest(*request);
   if (journal_ != nullptr) journal_->SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
-  threads_.Start();
+  threads_.Start(/*has_permanent_thread=*/file_system_.HasConcurrentLookups());
 }
 
 void RequestDispatcher::RepeatRequest(RequestSlot& request) {
@@ -144,7 +144,8 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
   const auto request = requests_.extract(id);
   if (request.empty()) return;  // The repeated INIT.
   const bool has_mutations = journal_ != nullptr && journal_->HasEntries(id);
-  if (!is_immediate && !has_mutations) return threads_.SendReply(*request.mapped(), parts, std::move(data));
+  if (!is_immediate && !has_mutations)
+    return threads_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
   threads_.WriteReply(*request.mapped(), parts);
   if (has_mutations) journal_->FinishRequest(id);
 }

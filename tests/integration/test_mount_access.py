@@ -65,6 +65,9 @@ def test_user_mounts_through_fusermount(shots_cluster, mounts):
     run("chown", "-R", "65534:65534", home)
     result = run_in_mount_namespace(f"""
         mount --bind fuse.conf /etc/fuse.conf
+        # The mode that udev gives the device. A machine without udev has 600.
+        mkdir devices && mount -t tmpfs none devices && mknod -m 666 devices/fuse c 10 229
+        mount --bind devices/fuse /dev/fuse
         as_owner="setpriv --reuid=65534 --regid=65534 --clear-groups"
         mount_shots="$as_owner ./rowan mount shots mount --config {config} --state-directory $PWD/state"
         trap 'umount -ql mount || true' EXIT
@@ -75,7 +78,8 @@ def test_user_mounts_through_fusermount(shots_cluster, mounts):
         $as_owner fusermount3 -u mount
         $mount_shots --allow-other --pid-file pid >&2
         ls mount
-        kill -KILL $(cat pid)
+        $mount_shots --allow-other --pid-file pid >&2
+        kill -KILL $(cut -d ' ' -f 4 /proc/$(cat pid)/stat) $(cat pid)
         while stat mount >&2; do sleep 0.1; done
         $mount_shots >&2
         $as_owner ls mount""", cwd=home)

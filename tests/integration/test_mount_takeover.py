@@ -26,7 +26,8 @@ os.chdir(sys.argv[1])
 log = os.open("log", os.O_CREAT | os.O_WRONLY | os.O_APPEND)
 print("started", flush=True)
 count = 0
-while not select.select([0], [], [], 0)[0]:
+# The pause bounds the size of the log.
+while count < 2 or not select.select([0], [], [], int(sys.argv[2]) / 5e6)[0]:
     os.write(log, b"%d\\n" % count * int(sys.argv[2]))
     os.mkdir("directory")
     os.close(os.open("directory/a", os.O_CREAT | os.O_EXCL | os.O_WRONLY))
@@ -52,6 +53,7 @@ def wait_until_blocked(process):
     time.sleep(0.3)
 
 
+@pytest.mark.old_kernel
 @RESTARTS
 def test_open_files_and_locks_stay(shots_cluster, restart):
     client, other = (shots_cluster.mount("shots") for _ in range(2))
@@ -70,7 +72,7 @@ def test_open_files_and_locks_stay(shots_cluster, restart):
         assert is_locked(other.path / "frame") == [True, True]
     wait_until(lambda: is_locked(other.path / "frame") == [False, False], "closing has ended the locks")
     assert (other.path / "frame").read_bytes() == b"before after"
-    wait_until(lambda: not shots_cluster.try_json("volume", "unfinished", "shots"), "closing has finished the file")
+    wait_until(lambda: shots_cluster.try_json("volume", "unfinished", "shots") == [], "closing has finished the file")
 
 
 @RESTARTS
@@ -87,9 +89,13 @@ def test_dirty_mapping_stores_only_its_own_changes(shots_cluster, restart):
     assert (other.path / "table").read_bytes() == b"abc" + bytes(8189)
 
 
-def test_changes_apply_once_across_many_restarts(shots_cluster):
-    client = shots_cluster.mount("shots")
-    repeat_counts = [1, 1, 1, 1000, 100_000]
+@pytest.mark.old_kernel
+def test_changes_apply_once_across_many_restarts(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "shots")
+    client = cluster.mount("shots")
+    # An old kernel splits the largest appends.
+    repeat_counts = [1, 1, 1, 1000, 600_000]
     processes = [start_python(CHANGING_SCRIPT, client.path / str(index), count)
                  for index, count in enumerate(repeat_counts)]
     assert all(process.stdout.readline() == "started\n" for process in processes)
@@ -101,7 +107,7 @@ def test_changes_apply_once_across_many_restarts(shots_cluster):
         assert process.returncode == 0 and int(output) > 1
         expected = b"".join(b"%d\n" % number * repeat_count for number in range(int(output)))
         assert (client.path / str(index) / "log").read_bytes() == expected
-    wait_until(lambda: not shots_cluster.try_json("volume", "unfinished", "shots"), "all files are finished")
+    wait_until(lambda: cluster.try_json("volume", "unfinished", "shots") == [], "all files are finished")
 
 
 @RESTARTS
