@@ -49,6 +49,27 @@ alternated, and the second build also had other changes to the servers, so the g
   revoke, and transfers now take none.
 - A temporary name is removed only if creating it fails.
 
+## Replacing files grew faster than their count
+
+Client, gateway and stores used constant CPU per file, but the meta servers did not. The first suspect, the record cache's
+hash table, had 13% of a profile; RocksDB's compactions had 32%, and grew. Temporary names and the marks of unfinished
+files left runs of tombstones, which marked most flushed tables for compaction: 71 of 75 compactions had that reason. Each
+rewrote the next level, which was the whole store until that reached 256 MiB.
+
+CPU of the leader's compaction threads, in us per file replaced under a snapshot. Files of 100 bytes, on tmpfs, one run each
+on a busy machine:
+
+| Change | 15,000 files | 150,000 | 450,000 |
+|---|---|---|---|
+| None | 23 | 349 | |
+| No tombstone for a key that the store is known to lack | 7 | 90 | 199 |
+| A first level of 16 MiB | 17 | 104 | |
+| **Both** | 11 | 89 | 107 |
+
+With both, the leader's whole CPU per file was 249, 331 and 299 us, against 274 and 676 us before, in a lightly optimized
+build. The smallest store hardly compacts at all. Real deletions still mark most tables (160 of 186 compactions), so a
+higher deletion trigger might gain more; that was not tried.
+
 ## An export after a power loss
 
 The destination was flushed once, at the end. A file's size and time could reach the disk before its content, and a rerun

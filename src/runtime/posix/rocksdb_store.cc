@@ -1,5 +1,6 @@
 #include "runtime/posix/rocksdb_store.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
@@ -67,6 +68,11 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.write_buffer_size = store_options.write_buffer_bytes;
+  // A flushed table spans all keys, so each compaction of level 0 rewrites the whole next level. With the default of
+  // 256 MiB for that level, the cost of a change grows with the store up to that size (journal/transfer.md).
+  options.max_bytes_for_level_base = 16 * kMiB;
+  options.target_file_size_base = 4 * kMiB;
+  options.target_file_size_multiplier = 2;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   // Scans step over deletions until a compaction drops them.
@@ -174,9 +180,22 @@ class RocksDbStore final : public KeyValueStore {
     }
   }
 
+  // Reads only cached blocks. Unlike DB::KeyMayExist, it does not take an error for absence.
+  bool IsKnownAbsent(std::string_view key) const {
+    rocksdb::ReadOptions options;
+    options.read_tier = rocksdb::kBlockCacheTier;
+    std::string value;
+    return database_->Get(options, key, &value).IsNotFound();
+  }
+
   Status WriteUpdates(const std::vector<KeyValueUpdate>& updates) {
     rocksdb::WriteBatch batch;
+    absl::flat_hash_set<std::string_view> written_keys;
     for (const auto& [key, value] : updates) {
+      // Many keys, such as temporary names, are created and deleted between two writes. Their tombstones would slow
+      // scans and trigger compactions.
+      if (!value && !written_keys.contains(key) && IsKnownAbsent(key)) continue;
+      if (value) written_keys.insert(key);
       ROWAN_RETURN_IF_ERROR(ConvertStatus(value ? batch.Put(key, *value) : batch.Delete(key), database_->GetName()));
     }
     rocksdb::WriteOptions options;

@@ -85,6 +85,18 @@ TEST_F(RocksDbStoreTest, CachedReadsNeverSkipANewerTableThatIsNotCached) {
   EXPECT_EQ(iterator->status().code, ErrorCode::kWouldBlock);
 }
 
+TEST_F(RocksDbStoreTest, DeletesKeysOfUncachedTablesAndOfTheSameWrite) {
+  std::vector<KeyValueUpdate> updates;
+  for (int index = 0; index < 50'000; ++index) updates.push_back({std::to_string(index), GenerateBytes(100)});
+  ASSERT_EQ(RunTask(store_->Write(updates)), Status());
+  store_.reset();
+  store_ = *OpenStore();
+  for (KeyValueUpdate& update : updates) update.value.reset();
+  updates.insert(updates.end(), {{"new", "1"}, {"new", std::nullopt}});
+  ASSERT_EQ(RunTask(store_->Write(updates)), Status());
+  EXPECT_THAT(CollectKeys(store_->Scan("", "")), ElementsAre());
+}
+
 TEST_F(RocksDbStoreTest, AppliesCancelledWritesInOrderBeforeClosing) {
   for (int index = 1; index <= 200; ++index) StartAndCancel(store_->Write({{"key", std::to_string(index)}}));
   store_.reset();
