@@ -124,8 +124,9 @@ class NodeProcess {
   // Succeeds if the process has already exited.
   Status SendSignal(int signal_number) const {
     // The kernel reports 0 for the owner of a lock in another PID namespace, and kill would signal the caller's group.
-    if (process_id_ <= 0)
+    if (process_id_ <= 0) {
       return MakeError(ErrorCode::kNotFound, "the owner of {:?} is in another PID namespace", pid_path_);
+    }
     const bool is_sent = descriptor_.is_valid()
                              ? syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0
                              : !OwnsPidFile() || kill(process_id_, signal_number) == 0;

@@ -175,8 +175,9 @@ struct SetArguments {
 };
 
 Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
-  if (!arguments.redundancy)
+  if (!arguments.redundancy) {
     return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto or --redundancy copies");
+  }
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   const SetRedundancyRequest request{session->CreateRequestId(), arguments.name, *arguments.redundancy};
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));

@@ -147,8 +147,9 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
 
-  if (options.local_path.ends_with('/'))
+  if (options.local_path.ends_with('/')) {
     ROWAN_CO_RETURN_IF_ERROR(CreateLocalDirectory(options.local_path, ACCESSPERMS));
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/true));
   const Result<TreeInode::Pointer> target = co_await tree->parent_directory().LookUp(tree->root_name());
   TreeInode* parent = &tree->parent_directory();

@@ -197,8 +197,9 @@ class TreeCopier {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
     Status status = co_await destination.directory.Link(name, target);
-    if (co_await RemoveStaleTemporaryFile(destination, name, status))
+    if (co_await RemoveStaleTemporaryFile(destination, name, status)) {
       status = co_await destination.directory.Link(name, target);
+    }
     ROWAN_CO_RETURN_IF_ERROR(status);
     co_return co_await RenameToDestination(destination, name);
   }
