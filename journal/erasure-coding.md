@@ -43,4 +43,40 @@ such a group could never be repaired, and then readers find only k fragments unt
 A simulator test found that a reader with an old epoch could wait for a replaced, dead member while its replacement had
 the fragment: only a store that lacks an object says that the epoch is stale. A failed read now retries if the epoch has changed.
 
-MEASUREMENTS
+## Measurements
+
+One 32-vCPU VM whose 7 stores share one virtio disk, 4+2, three runs each.
+
+### The threshold
+
+fio over NBD with `gateway.min_coded_size=1`, MiB/s. Each point lasted only 0.8 s, and the variants took turns.
+
+| Write | Copies | Coded | Ratio of the medians |
+|---|---|---|---|
+| 16 KiB, depth 1 | 7.9, 6.5, 7.7 | 6.5, 5.5, 6.1 | 0.79 |
+| 32 KiB, depth 1 | 15.3, 13.2, 15.0 | 12.0, 12.1, 12.4 | 0.81 |
+| 32 KiB, depth 4 | 42.5, 36.9, 47.9 | 31.0, 32.4, 41.5 | 0.76 |
+| 64 KiB, depth 1 | 25.6, 19.0, 23.0 | 23.8, 20.1, 22.5 | 0.98 |
+| **128 KiB**, depth 1 | 47.4, 31.3, 41.6 | 42.4, 35.9, 41.4 | 1.00 |
+| 128 KiB, depth 4 | 101, 104, 114 | 93, 110, 116 | 1.06 |
+| 256 KiB, depth 1 | 68, 51, 60 | 64, 62, 69 | 1.07 |
+| 1 MiB, depth 1 | 122, 109, 124 | 153, 141, 155 | 1.25 |
+
+Waiting for 5 of 6 flushes instead of 2 of 3 costs a fifth for short writes, and breaks even at 64 to 128 KiB. The higher
+value also keeps the fragments of 8+2 at 16 KiB.
+
+### The stores' streams
+
+Waves of 7 s below `releases/N`, in random order on one cluster.
+
+| Variant | Tasks/s | Log append p50 / p99, ms |
+|---|---|---|
+| Three copies | 88, 90, 89 | 6.4 / 24, 6.7 / 36, 6.7 / 42 |
+| **Data cached, parity direct, bulk data in its own streams** | 103, 107, 102 | 5.4 / 21, 5.4 / 19, 5.6 / 18 |
+| Without separate streams | 80, 103, 102 | 6.2 / 189, 5.4 / 38, 6.0 / 23 |
+| All fragments direct | 66, 48, 99 | 8.9 / 99, 14 / 310, 5.8 / 24 |
+| All fragments cached | 88, 108, 104 | 5.8 / 23, 5.2 / 17, 5.5 / 23 |
+
+The guess was that direct writes would win, as they did for standby copies. But every frame is read at once, and then from
+the disk. Separate streams help only the tail, since the one device serves them in order anyway. Writes of up to 16 KiB also
+got packed objects of their own; that was not measured.

@@ -39,8 +39,9 @@ class ChangePlanner {
   ChangePlanner(const Topology& topology, const StoreObservations& observations, const PlacementLimits& limits,
                 uint64_t seed)
       : topology_(topology), observations_(observations), limits_(limits), selector_(seed) {
-    for (const auto& [id, capacity] : observations.capacities)
+    for (const auto& [id, capacity] : observations.capacities) {
       mean_capacity_ += capacity / observations.capacities.size();
+    }
     for (const auto& [id, node] : topology.nodes) {
       if (node.kind != NodeKind::kStore) continue;
       selector_.AddStore(node, static_cast<double>(GetCapacity(id)),
@@ -109,8 +110,9 @@ class ChangePlanner {
   void FinishChanges() {
     for (PlacementGroupId id(1); const PlacementGroup* group = FindPlacementGroup(topology_, id); ++id) {
       if (group->previous_stores.empty()) {
-        if (group->is_closed && HaveMembersReported(id, observations_.emptied_stores))
+        if (group->is_closed && HaveMembersReported(id, observations_.emptied_stores)) {
           (changes_[id] = *group).stores.clear();
+        }
         continue;
       }
       if (HaveMembersReported(id, observations_.filled_stores)) {

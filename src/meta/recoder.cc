@@ -29,8 +29,9 @@ Recoder::Recoder(NodeContext context, Shard& shard, ObjectRewriter& rewriter, Sh
 Task<> Recoder::Run() {
   while (true) {
     co_await context_.runtime.Sleep(options_.compaction_interval);
-    for (bool has_more_work = true; has_more_work;)
+    for (bool has_more_work = true; has_more_work;) {
       has_more_work = (co_await RunRound(/*is_forced=*/false)).has_more_work;
+    }
   }
 }
 

@@ -94,8 +94,10 @@ std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state, size_t ma
   }
   if (!candidates_.empty() || !pass_->has_listed_all) return batch;
   scanned_ = std::exchange(pass_, std::nullopt)->cold;
-  if (data_fragment_count_ == 1 || has_closing_groups_ || batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes)
+  if (data_fragment_count_ == 1 || has_closing_groups_ ||
+      batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes) {
     return batch;
+  }
   ReturnBatch(state, batch);
   return {};
 }

@@ -38,8 +38,9 @@ class LinearCombiner {
   void CombineRange(size_t input_offset, size_t length, std::span<const Buffer> outputs, size_t output_offset) {
     std::array<uint8_t*, kMaxDataFragmentCount> sources{};
     std::array<uint8_t*, kParityFragmentCount> targets{};
-    for (size_t index = 0; index < inputs_.size(); ++index)
+    for (size_t index = 0; index < inputs_.size(); ++index) {
       sources[index] = GetBytePointer(inputs_[index], input_offset);
+    }
     for (size_t index = 0; index < outputs.size(); ++index) {
       targets[index] = GetBytePointer(outputs[index], output_offset);
     }

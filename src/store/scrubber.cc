@@ -40,8 +40,9 @@ Duration ComputeScrubDelay(const StoreOptions& options, uint64_t live_bytes, uin
   const auto get_duration = [](uint64_t bytes, uint64_t bytes_per_second) {
     return Duration(Duration(1s) * bytes / bytes_per_second);
   };
-  if (options.scrub_bytes_per_second != 0)
+  if (options.scrub_bytes_per_second != 0) {
     return get_duration(kReadOverheadBytes + object_bytes, options.scrub_bytes_per_second);
+  }
   const Duration interval = std::min(get_duration(kReadOverheadBytes + object_bytes, kMinBytesPerSecond),
                                      get_duration(object_bytes, 1 + live_bytes / (kMaxPassDuration / 1s)));
   return std::max(interval - read_duration, kMinPausePerReadDuration * read_duration);

@@ -75,8 +75,9 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
     AskAllHolders(rows, includes_suspects);
     do {
       if (HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count) co_return AssembleBlocks();
-      if (IsObjectMissing())
+      if (IsObjectMissing()) {
         co_return MakeError(ErrorCode::kNotFound, "too few stores have object {}", request_.object);
+      }
     } while (std::ranges::any_of(calls_, &Call::is_pending) &&
              co_await WaitUntil(context_.runtime, call_completed_,
                                 includes_suspects ? start_time_ + options_.timeout : suspects_time));

@@ -39,8 +39,9 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
   if (copied_cursor_.rating == GroupRating::kAbsent) {
     return MakeError(ErrorCode::kUnavailable, "the topology has no placement groups yet");
   }
-  if (copied_cursor_.rating == GroupRating::kFull)
+  if (copied_cursor_.rating == GroupRating::kFull) {
     return MakeError(ErrorCode::kNoSpace, "every placement group is full");
+  }
   copied_cursor_.assigned_bytes += object_bytes;
   return PlacementChoice{copied_cursor_.group};
 }
@@ -95,8 +96,9 @@ void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
       min_cost = cost;
     }
     healthy_count += rating == GroupRating::kHealthy ? 1 : 0;
-    if (healthy_count == kComparedGroups || (count >= kMaxCandidateGroups && cursor.rating >= GroupRating::kDegraded))
+    if (healthy_count == kComparedGroups || (count >= kMaxCandidateGroups && cursor.rating >= GroupRating::kDegraded)) {
       break;
+    }
   }
   const bool should_retry = cursor.group && cursor.rating < GroupRating::kDegraded;
   cursor.rotation_time = now + (should_retry ? kSearchRetryDelay : options_.group_rotation_interval);

@@ -62,8 +62,9 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   StoreList stores;
   std::ranges::copy_if(members, std::back_inserter(stores),
                        [&](NodeId store) { return state_->health.IsUsable(store); });
-  if (stores.empty())
+  if (stores.empty()) {
     co_return MakeError(ErrorCode::kUnavailable, "no store of object {} is available", request.target);
+  }
   const NodeId store = stores[request.target.sequence % stores.size()];
   // The store queues the request, reads and puts.
   const Result<RewriteRangesResponse> result =
@@ -81,8 +82,9 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
 std::vector<StoreSpace> PayloadClient::ListMemberSpace(PlacementGroupId id) {
   std::vector<StoreSpace> members;
   if (const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), id)) {
-    for (const NodeId store : group->stores)
+    for (const NodeId store : group->stores) {
       members.push_back({store, state_->health.GetFill(store), state_->health.IsFull(store)});
+    }
   }
   return members;
 }

@@ -131,8 +131,9 @@ Task<Result<Buffer>> ReplicaReader::ReadForwarded(ReadBlocksRequest request) {
     error = blocks.status();
     if (!blocks.ok()) continue;
     const Buffer data = StripChecksums(blocks->view());
-    if (data.size() < skipped_size + length)
+    if (data.size() < skipped_size + length) {
       co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", target.object);
+    }
     ++context_.runtime.metrics().GetValue("payload_forwarded_reads_total");
     co_return EncodeBlocks(request.object, data.Slice(skipped_size, length), request.first_block);
   }

@@ -39,8 +39,9 @@ void ObjectTable::FreePayload(const ObjectId& object, const ObjectRecord& record
 
 bool ObjectTable::Forward(const ObjectId& object, const StoredRange& target) {
   Cached<ObjectRecord>& record = Load(object);
-  if (!record.exists() || record->role == ObjectRole::kForwardTarget || record->size != target.range.length)
+  if (!record.exists() || record->role == ObjectRole::kForwardTarget || record->size != target.range.length) {
     return false;
+  }
   AddReference(target.range, target.object_size, ObjectRole::kForwardTarget);
   FreePayload(object, record.value);
   cache_.store().Put(MakeForwardKey(object), EncodeToString(target.range));

@@ -86,8 +86,9 @@ SealPoint ShardGarbage::GetSealPoint() const {
   const Generation first_generation(shard_.group.value() << kShardCounterBits);
   SealPoint point{std::max(first_generation, state.last_generation) + 1,
                   first_generation + (uint64_t{1} << kShardCounterBits)};
-  for (const auto& [generation, attachment] : state.attachments)
+  for (const auto& [generation, attachment] : state.attachments) {
     point.watermarks[generation] = attachment.object_watermark;
+  }
   return point;
 }
 

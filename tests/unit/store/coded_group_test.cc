@@ -31,8 +31,9 @@ class CodedGroupTest : public StoreCluster {
 
   uint64_t SumMetric(const std::string& name) {
     uint64_t sum = 0;
-    for (uint64_t store = 1; store <= store_count_; ++store)
+    for (uint64_t store = 1; store <= store_count_; ++store) {
       sum += GetStore(store).is_running() ? GetMetric(store, name) : 0;
+    }
     return sum;
   }
 
