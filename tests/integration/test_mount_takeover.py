@@ -205,6 +205,38 @@ def test_crash_is_logged_and_survived(shots_cluster):
     log_path.write_text("")
 
 
+def test_repeated_crashes_fail_the_calls_in_progress(shots_cluster):
+    client = shots_cluster.mount("shots", "--io-timeout", 0)
+    script = "import os, sys; f = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY); print('calling', flush=True)\n" \
+             "try: os.write(f, b'x')\nexcept OSError as error: sys.exit(error.errno)"
+    stores = shots_cluster.list_nodes("store")
+    for store in stores:
+        shots_cluster.pause_node(store)
+    writer = start_python(script, client.path / "frame")
+    wait_until_blocked(writer)
+    for _ in range(4):
+        assert writer.poll() is None
+        client.kill_server(signal.SIGUSR1)
+    assert writer.wait(60) == errno.EIO
+    for store in stores:
+        shots_cluster.resume_node(store)
+    result = shots_cluster.run("release", "publish", "shots", "--file-timeout", 2, check=False)
+    assert result.returncode == 1 and "frame" in result.stderr
+
+
+def test_snapshot_mount_keeps_its_open_files(shots_cluster):
+    content = random.Random(1).randbytes(MIB)
+    path = shots_cluster.mount("shots").path / "frame"
+    path.write_bytes(content)
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    path.unlink()
+    client = shots_cluster.mount("shots@monday")
+    with open(client.path / "frame", "rb") as file:
+        client.start()
+        client.kill_server()
+        assert file.read() == content
+
+
 def test_refused_takeover_leaves_the_mount_serving(shots_cluster):
     shots_cluster.run("volume", "create", "other")
     client = shots_cluster.mount("shots")

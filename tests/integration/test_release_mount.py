@@ -264,7 +264,8 @@ def test_disk_cache_serves_unchanged_files_after_a_release_and_a_remount(channel
     assert 0 < sum(path.stat().st_size for path in channel.client.state_directory.glob("cache/*/*")) <= 2**20
 
 
-def test_mount_that_is_killed_during_an_invalidation_exits(channel):
+@pytest.mark.parametrize("kills_supervisor", [True, False])
+def test_mount_that_is_killed_during_an_invalidation_exits(channel, kills_supervisor):
     def is_invalidation_blocked():
         paths = Path(f"/proc/{channel.client.get_pid()}/task").glob("*/wchan")
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -284,7 +285,12 @@ def test_mount_that_is_killed_during_an_invalidation_exits(channel):
         script = "while LC_ALL=C stat releases/9 2>&1 | grep -q Input/output; do :; done"
         lookup = subprocess.Popen(["sh", "-c", script], cwd=channel.root)
         wait_until(is_invalidation_blocked, "an invalidation waits for the lookup", 180)
-        channel.client.stop(signal.SIGKILL)
+        if kills_supervisor:
+            channel.client.stop(signal.SIGKILL)
+        else:
+            channel.client.kill_server()
+            for site in channel.cluster.list_nodes("site"):
+                channel.cluster.resume_node(site)
         lookup.wait(60)
 
 
