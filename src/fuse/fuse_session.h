@@ -77,6 +77,7 @@ class FuseSession {
   const KernelFeatures& kernel_features() const { return dispatcher_->kernel_features(); }
   // As in SupervisorLink.
   bool is_resuming() const { return supervisor_.is_resuming(); }
+  bool fails_inherited_requests() const { return supervisor_.fails_inherited_requests(); }
   RetainedMemory& retained_memory() const { return supervisor_.retained_memory(); }
 
  private:
