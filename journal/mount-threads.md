@@ -1,0 +1,81 @@
+# Threads for mounts, and the cost of `current`
+
+## Problem
+
+Each path walk through `current` costs one FUSE request, because no answer may depend on a kernel timeout. One thread
+read all requests, between its bulk transfers, and two helpers wrote replies. 16 callers got 5 to 7 times the rate of one.
+
+All figures are from a 32-core AMD EPYC virtual machine that ran nothing else, with three alternating runs. In some runs
+the machine waited for its host's CPUs, which explains the low values.
+
+## The roofline of one request
+
+`tests/benchmark/fuse_request_benchmark.cc` answers LOOKUP with ENOENT and does nothing else. Thousands of calls per
+second, as the range of three runs; there is one reader per caller unless the row says otherwise:
+
+| Readers wait by | 1 caller | 4 | 16 | 32 | CPU per call with 16, µs |
+|---|---|---|---|---|---|
+| Blocking `read`, as libfuse's pool does | 17 to 22 | 42 to 49 | 50 to 68 | 66 to 127 | 272 to 540 |
+| `EPOLLEXCLUSIVE` | 14 to 16 | 47 to 49 | 63 to 83 | 51 to 133 | 282 to 421 |
+| epoll, one reader | 13 to 16 | 61 to 71 | 81 to 102 | 83 to 101 | 27 to 32 |
+| Polling | 31 to 36 | 98 to 132 | 206 to 304 | 292 to 370 | 71 to 99 |
+| Polling, at most 4 | 34 to 42 | 119 to 137 | 267 to 295 | 265 to 292 | 31 to 35 |
+| Polling, at most 8 | 33 to 48 | 107 to 128 | 312 to 344 | 346 to 414 | 39 to 43 |
+| Polling, with `SCHED_IDLE` | 30 to 35 | 113 to 137 | 246 to 303 | 304 to 357 | 63 to 81 |
+| Blocking, pinned to the caller's core | 84 to 89 | 108 to 112 | 115 to 143 | 73 to 108 | 99 to 123 |
+| Polling, pinned to the caller's core | 79 to 95 | 216 to 284 | 327 to 359 | 311 to 341 | 44 to 49 |
+
+The wrong guess was that a pool of sleeping readers scales. It is slower than one reader, probably because the kernel wakes
+a reader, which takes about 10 µs here, while it holds the lock of the connection's only queue. No way of waiting gets more
+than about 350,000 requests per second from 16 callers, so 12 times one caller would need a single caller below 29,000.
+
+Sharing the caller's core is 2.5 times as fast for few callers and no faster for 16. It was not built: a request does not
+say on which core its caller runs, and callers move.
+
+## Design
+
+Only one reader sleeps on the device, and up to 8 poll while they are busy.
+
+| How a thread answers | Result |
+|---|---|
+| Thread-safe copies of the caches and of the permission checks | Rejected: every handler would exist twice |
+| It passes the request to the loop | The fallback while the loop is busy |
+| It runs a turn of the waiting loop itself (`TryRunTurn`) | Chosen |
+| A separate path that needs no loop | Chosen for `current` alone: two atomics of the lease, the pins and a ready reply |
+
+Thousands of `stat` calls per second, with each part removed by itself. These runs had a permanent reader in live mounts too:
+
+| | `current`, 1 caller | 16 callers | Live at depth 2, 1 caller | 16 callers |
+|---|---|---|---|---|
+| Before | 26, 20, 33 | 181, 61, 171 | 9.9, 6.8, 10.9 | 56, 43, 54 |
+| All parts | 33, 29, 33 | 308, 228, 340 | 7.6, 8.1, 13.1 | 21, 20, 64 |
+| Only one thread | 31, 32, 36 | 87, 89, 91 | 11.5, 12.8, 12.6 | 24, 26, 26 |
+| No separate path for `current` | 34, 21, 34 | 199, 168, 196 | | |
+| No turns on readers | 38, 31, 33 | 336, 332, 350 | 8.1, 8.4, 9.1 | 25, 22, 27 |
+| A thread added at 55% load, not 70% | 28, 32, 36 | 280, 308, 325 | 7.6, 11.5, 12.1 | 21, 59, 61 |
+
+`current` is at the roofline, and 10.3 times one caller in the quietest run. The render wave on one machine did not change
+(102 and 105 tasks/s in that run, 59 to 63 and 44 to 66 in the others).
+
+Live mounts had become worse in two ways. Once the loop fell behind, the reader only passed requests on, never looked busy
+and started no other thread, while the loop woke every caller itself. And for one remote read both the reader and the loop
+polled, which took 175 µs of CPU instead of 96. So the loop of a live mount reads the device itself, and starts the first
+thread when it writes 24 replies in a millisecond, or a large one, with three requests in progress.
+
+## Order
+
+`close` does not wait for its RELEASE, which ends a `flock`. With several readers the caller's next lock request could
+overtake it, and fail. One reader at a time would put the kernel's copy on the serial path. Instead a request that changes
+something waits until the reads that were in progress have ended.
+
+## TLS
+
+A reader encrypts and sends what its turn has produced, but turns do not overlap. So the TLS of one mount still uses one
+core at a time, and only the copies from and to the kernel run beside it.
+
+## A free `current` for pinned jobs
+
+A bind mount on the symlink would still revalidate its entry. So `release exec` covers the mount with a tmpfs, in a
+namespace of the job's own. A user namespace would allow that without root, but breaks setuid programs and shows other
+owners as nobody. On a host whose mounts do not propagate, the job would miss later mounts and keep old ones alive, so it
+stays in the host's namespace there too. A test stops the mount's process, and the job still reads through `current`.
