@@ -205,7 +205,9 @@ def find_unrecorded_changes(recorded: Definitions, current: Definitions) -> Iter
 
 
 def list_format_paths() -> list[Path]:
-    return sorted(FORMAT_DIRECTORY.glob("*.json"), key=lambda path: int(path.stem))
+    """Returns the file of each feature version, in ascending order."""
+    header = (REPOSITORY / "src/base/feature_version.h").read_text()
+    return [FORMAT_DIRECTORY / f"{number}.json" for number in re.findall(r"kFeatureVersion(\d+){", header)]
 
 
 def main() -> None:
