@@ -22,10 +22,7 @@ constexpr Duration kMisroutedLinkDuration = 1s;
 constexpr Duration kIdentityErrorDuration = 10s;
 constexpr Duration kDrainCheckInterval = 100ms;
 // A handshake takes about as much CPU time as the transfer of this many bytes.
-constexpr size_t kBytesBeforeBulkConnections = kMiB;
-// With shorter round trips, one connection carries all that one thread can encrypt.
-constexpr Duration kMinRoundTripTimeForStriping = 500us;
-constexpr size_t kStripeCount = 4;
+constexpr size_t kBytesBeforeBulkConnection = kMiB;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -155,7 +152,7 @@ void ClientChannel::ExpireCalls() {
   for (PendingCall* call : ListCalls(is_expired)) {
     if (call->link_ != nullptr && call->link_ == active_link_) {
       if (last_receive_time_ <= call->start_time_) SendPing();
-      active_link_->ProbeBulkConnections(options_.ping_timeout);
+      active_link_->ProbeBulkConnection(options_.ping_timeout);
     }
     ExpireCall(*call, "response", call->deadline_ - call->start_time_);
   }
@@ -254,28 +251,23 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   }
   TaskGroup tasks;
   tasks.Spawn(MonitorLiveness(*link));
-  if (link->wire_version() > kWireVersion1) tasks.Spawn(AddBulkConnections(*link));
+  if (link->wire_version() > kWireVersion1) tasks.Spawn(AddBulkConnection(*link));
   const Status failure = co_await RunUntilFirstCompletes(link->WaitForFailure(), reconnect_request_.Get());
   active_link_ = nullptr;
   previous_link_id_ = failure.ok() ? link->id() : 0;
   failure.ok() ? tasks_.Spawn(DrainLink(link)) : CloseLink(link, failure);
 }
 
-Task<> ClientChannel::AddBulkConnections(Link& link) {
-  while (bulk_byte_count_ < kBytesBeforeBulkConnections) co_await bulk_frame_counted_.Wait();
-  const bool is_near = link.primary_connection().GetRoundTripTime() < kMinRoundTripTimeForStriping;
+Task<> ClientChannel::AddBulkConnection(Link& link) {
+  while (bulk_byte_count_ < kBytesBeforeBulkConnection) co_await bulk_frame_counted_.Wait();
   const Hello hello{.link_id = link.id(), .is_bulk = 1};
-  Backoff backoff(runtime_, 1s, 1min);
-  while (link.GetBulkConnectionCount() < (is_near ? 1 : kStripeCount)) {
+  for (Backoff backoff(runtime_, 1s, 1min);; co_await backoff.Wait()) {
     // No call waits for this, and abandoning a connection that the server has adopted would fail the link.
     auto bulk = co_await RunWithTimeout(runtime_, 1min,
                                         OpenConnection(runtime_.network(), address_, hello, link.wire_version()));
-    if (bulk.ok() && link.AddBulkConnection(*std::move(bulk))) {
-      ++runtime_.metrics().GetValue("rpc_bulk_connections_opened_total");
-    } else {
-      co_await backoff.Wait();
-    }
+    if (bulk.ok() && link.AddBulkConnection(*std::move(bulk))) break;
   }
+  ++runtime_.metrics().GetValue("rpc_bulk_connections_opened_total");
 }
 
 void ClientChannel::CountBulkBytes(size_t body_size) {
@@ -325,7 +317,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (queue.capacity() > kMaxRetainedQueueCapacity) queue.shrink_to_fit();
 }
 
-Status ClientChannel::HandleFrame(Link& link, size_t /*stream_index*/, Frame frame) {
+Status ClientChannel::HandleFrame(Link& link, Lane /*lane*/, Frame frame) {
   const FrameHeader header = frame.header;
   if (&link == active_link_ && link.wire_version() > kWireVersion1) {
     unsampled_server_time_ = header.time;
@@ -351,7 +343,7 @@ Status ClientChannel::HandleFrame(Link& link, size_t /*stream_index*/, Frame fra
   }
 }
 
-void ClientChannel::HandleInput(size_t /*stream_index*/, bool /*is_inside_frame*/) {
+void ClientChannel::HandleInput(Lane /*lane*/, bool /*is_inside_frame*/) {
   last_receive_time_ = runtime_.Now();
   has_unanswered_frames_ = has_unanswered_ping_ = false;
   if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);

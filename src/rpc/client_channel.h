@@ -77,16 +77,16 @@ class ClientChannel final : private Link::Owner {
   Status CheckServer(const PeerIdentity& server, uint16_t wire_version);
   // Completes when new requests need another link.
   Task<> UseLink(NegotiatedConnection primary);
-  // Adds them once `link` has carried enough bulk data to be worth their handshakes.
-  Task<> AddBulkConnections(Link& link);
+  // Waits until `link` has carried enough bulk data to be worth the handshake.
+  Task<> AddBulkConnection(Link& link);
   void CountBulkBytes(size_t body_size);
   // Closes `link` once it has failed or has no call left.
   Task<> DrainLink(LinkIterator link);
   void CloseLink(LinkIterator link, const Status& cause);
 
   void PrepareWrite(Link& link, Lane lane) override;
-  void HandleInput(size_t stream_index, bool is_inside_frame) override;
-  Status HandleFrame(Link& link, size_t stream_index, Frame frame) override;
+  void HandleInput(Lane lane, bool is_inside_frame) override;
+  Status HandleFrame(Link& link, Lane lane, Frame frame) override;
 
   Task<> MonitorLiveness(Link& link);
   // Fails calls as they reach their silence timeouts. Returns false if nothing arrives until `max_silence`.
@@ -106,7 +106,7 @@ class ClientChannel final : private Link::Owner {
   TimePoint deadline_timer_expiry_ = TimePoint::max();
 
   // By Lane.
-  std::array<std::vector<QueuedRequest>, 2> queues_;
+  std::array<std::vector<QueuedRequest>, kLaneCount> queues_;
   // Zero only if both queues are empty.
   size_t queued_bytes_ = 0;
   WaitQueue request_queued_;

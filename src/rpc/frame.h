@@ -33,10 +33,7 @@ struct FrameHeader {
   // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.
   uint32_t time = 0;
   // From the server: how long requests currently wait before it starts them.
-  uint16_t queueing_delay_ms = 0;
-  // If the count is above 1, the body is one piece of the frame with this call id (rpc/link.h).
-  uint8_t piece_index = 0;
-  uint8_t piece_count = 0;
+  uint32_t queueing_delay_ms = 0;
 };
 static_assert(sizeof(FrameHeader) == 24);
 

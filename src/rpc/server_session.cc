@@ -158,10 +158,10 @@ void ServerSession::HandleWriteCompletion() {
   if (!backlog_taken_.empty()) silence_ = {};
 }
 
-void ServerSession::HandleInput(size_t stream_index, bool is_inside_frame) {
+void ServerSession::HandleInput(Lane lane, bool is_inside_frame) {
   silence_ = {};
   // On a slow network, the client's ping waits behind its large frames.
-  if (is_inside_frame) SendHeartbeat(stream_index);
+  if (is_inside_frame) SendHeartbeat(lane);
 }
 
 bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
@@ -169,22 +169,22 @@ bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
          (header.type == FrameType::kPing || header.type == FrameType::kCancel || is_shedding_ || HasBudget());
 }
 
-Task<> ServerSession::WaitForCapacity(size_t stream_index) {
+Task<> ServerSession::WaitForCapacity(Lane lane) {
   while (HasResponseBacklog()) co_await backlog_taken_.Wait();
   Runtime& runtime = context_.runtime;
   const TimePoint deadline = runtime.Now() + context_.options.admission_timeout;
   while (!is_shedding_ && !HasBudget() && runtime.Now() < deadline) {
-    SendHeartbeat(stream_index);  // The client's pings are not read meanwhile.
-    const TimePoint heartbeat_time = last_pong_times_[stream_index] + context_.options.heartbeat_interval;
+    SendHeartbeat(lane);  // The client's pings are not read meanwhile.
+    const TimePoint heartbeat_time = last_pong_times_[static_cast<size_t>(lane)] + context_.options.heartbeat_interval;
     co_await WaitUntil(runtime, budget_returned_, std::min(deadline, heartbeat_time));
   }
   silence_ = {};
 }
 
-Status ServerSession::HandleFrame(Link& /*link*/, size_t stream_index, Frame frame) {
+Status ServerSession::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
   if (header.type == FrameType::kPing) {
-    SendPong(stream_index);
+    SendPong(lane);
   } else if (header.type == FrameType::kCancel) {
     short_flow_.CancelRequest(header.call_id);
     bulk_flow_.CancelRequest(header.call_id);
@@ -273,7 +273,7 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
 FrameHeader ServerSession::MakeHeader(FrameType type) const {
   return {.type = type,
           .time = ConvertToFrameTime(context_.runtime.Now()),
-          .queueing_delay_ms = static_cast<uint16_t>(context_.short_queue.GetQueueingDelay() / 1ms)};
+          .queueing_delay_ms = static_cast<uint32_t>(context_.short_queue.GetQueueingDelay() / 1ms)};
 }
 
 void ServerSession::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {
@@ -295,14 +295,14 @@ void ServerSession::SendResponse(const FrameHeader& request, const Result<Buffer
   UpdateUnsentBytes();
 }
 
-void ServerSession::SendPong(size_t stream_index) {
-  last_pong_times_[stream_index] = context_.runtime.Now();
-  link_->SendOn(stream_index, MakeHeader(FrameType::kPong));
+void ServerSession::SendPong(Lane lane) {
+  last_pong_times_[static_cast<size_t>(lane)] = context_.runtime.Now();
+  link_->SendOn(lane, MakeHeader(FrameType::kPong));
 }
 
-void ServerSession::SendHeartbeat(size_t stream_index) {
-  const TimePoint due_time = last_pong_times_[stream_index] + context_.options.heartbeat_interval;
-  if (context_.runtime.Now() >= due_time) SendPong(stream_index);
+void ServerSession::SendHeartbeat(Lane lane) {
+  const TimePoint due_time = last_pong_times_[static_cast<size_t>(lane)] + context_.options.heartbeat_interval;
+  if (context_.runtime.Now() >= due_time) SendPong(lane);
 }
 
 }  // namespace rowan

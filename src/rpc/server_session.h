@@ -104,10 +104,10 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
 
   void PrepareWrite(Link& link, Lane lane) override;
   void HandleWriteCompletion() override;
-  void HandleInput(size_t stream_index, bool is_inside_frame) override;
+  void HandleInput(Lane lane, bool is_inside_frame) override;
   bool CanHandleFrame(const FrameHeader& header) const override;
-  Task<> WaitForCapacity(size_t stream_index) override;
-  Status HandleFrame(Link& link, size_t stream_index, Frame frame) override;
+  Task<> WaitForCapacity(Lane lane) override;
+  Status HandleFrame(Link& link, Lane lane, Frame frame) override;
   Task<> EnforceTimeouts();
   void CloseLink();
 
@@ -122,9 +122,9 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   void FinishRequest(const Request& request, const Result<BufferList>& result);
   FrameHeader MakeHeader(FrameType type) const;
   void SendResponse(const FrameHeader& request, const Result<BufferList>& result);
-  void SendPong(size_t stream_index);
+  void SendPong(Lane lane);
   // Sends a pong unless the connection has had one within RpcServerOptions::heartbeat_interval.
-  void SendHeartbeat(size_t stream_index);
+  void SendHeartbeat(Lane lane);
 
   ServerContext& context_;
   const PeerIdentity peer_;
@@ -146,8 +146,8 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
 
   // Since a reader last made progress, in whole periods of EnforceTimeouts.
   Duration silence_{};
-  // By stream index.
-  std::array<TimePoint, 1 + Link::kMaxBulkConnections> last_pong_times_{};
+  // By Lane.
+  std::array<TimePoint, kLaneCount> last_pong_times_{};
 
   std::unique_ptr<Link> link_;
   TaskGroup handlers_;

@@ -36,8 +36,6 @@ class Connection {
   // Completes the TLS handshake of an accepted connection. Call it once, before anything else.
   virtual Task<Status> CompleteHandshake() = 0;
   virtual const PeerIdentity& peer() const = 0;
-  // The shortest that the transport has measured, so without queueing in either process.
-  virtual Duration GetRoundTripTime() const = 0;
   // False if the peer's kernel has received all that was written, whether or not its process is reading.
   virtual bool HasUnacknowledgedData() const = 0;
 

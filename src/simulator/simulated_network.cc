@@ -47,7 +47,6 @@ class SimulatedNetwork::Socket {
 
   const PeerIdentity& peer_identity() const { return peer_->host_.identity_; }
   bool HasUnacknowledgedData() const { return !outgoing_.empty() || !peer_->host_.CanReach(host_); }
-  Duration GetMaxRoundTripTime() const { return 2 * host_.fabric_.max_latency; }
 
   Task<Status> SendHandshake() {
     if (IsBroken()) co_return MakeResetError();
@@ -204,7 +203,6 @@ class SimulatedNetwork::SocketConnection final : public Connection {
   Task<Status> CompleteHandshake() override { return socket_->SendHandshake(); }
   const PeerIdentity& peer() const override { return socket_->peer_identity(); }
   bool HasUnacknowledgedData() const override { return socket_->HasUnacknowledgedData(); }
-  Duration GetRoundTripTime() const override { return socket_->GetMaxRoundTripTime(); }
   Task<Result<size_t>> Read(std::span<char> destination) override { return socket_->Read(destination); }
   Task<Status> Write(BufferList data) override {
     if (observe_write_) observe_write_(data, is_client_);

@@ -1,8 +1,6 @@
 #include "runtime/posix/tls_connection.h"
 
 #include <linux/sockios.h>
-#include <linux/tcp.h>
-#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
@@ -122,13 +120,6 @@ class TlsConnection final : public Connection {
   }
 
   const PeerIdentity& peer() const override { return peer_; }
-
-  Duration GetRoundTripTime() const override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return info.tcpi_min_rtt * 1us;
-  }
 
   bool HasUnacknowledgedData() const override {
     int byte_count = 0;

@@ -9,11 +9,11 @@ class BulkLaneTest : public RpcTest {
     StartServer();
     EXPECT_TRUE(Call({.response_size = kMiB}).ok());
     simulator_.RunFor(100ms);
-    EXPECT_EQ(GetClientMetric("rpc_bulk_connections_opened_total"), 4);
+    EXPECT_EQ(GetClientMetric("rpc_bulk_connections_opened_total"), 1);
   }
 };
 
-TEST_F(BulkLaneTest, ReassemblesFramesOfAnySizeInBothDirections) {
+TEST_F(BulkLaneTest, CarriesFramesOfAnySizeInBothDirections) {
   Runtime& random = simulator_.runtime();
   Buffer data = Buffer::Allocate(2 * kMiB);
   for (char& byte : data.mutable_span()) byte = static_cast<char>(random.GetRandom());
@@ -44,20 +44,15 @@ TEST_F(BulkLaneTest, ContinuesAfterARestartOfTheServer) {
   simulator_.RunFor(100ms);
   EXPECT_EQ(lost.value().code(), ErrorCode::kOutcomeUnknown);
   EXPECT_TRUE(Call({Buffer::AllocateZeroed(kMiB), 1s}).ok());
-  EXPECT_EQ(GetClientMetric("rpc_bulk_connections_opened_total"), 8);
+  EXPECT_EQ(GetClientMetric("rpc_bulk_connections_opened_total"), 2);
 }
 
-TEST_F(BulkLaneTest, ConnectionOfAnotherCertificateDoesNotJoinTheLink) {
+TEST_F(RpcTest, ConnectionOfAnotherCertificateDoesNotJoinALink) {
+  StartServer();
+  ASSERT_TRUE(Call().ok());
   EXPECT_TRUE(IsClosedWithin(*OpenRawConnection({.link_id = server_->ListSessions().at(0).link_id, .is_bulk = 1}), 1s));
   EXPECT_TRUE(Call({.response_size = kMiB}).ok());
   EXPECT_EQ(GetClientMetric("rpc_connections_opened_total"), 1);
-}
-
-TEST_F(BulkLaneTest, InvalidPieceClosesItsLink) {
-  const auto connection = OpenRawConnection();
-  ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(FrameHeader{.piece_index = 2, .piece_count = 2}))).ok());
-  EXPECT_TRUE(IsClosedWithin(*connection, 1s));
-  EXPECT_EQ(GetServerMetric("rpc_malformed_frames_total"), 1);
 }
 
 }  // namespace
