@@ -56,7 +56,7 @@ def verify_file(path: Path, size: int, call_size: int) -> None:
 
 
 def measure_space(arguments: argparse.Namespace) -> None:
-    for store_count, call_size, size in [(7, 256 * KIB, 512 * MIB), (7, 8 * KIB, 128 * MIB), (11, 8 * KIB, 128 * MIB)]:
+    for store_count, call_size, size in [(7, 256 * KIB, 512 * MIB), (7, 8 * KIB, 64 * MIB), (11, 8 * KIB, 64 * MIB)]:
         with start_cluster("--stores", str(store_count), "--sites=0", "--gateways=1") as cluster:
             cluster.run("volume", "create", "files")
             path = cluster.mount("files").path / "frame"
@@ -65,7 +65,7 @@ def measure_space(arguments: argparse.Namespace) -> None:
             cluster.run("snapshot", "create", "files", "kept")
             sent_bytes = count_tcp_bytes("bytes_sent", cluster.get_pid("gateway-0"))
             figures = [f"gateway sent {sent_bytes / size:.2f}x"]
-            for seconds in [0] if call_size > 8 * KIB else [0, 60]:
+            for seconds in [0] if call_size > 8 * KIB else [0, 80]:
                 time.sleep(seconds)
                 disk_bytes = cluster.measure_disk_bytes("store") - initial_bytes
                 figures.append(f"disk {disk_bytes / size:.2f}x after {seconds} s")

@@ -18,6 +18,7 @@ constexpr uint64_t kMinAllowedGarbage = 512 * kKiB;
 constexpr double kMinGainFraction = 0.02;
 constexpr uint64_t kMinGainBytes = 8 * kKiB;
 // A busy log copies a segment with less live data than this at once, because overwriting is faster than growing.
+// So does an idle one, also with an active segment, such as that of small objects which have since been recoded.
 constexpr double kNearlyEmptyFraction = 0.02;
 constexpr size_t kMaxVictimCount = 64;
 constexpr uint64_t kMaxRunGapBytes = 64 * kKiB;
@@ -96,14 +97,16 @@ std::optional<SegmentNumber> LogCompactor::ChooseVictim(bool skips_active_segmen
   return victim;
 }
 
-std::vector<SegmentNumber> LogCompactor::ListNearlyEmptySegments() const {
+std::vector<SegmentNumber> LogCompactor::ListNearlyEmptySegments(bool is_idle) const {
   std::vector<SegmentNumber> numbers;
   // A failure of one would fail them all again.
   if (failed_victim_ != 0) return numbers;
   for (const auto& [number, segment] : segments_.segments()) {
     const uint64_t live_bytes = index_.GetLiveBytes(number);
-    if (live_bytes == 0 || live_bytes > ScaleBytes(segment.size, kNearlyEmptyFraction)) continue;
-    if (!writer_.IsWritable(number) && numbers.size() < kMaxVictimCount) numbers.push_back(number);
+    if (live_bytes > ScaleBytes(segment.size, kNearlyEmptyFraction) || numbers.size() == kMaxVictimCount) continue;
+    if (writer_.IsWritable(number) ? is_idle && segment.size > 2 * kMinAllowedGarbage : live_bytes > 0) {
+      numbers.push_back(number);
+    }
   }
   return numbers;
 }
@@ -118,7 +121,9 @@ Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   for (const SegmentNumber spare : segments_.spares()) {
     garbage = SubtractSaturating(garbage, segments_.segments().at(spare).size);
   }
-  std::vector<SegmentNumber> victims = keeps_spares ? ListNearlyEmptySegments() : std::vector<SegmentNumber>();
+  const bool is_idle = !is_busy && recent_put_bytes_ < kMinAllowedGarbage;
+  std::vector<SegmentNumber> victims;
+  if (keeps_spares || is_idle) victims = ListNearlyEmptySegments(is_idle);
   if (victims.empty() && (is_urgent || garbage > GetAllowedGarbage())) {
     if (const auto victim = ChooseVictim(/*skips_active_segment=*/is_busy && !is_urgent)) victims.push_back(*victim);
   }

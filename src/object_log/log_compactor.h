@@ -34,7 +34,7 @@ class LogCompactor {
   uint64_t GetSegmentBytes() const;
   uint64_t GetAllowedGarbage() const;
   std::optional<SegmentNumber> ChooseVictim(bool skips_active_segment) const;
-  std::vector<SegmentNumber> ListNearlyEmptySegments() const;
+  std::vector<SegmentNumber> ListNearlyEmptySegments(bool is_idle) const;
   Task<Result<bool>> ReleaseEmptySegments(bool keeps_spares);
   Task<Status> CompactSegments(std::vector<SegmentNumber> victims);
   Task<Status> RelocateLiveRecords(SegmentNumber number);

@@ -337,6 +337,19 @@ TEST_P(ObjectLogTest, FreesSpaceWhenOthersHaveFilledTheDisk) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_P(ObjectLogTest, IdleLogFreesDeadShortRecordsBesideBulkData) {
+  options_.min_segment_bytes = options_.max_segment_bytes = 32 * kMiB;
+  options_.max_garbage_ratio = 1;
+  ASSERT_EQ(Start(), Status());
+  PutObjects(60, 60000);
+  const auto short_objects = std::exchange(sizes_, {});
+  PutObjects(8, kMiB);
+  for (const auto& [object, size] : short_objects) ASSERT_EQ(log_->Delete(object), Status());
+  simulator_.RunFor(1min);
+  EXPECT_LT(log_->GetUsage().disk_bytes, 9 * kMiB);
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ObjectLogTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
