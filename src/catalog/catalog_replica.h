@@ -42,6 +42,8 @@ class CatalogReplica {
   // As CheckLeadership, after a quorum round: state() is then a fresh read.
   Task<Status> ConfirmLeadership();
 
+  // Null unless this member serves as the leader.
+  std::shared_ptr<LeaseAuthority> FindLeaseAuthority() const { return CheckLeadership().ok() ? leases_ : nullptr; }
   // A lease on the current release of `channel`. Call it directly after ConfirmLeadership has succeeded.
   std::optional<LeaseGrant> GrantLease(LeaseHolderId holder, const std::string& channel);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncCatalogLeasesRequest request);

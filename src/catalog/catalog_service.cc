@@ -60,6 +60,10 @@ CatalogService::CatalogService(NodeContext context, CatalogOptions options)
 
 CatalogService::~CatalogService() = default;
 
+std::shared_ptr<LeaseAuthority> CatalogService::FindLeaseAuthority() const {
+  return state_->replica.FindLeaseAuthority();
+}
+
 Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig config) {
   ROWAN_CO_ASSIGN_OR_RETURN(RaftGroup* const group, co_await state_->replica.Open(raft_host, std::move(config)));
   RpcServer& server = state_->replica.context().rpc_server;

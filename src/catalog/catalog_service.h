@@ -9,6 +9,8 @@
 
 namespace rowan {
 
+class LeaseAuthority;
+
 class CatalogService {
  public:
   CatalogService(NodeContext context, CatalogOptions options);
@@ -16,6 +18,8 @@ class CatalogService {
 
   // Opens kCatalogGroup with `config`, to which it adds the state machine. It must be destroyed before `raft_host`.
   Task<Result<RaftGroup*>> Start(RaftHost& raft_host, GroupConfig config);
+  // Null unless this node leads the catalog.
+  std::shared_ptr<LeaseAuthority> FindLeaseAuthority() const;
 
  private:
   struct State;

@@ -18,7 +18,7 @@ LeaseAuthority::LeaseAuthority(Runtime& runtime, LeaseOptions options, Duration 
       histories_(kHistorySlotCount) {}
 
 std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys keys) {
-  if (!keys.subject || !grants_leases_ || !IsQuiet(keys.subject) || (keys.entry && !IsQuiet(keys.entry))) {
+  if (!keys.subject || !MayGrant() || !IsQuiet(keys.subject) || (keys.entry && !IsQuiet(keys.entry))) {
     return std::nullopt;
   }
   return grantor_.Grant(holder, keys);
@@ -27,7 +27,7 @@ std::optional<LeaseGrant> LeaseAuthority::Grant(LeaseHolderId holder, LeaseKeys 
 std::vector<std::optional<LeaseGrant>> LeaseAuthority::GrantAfterChange(LeaseHolderId holder,
                                                                         std::span<const LeaseKeys> requests) {
   const absl::flat_hash_set<LeaseKey> unapplied_keys = ListUnappliedKeys();
-  const bool grants_any = grants_leases_ && !unapplied_keys.contains(kAllLeaseKeys);
+  const bool grants_any = MayGrant() && !unapplied_keys.contains(kAllLeaseKeys);
   const auto is_grantable = [&](LeaseKey key) {
     const KeyHistory& history = GetHistory(key);
     return !unapplied_keys.contains(key) && history.revocation_time < runtime_.Now() - GetQuietPeriod(history);
@@ -51,6 +51,17 @@ absl::flat_hash_set<LeaseKey> LeaseAuthority::ListUnappliedKeys() const {
   return keys;
 }
 
+bool LeaseAuthority::RevokeAll() {
+  suspension_end_time_ = runtime_.Now() + kLeaseDuration;
+  grantor_.Revoke(kAllLeaseKeys);
+  return !grantor_.IsAnyKeyInUse();
+}
+
+void LeaseAuthority::EndWaitForPredecessor() {
+  predecessor_expiry_time_ = TimePoint::min();
+  predecessor_expired_.NotifyAll();
+}
+
 Duration LeaseAuthority::GetQuietPeriod(const KeyHistory& history) const {
   return std::min(std::max(history.quiet_period, options_.first_quiet_period), options_.quiet_period);
 }
@@ -68,9 +79,8 @@ Task<> LeaseAuthority::RevokeKeys(const KeyLister& list_keys) {
     for (const LeaseKey key : keys) {
       if (grantor_.Revoke(key)) MarkRevoked(key);
     }
-    if (const Duration remaining = predecessor_expiry_time_ - runtime_.Now();
-        !keys.empty() && remaining > Duration::zero()) {
-      co_await runtime_.Sleep(remaining);
+    if (!keys.empty() && runtime_.Now() < predecessor_expiry_time_) {
+      co_await WaitUntil(runtime_, predecessor_expired_, predecessor_expiry_time_);
     } else if (grantor_.IsRevoking(keys)) {
       co_await grantor_.WaitForProgress();
     } else {

@@ -36,6 +36,14 @@ class LeaseAuthority {
   void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }
 
+  // Before a leadership transfer: starts to revoke every lease, and grants none for a while. Returns true once all
+  // those of this term have ended.
+  bool RevokeAll();
+  // Includes those of earlier leaders.
+  bool HaveAllLeasesEnded() { return runtime_.Now() >= predecessor_expiry_time_ && !grantor_.IsAnyKeyInUse(); }
+  // Requires that HaveAllLeasesEnded was true for the previous term, after its end.
+  void EndWaitForPredecessor();
+
   // Runs `proposal` once no lease on its keys is left. The proposal must fail unless this term still lasts.
   template <typename T>
   Task<T> RunChange(KeyLister list_keys, Task<T> proposal) {
@@ -79,6 +87,7 @@ class LeaseAuthority {
   };
 
   Duration GetQuietPeriod(const KeyHistory& history) const;
+  bool MayGrant() const { return grants_leases_ && runtime_.Now() >= suspension_end_time_; }
   bool IsQuiet(LeaseKey key);
   // Every key that an unapplied change can touch; kAllLeaseKeys if listing them would take too long.
   absl::flat_hash_set<LeaseKey> ListUnappliedKeys() const;
@@ -91,6 +100,8 @@ class LeaseAuthority {
   LeaseOptions options_;
   LeaseGrantor grantor_;
   TimePoint predecessor_expiry_time_;
+  WaitQueue predecessor_expired_;
+  TimePoint suspension_end_time_ = TimePoint::min();
   bool grants_leases_ = true;
   // By key hash, so that it has a fixed size. A collision only delays a grant.
   std::vector<KeyHistory> histories_;

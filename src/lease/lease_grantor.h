@@ -31,6 +31,7 @@ class LeaseGrantor {
   void HandleReturn(const LeaseReturn& lease_return);
   // False once no holder can be using `key`.
   bool IsInUse(LeaseKey key) { return holder_counts_.contains(key) || IsRevoking({&key, 1}); }
+  bool IsAnyKeyInUse() { return !holder_counts_.empty() || IsRevoking({&kAllLeaseKeys, 1}); }
   // Starts to revoke `key`, which may be kAllLeaseKeys, from its holders. Returns false if it has none.
   bool Revoke(LeaseKey key);
   // True until every started revocation of `keys` is complete.

@@ -42,6 +42,9 @@ Task<Status> GroupServer::Open(GroupConfig config) {
     auditor_ = std::make_unique<ObjectAuditor>(context_, *group_);
     context_.rpc_server.Register(this, &GroupServer::HandleAuditObjects);
   }
+  lease_handover_ = std::make_unique<LeaseHandover>(context_, *group_, [this] {
+    return catalog_ ? catalog_->FindLeaseAuthority() : shard_service_->FindLeaseAuthority(group_->id());
+  });
   tasks_.Spawn(FollowDesiredMembers());
   co_return {};
 }

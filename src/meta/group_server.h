@@ -6,6 +6,7 @@
 
 #include "cluster/loop_context.h"
 #include "meta/call_relay.h"
+#include "meta/lease_handover.h"
 #include "meta/meta_server.h"
 #include "meta/object_auditor.h"
 #include "rpc/schema/node_check.h"
@@ -41,6 +42,7 @@ class GroupServer {
   std::unique_ptr<CatalogService> catalog_;
   std::unique_ptr<ShardService> shard_service_;
   std::unique_ptr<ObjectAuditor> auditor_;
+  std::unique_ptr<LeaseHandover> lease_handover_;
   TaskGroup tasks_;
 };
 

@@ -17,6 +17,11 @@ class ShardService {
   ShardService(NodeContext context, ShardOptions options);
 
   void AddShard(RaftGroup& group);
+  // Null unless this node leads `group`.
+  std::shared_ptr<LeaseAuthority> FindLeaseAuthority(GroupId group) {
+    const Result<HostedShard*> hosted = FindLedShard(group);
+    return hosted.ok() ? (*hosted)->leadership->leases : nullptr;
+  }
   // For NodeReport::fenced_nodes.
   std::set<NodeId> ListFencedNodes();
 

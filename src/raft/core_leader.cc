@@ -131,6 +131,7 @@ Status RaftCore::BeginTransfer(NodeId target) {
 
 void RaftCore::ContinueTransfer() {
   if (!transfer_target_ || is_transfer_request_sent_) return;
+  if (is_transfer_delayed_ && time_since_transfer_ < config_.options.heartbeat_interval) return;
   if (replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) return;
   // Waiting for the commit gives every pending proposal a definite result. A leader without a store has no proposals,
   // and may be unable to commit because it cannot send snapshots.

@@ -7,7 +7,7 @@ namespace {
 
 // Entries applied before other events get a turn.
 constexpr size_t kMaxEntriesPerStep = 256;
-constexpr Duration kBootstrapPollInterval = 1ms;
+constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
 
@@ -37,7 +37,7 @@ Task<Status> GroupRunner::Start() {
   tasks_.Spawn(ReopenAfterFailures());
   // The caller gives up its permission to bootstrap next, so the founding entry must be durable by then.
   while (config_.is_bootstrap && core_->log().last_index() && !core_->log().durable_index()) {
-    co_await host_.runtime.Sleep(kBootstrapPollInterval);
+    co_await host_.runtime.Sleep(kPollInterval);
   }
   co_return Status();
 }
@@ -73,7 +73,15 @@ Task<> GroupRunner::RunSteps() {
   }
 }
 
+Task<> GroupRunner::PrepareTransfer() {
+  while (core_->is_transferring() && !prepare_transfer_()) co_await host_.runtime.Sleep(kPollInterval);
+  ScheduleStep();
+}
+
 void GroupRunner::RunStep() {
+  const bool is_preparing = core_->is_transferring() && prepare_transfer_ && !prepare_transfer_();
+  core_->SetTransferDelayed(is_preparing);
+  if (is_preparing && transfer_preparation_.size() == 0) transfer_preparation_.Spawn(PrepareTransfer());
   for (const OutgoingMessage& outgoing : core_->TakeMessages()) {
     host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
   }

@@ -58,6 +58,7 @@ class GroupRunner : public RaftGroup {
   std::vector<TermReport> ListExpectedTermReports() const override;
   void SetDesiredMembers(std::vector<GroupMember> members) override;
   Task<Status> TransferLeadership(NodeId target) override;
+  void SetTransferPreparer(std::function<bool()> prepare) override { prepare_transfer_ = std::move(prepare); }
   CommitPoint GetCommitPoint() const override;
   GroupStatus GetStatus() const override;
 
@@ -88,6 +89,7 @@ class GroupRunner : public RaftGroup {
   void RunStep();
   void ApplyCommitted();
   void PublishLeadership();
+  Task<> PrepareTransfer();
   Task<> QueryWitnesses();
 
   Task<Status> LoadRecords(std::vector<KeyValueRead> reads);
@@ -116,6 +118,7 @@ class GroupRunner : public RaftGroup {
   HostContext& host_;
   GroupConfig config_;
   std::vector<GroupMember> desired_members_;
+  std::function<bool()> prepare_transfer_;
   // Not ok while the member is stopped.
   Status failure_;
   WaitQueue failed_;
@@ -159,6 +162,7 @@ class GroupRunner : public RaftGroup {
   TaskGroup snapshot_senders_;
   TaskGroup witness_query_;
   TaskGroup entry_preload_;
+  TaskGroup transfer_preparation_;
   TaskGroup tasks_;
 };
 

@@ -70,6 +70,8 @@ class RaftCore {
   void RecordWitnesses(const WitnessReport& report);
   void SetDesiredMembers(std::vector<GroupMember> members);
   void StepDown();
+  // While set, a transfer lets up to one heartbeat interval pass before it asks its target to campaign.
+  void SetTransferDelayed(bool is_delayed) { is_transfer_delayed_ = is_delayed; }
 
   // These require is_leader().
   Result<LogIndex> Propose(Buffer command);
@@ -199,6 +201,7 @@ class RaftCore {
   std::optional<Replicator> replicator_;
   NodeId transfer_target_;
   Duration time_since_transfer_{};
+  bool is_transfer_delayed_ = false;
   bool is_transfer_request_sent_ = false;
 };
 

@@ -61,6 +61,8 @@ class RaftGroup {
   virtual void SetDesiredMembers(std::vector<GroupMember> members) = 0;
   // To the most up-to-date voter if `target` is NodeId().
   virtual Task<Status> TransferLeadership(NodeId target) = 0;
+  // `prepare` is called again and again during each transfer, which waits up to one heartbeat for it to return true.
+  virtual void SetTransferPreparer(std::function<bool()> prepare) = 0;
   // The last committed entry and its term: what a reply carries for the witnesses. Cheap, unlike GetStatus.
   virtual CommitPoint GetCommitPoint() const = 0;
   virtual GroupStatus GetStatus() const = 0;

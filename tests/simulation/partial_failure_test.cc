@@ -1,4 +1,4 @@
-// Failures that leave every node running: cut links, full and stalled disks, and a meta server without CPU time.
+// Failures that leave every node running: cut links, and full and stalled disks.
 #include "rpc/schema/relay.h"
 #include "simulation/scenario.h"
 
@@ -107,6 +107,23 @@ TEST_F(PartialFailureTest, UnreachableLeaderHandsOverAndReturnsOnlyWhenReachable
   for (const char* gateway : {"gateway-0", "gateway-1"}) cluster_->SetLinkCut(leader_, gateway, false);
   ExpectService(20s);
   EXPECT_EQ(cluster_->FindLeader(volume_.group), leader_);
+}
+
+TEST_F(PartialFailureTest, SuccessorOfAHandoverWaitsOnlyForLeasesThatCouldNotBeRevoked) {
+  for (const bool is_holder_cut_off : {false, true}) {
+    StartFarm();
+    SimulatedClient& holder = MountVolume({.preferred_server = "gateway-1", .io_timeout = 1s}, volume_.name);
+    ASSERT_TRUE(cluster_->WaitUntil([&] {
+      return Read(holder, file_).ok() && cluster_->GetMetric("client_leased_answers_total", holder.host().name()) > 0;
+    }));
+    cluster_->SetPartitioned({holder.host().name()}, is_holder_cut_off);
+    const TimePoint start_time = cluster_->runtime().Now();
+    ASSERT_THAT(Run(cluster_->StopNode(leader_)), IsOk());
+    ASSERT_THAT(Run(writer_->WritePattern(file_, kRange, 2)), IsOk());
+    EXPECT_EQ(cluster_->runtime().Now() - start_time > kLeaseDuration / 2, is_holder_cut_off);
+    const Result<uint64_t> write_id = Read(holder, file_);
+    EXPECT_EQ(write_id.ok() ? *write_id : 0, is_holder_cut_off ? 0 : 2);
+  }
 }
 
 TEST_F(PartialFailureTest, RelayedCallHasTheRightsOfItsCaller) {

@@ -1,0 +1,82 @@
+"""Kills, pauses or starves one node of a local cluster at 70% of its peak load.
+
+Latency counts from an operation's scheduled arrival, so it includes any backlog. A stall is the longest latency.
+"""
+
+import argparse
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+from harness import Cluster, wait_until
+from measure_overload import format_report, get_rate, run_load, start_cluster
+
+LOAD_OPTIONS = ("--threads=6", "--sessions=48", "--size=2G")
+LOAD_FRACTION = 0.7
+ROLES = ["meta", "gateway", "store"]
+FAULTS = ["kill", "pause", "starve"]
+# In seconds since the start of the measurement.
+FAULT_TIME = 3
+RECOVERY_TIME = FAULT_TIME + 5
+END_TIME = RECOVERY_TIME + 3
+
+
+def inject_fault(cluster: Cluster, name: str, fault: str, load: "Future[Any]") -> None:
+    """Returns after `load` has ended, with the node running again."""
+    if fault == "kill":
+        cluster.kill_nodes(name)
+        load.result()
+        cluster.start_node(name)
+        return
+    while not load.done():
+        cluster.pause_node(name)
+        load.result() if fault == "pause" else time.sleep(0.4)
+        cluster.resume_node(name)
+        time.sleep(0.02)
+
+
+def get_worst_p99(intervals: list[Any]) -> float:
+    return float(max(interval[kind]["p99"] for interval in intervals for kind in ("read_ms", "write_ms")))
+
+
+def measure_fault(cluster: Cluster, name: str, fault: str, rate: int) -> str:
+    start_time = int(time.time()) + 3
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_load, cluster, *LOAD_OPTIONS, f"--rate={rate}", "--warmup=1",
+                               f"--duration={END_TIME}", f"--start-at={start_time}")
+        time.sleep(start_time + 1 + FAULT_TIME - time.time())
+        inject_fault(cluster, name, fault, load)
+    report = load.result()
+    timeline = report["timeline"]
+    return (f"{fault} {name}: stall {max(report['read_ms']['max'], report['write_ms']['max']):.0f} ms, "
+            f"p99 before {get_worst_p99(timeline[:FAULT_TIME]):.0f} ms, "
+            f"after 5 s {get_worst_p99(timeline[RECOVERY_TIME:]):.0f} ms, "
+            f"{report['errors']} errors, {report['wrong_answers']} wrong")
+
+
+def list_leaders(cluster: Cluster) -> list[str]:
+    return [group["leader"] for group in cluster.try_json("status").get("groups", [])]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--gateways", type=int, default=8)
+    parser.add_argument("--rate", type=int, help="operations per second (default: 70%% of the measured peak)")
+    arguments = parser.parse_args()
+    with start_cluster(arguments.gateways) as cluster:
+        leaders = list_leaders(cluster)
+        peak = run_load(cluster, *LOAD_OPTIONS, "--depth=4096", "--warmup=1", "--duration=5")
+        print(f"peak: {format_report(peak)}, CPU {peak['cpu_us_per_operation']['machine']:.1f} us", flush=True)
+        for role in arguments.roles:
+            names = cluster.list_nodes(role)
+            for index, fault in enumerate(arguments.faults):
+                cluster.wait_until_healthy()
+                wait_until(lambda: list_leaders(cluster) == leaders, "each meta server leads its shard again", 400)
+                rate = arguments.rate or int(LOAD_FRACTION * get_rate(peak))
+                print(measure_fault(cluster, names[index % len(names)], fault, rate), flush=True)
+
+
+if __name__ == "__main__":
+    main()
