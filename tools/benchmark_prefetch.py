@@ -53,7 +53,7 @@ def measure_texture_size(cluster: Cluster, texture_mib: int, arguments: argparse
             file.truncate(texture_mib * MIB)
     cluster.run("release", "publish", volume)
     ratios = []
-    for options in ([], ["--no-prefetch"]):
+    for options in (list[str](), ["--no-prefetch"]):
         host = cluster.mount_release(volume, "--disk-cache-size", f"{arguments.cache}M", *options)
         paths = list((host.path / "releases/1" / volume).iterdir())
         distinct_bytes = sample_textures(paths, texture_mib * MIB, arguments.samples)

@@ -5,11 +5,11 @@
 namespace rowan {
 namespace {
 
-// A host fetches at most this much, plus 1.5 bytes for each byte that the kernel reads.
+// A host fetches at most this much, plus 1.2 bytes for each byte that the kernel reads.
 constexpr uint64_t kMaxCreditBytes = 256 * kMiB;
-constexpr uint64_t kHitCreditPercent = 150;
+constexpr uint64_t kHitCreditPercent = 120;
 // Lets a host whose guesses have failed notice when they would succeed again.
-constexpr uint64_t kMissCreditPercent = 12;
+constexpr uint64_t kMissCreditPercent = 5;
 
 constexpr uint64_t kMaxResidentBytes = 256 * kMiB;
 constexpr Duration kResidenceTime = 20s;
