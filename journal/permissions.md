@@ -9,13 +9,18 @@ three commits.
 
 ## What each change removes
 
-Validations per call in a directory that another host keeps changing, counted at the gateway by
-`test_mount_request_counts.py`:
+Validations per call in a directory that another host keeps changing. `test_mount_request_counts.py` counts them at the gateway.
+It ran after each of the first three steps, and checks the last two columns only since the fourth; their earlier values are by
+reading, and agree with the wave's time per call on the reference cluster.
 
-| | Create | Rename | Unlink | Open |
+| After this step | Create | Rename | Open of a replaced file | `stat` of a new file |
 |---|---|---|---|---|
-| Checks in the mount | 1 | 2 | 1 | 1 |
-| A create or rename brings back a lease on its name | 1 | 1 | 0, or 1 for another host's new file | 1 |
+| Checks in the mount | 1 | 2 | 2 | 2 |
+| A create or rename brings back a lease on its name | 1 | 1 | 2 | 2 |
+| The lookup of a new name claims its absence | 0 | 0 | 2 | 2 |
+| Requests of one call share a validation | 0 | 0 | 1 | 1 |
+
+After the second step, a create and a rename each took 20.5 ms on the idle reference cluster, and a validation 10 ms.
 
 A lookup's lease used to depend on the file's content, so any write ended it. A file that is not quiet now gets a lease on
 its name and permissions alone. The reply then has a stale size, which is harmless: `stat` asks again, and an open raises the
@@ -26,14 +31,19 @@ An open needs fresh attributes, and its own lookup has usually just fetched them
 lookup. A time limit would make the answer depend on a timeout, so the mount compares the name with the path in the caller's
 memory, which costs a thread hop instead of a quorum round.
 
-A rename of a file that this host has neither created nor looked up still needs two validations, because the kernel names the
-target only after the source has been answered.
+## Claiming that a new name is absent
+
+The last validation of a create or rename only tells the kernel what the commit decides again. First rejected: a lookup does not
+say whether it is the last component, and a symlink can make the same name an inner one, which would then fail with a false ENOENT.
+A wrong answer to a revalidation would also detach mounts. Neither the system call nor its path settles that, but
+`/proc/TID/stack` does: only the final lookup of an uncached name runs below `fuse_atomic_open` or `lookup_one_qstr_excl`. A
+kernel with other names merely validates. The counts are the same on 6.1 and 7.3.
+
+The same stack shows a revalidation. If it finds a newer inode, the kernel is certain to ask again, and gets the same answer.
 
 ## Rejected, by reasoning
 
-- Answering "absent" for the target of a create or rename without asking, and letting the commit decide. It would remove the
-  last validation. But a lookup does not say whether it is the last component: a symlink can make the same name an inner one,
-  and the call would fail with a false ENOENT.
+- Opening a log for appending without a validation. The file position after the first write would be wrong.
 - Sending the caller's groups with each mutation, so that the state machine checks. It needs `/proc` for every call, and lookups
   need the mount's check anyway.
 - Refusing every lookup of another user's FIFO without read and write permission. `ls -l` and `rm` would fail. The mount looks

@@ -2,11 +2,11 @@
 // message itself. Distributions backport features, so nothing depends on the kernel's version number.
 #pragma once
 
+#include <linux/fuse.h>
+
 #include <cstdint>
 #include <span>
 #include <string_view>
-
-struct fuse_init_out;
 
 namespace rowan {
 

@@ -141,7 +141,7 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
     const Status status = co_await open_file->Write(thread_id, write_to_hole, data, is_deferred);
     if (status.code != ErrorCode::kConflict) co_return status;
     needs_call_flags = true;
-    ROWAN_CO_RETURN_IF_ERROR(co_await RefreshPageCache(write.inode));
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(write.inode));
   }
   if (needs_call_flags) {
     const SystemCall call = co_await FindSystemCall(session().runtime(), thread_id);
@@ -200,10 +200,11 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
     target_file->RecordFailure(UnfinishedCause::kWriteFailed);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
-  if (result.range.length > 0)
+  if (result.range.length > 0) {
     co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
+  }
   // The kernel ends a copy at the size that it last saw, without a request.
-  if (result.range.length == length) std::ignore = co_await RefreshPageCache(copy.source_inode);
+  if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
   fuse_reply_write(request, result.range.length);
   co_return Status{};
 }

@@ -73,8 +73,9 @@ class LiveFileSystem::PendingHandle {
 void LiveFileSystem::InheritOpenFiles() {
   for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kOpenFile)) {
     const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
-    for (const auto& [handle, is_writable] : file->handles())
+    for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
+    }
     if (file->has_handles()) open_files_[file->inode()] = file;
   }
 }
@@ -89,8 +90,9 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
   CreateInode creation = MakeCreation(request, directory, name, mode);
   creation.is_open_for_writing = IsWritable(file.flags);
   creation.is_anonymous = name == kTemporaryFileName;
-  if (creation.is_anonymous && client_.feature_version() < kFeatureVersion2)
+  if (creation.is_anonymous && client_.feature_version() < kFeatureVersion2) {
     co_return MakeError(ErrorCode::kNotSupported);
+  }
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
     const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
@@ -130,9 +132,7 @@ Task<Result<Attributes>> LiveFileSystem::FetchAttributesForOpen(pid_t thread_id,
   if (!query.is_for_traversal && recent_lookups_.HasPartialResult(thread_id, inode)) {
     co_return co_await page_cache_.FetchAfterPartialReply(inode);
   }
-  if (!client_.reader().FindLeasedAttributes(GetAttributesQuery{inode})) {
-    if (const auto found = co_await recent_lookups_.FindOpenedFile(thread_id, inode)) co_return *found;
-  }
+  if (const auto found = co_await recent_lookups_.FindFileOfCall(thread_id, inode)) co_return *found;
   co_return co_await AskAboutInode(inode.value(), query);
 }
 

@@ -32,6 +32,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
           [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
       page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
+      repeated_lookups_(session.runtime(), client.reader()),
       target_lookups_(session.runtime()),
       permissions_(session.runtime(), client.reader(), recent_lookups_, session.options().kernel_checks_permissions),
       privileges_(client) {
@@ -98,20 +99,16 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
   return inodes;
 }
 
-Task<Result<Attributes>> LiveFileSystem::RefreshPageCache(InodeId inode) {
-  const Result<Attributes> attributes = co_await FetchAttributes(inode);
-  if (attributes.ok()) co_await page_cache_.PrepareReply(*attributes);
-  co_return attributes;
-}
-
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
   const Status permission = co_await permissions_.CheckMutation(caller, operation);
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   recent_lookups_.ForgetThread(caller.thread_id());
-  co_return co_await (caller.is_squashed() ? client_.MutateAsNobody(std::move(operation))
-                                           : client_.Mutate(std::move(operation)));
+  Result<MutationResult> result =
+      co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
+  if (result.ok()) repeated_lookups_.RecordMutation(operation, *result);
+  co_return result;
 }
 
 Task<Result<Attributes>> LiveFileSystem::MutateInode(fuse_req_t request, Operation operation) {
@@ -134,15 +131,18 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
 }
 
 Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
+  std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  if (target_lookups_.InspectsDirectory(lookup.directory) && !client_.reader().FindLeasedAttributes(lookup) &&
+  if (!repeated_answer && target_lookups_.InspectsDirectory(lookup.directory) &&
+      !client_.reader().FindLeasedAttributes(lookup) &&
       !client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory}) &&
       co_await target_lookups_.MayClaimAbsence(caller.thread_id(), lookup.name)) {
     recent_lookups_.ForgetName(caller.thread_id(), lookup);
     co_return MakeError(ErrorCode::kNotFound);
   }
-  Result<Attributes> found = co_await client_.reader().Ask(lookup);
+  Result<Attributes> found =
+      repeated_answer ? *std::move(repeated_answer) : co_await repeated_lookups_.RunLookup(caller.thread_id(), lookup);
   if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
       (caller.thread_id() == 0 || !page_cache_.AllowsPartialReply(found->inode) ||
        client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
@@ -188,8 +188,9 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
     co_return error;
   }
   if (!co_await IsEntryBusy(session().runtime(), lookup.name, inode)) co_return error;
-  if (error.code != ErrorCode::kPermissionDenied)
+  if (error.code != ErrorCode::kPermissionDenied) {
     LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
+  }
   fuse_reply_err(request, ENOMEM);
   co_return Status{};
 }
@@ -219,10 +220,17 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
 }
 
-Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info) {
+Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   kernel_cache_.RecordRequest(request);
-  recent_lookups_.ForgetThread(fuse_req_ctx(request)->pid);
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await RefreshPageCache(InodeId(node)));
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  std::optional<Attributes> found = co_await recent_lookups_.FindFileOfCall(thread_id, InodeId(node));
+  recent_lookups_.ForgetThread(thread_id);
+  if (!found) {
+    ROWAN_CO_ASSIGN_OR_RETURN(found, co_await FetchAttributes(InodeId(node)));
+  }
+  Attributes& attributes = *found;
+  // The request has a handle if it is for SEEK_END.
+  co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
@@ -249,8 +257,9 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
   if (change.size) {
     Caller caller = GetCaller(request);
-    if (!change.is_open_for_writing)
+    if (!change.is_open_for_writing) {
       ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, change.inode, S_IWOTH));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
     co_await RecordExtension(node);
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);

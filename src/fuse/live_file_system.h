@@ -12,6 +12,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/permissions.h"
 #include "fuse/privilege_remover.h"
+#include "fuse/repeated_lookups.h"
 #include "fuse/split_reads.h"
 #include "fuse/split_writes.h"
 #include "fuse/target_lookups.h"
@@ -43,8 +44,6 @@ class LiveFileSystem final : public FileSystem {
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return AskAboutInode(inode.value(), GetAttributesQuery{}); }
-  // Returns fresh attributes, for which the kernel's size and pages have been prepared.
-  Task<Result<Attributes>> RefreshPageCache(InodeId inode);
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
@@ -112,6 +111,7 @@ class LiveFileSystem final : public FileSystem {
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
   RecentLookups recent_lookups_;
+  RepeatedLookups repeated_lookups_;
   TargetLookups target_lookups_;
   PermissionChecker permissions_;
   PrivilegeRemover privileges_;

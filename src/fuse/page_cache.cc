@@ -135,13 +135,25 @@ void PageCache::RecordSizeOfClosedFile(const Attributes& attributes) {
            .reply_time = now};
 }
 
-Task<> PageCache::PrepareReply(Attributes attributes) {
+Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
   if (!S_ISREG(attributes.mode)) co_return;
-  if (const auto file = FindFile(attributes.inode)) {
-    co_await Synchronize(file, attributes, /*drops_older_pages=*/false);
-  } else {
+  const auto file = FindFile(attributes.inode);
+  if (!file) {
     RecordSizeOfClosedFile(attributes);
+  } else if (is_for_seek && file->size.may_be_larger) {
+    // Only the reply can lower the kernel's size, so no notification may make the kernel ignore it.
+    const Semaphore::Permit permit = co_await LockFile(*file);
+    file->size = {.bytes = attributes.size, .may_be_smaller = true, .may_be_larger = true};
+    file->min_size = std::min(file->min_size, attributes.size);
+  } else {
+    co_await Synchronize(file, attributes, /*drops_older_pages=*/false);
   }
+}
+
+Task<Status> PageCache::RefreshSize(InodeId inode) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(inode));
+  co_await PrepareReply(attributes);
+  co_return Status{};
 }
 
 Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
@@ -377,8 +389,9 @@ Task<> PageCache::PollFiles() {
     }
     for (const auto& file : files) {
       const Result<Attributes> attributes = co_await fetch_attributes_(file->inode);
-      if (attributes.ok() && FindFile(file->inode) == file)
+      if (attributes.ok() && FindFile(file->inode) == file) {
         co_await Synchronize(file, *attributes, file->NeedsPagePolling());
+      }
     }
     has_polled_files = !open_files_.empty();
   }

@@ -25,8 +25,11 @@ class PageCache {
   PageCache(FuseSession& session, AttributeFetcher fetch_attributes);
   ~PageCache();
 
-  // Call it before any reply that has `attributes`.
-  Task<> PrepareReply(Attributes attributes);
+  // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
+  // the reply's.
+  Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
+  // Raises the kernel's size if the file has grown.
+  Task<Status> RefreshSize(InodeId inode);
   // The same for a LOOKUP whose size may be stale. The kernel asks again for `stat`, and PrepareOpen raises its size.
   // Returns the attributes for the reply.
   Task<Attributes> PreparePartialReply(Attributes attributes);

@@ -60,19 +60,22 @@ bool RecentLookups::HasPartialResult(pid_t thread_id, InodeId inode) {
   return last != nullptr && IsPartial(*last->result);
 }
 
-// An open through /proc/PID/fd, /proc/PID/exe or /dev/stdin sends no lookup, so the last one may be of an earlier call.
-Task<std::optional<Attributes>> RecentLookups::FindOpenedFile(pid_t thread_id, InodeId inode) {
+// A call through /proc/PID/fd, /proc/PID/exe or /dev/stdin sends no lookup, so the last one may be of an earlier call.
+Task<std::optional<Attributes>> RecentLookups::FindFileOfCall(pid_t thread_id, InodeId inode) {
   const Lookup* last = FindLastLookup(thread_id, inode);
-  if (last == nullptr || IsPartial(*last->result)) co_return std::nullopt;
+  if (last == nullptr || !S_ISREG(last->result->mode) || IsPartial(*last->result)) co_return std::nullopt;
+  if (reader_.FindLeasedAttributes(GetAttributesQuery{inode})) co_return std::nullopt;  // Asking is cheaper.
   const Lookup lookup = *last;
   const std::string& name = lookup.query.name;
-  if (name == "exe" || name.starts_with("std") || name.find_first_not_of("0123456789") == std::string::npos)
+  if (name == "exe" || name.starts_with("std") || name.find_first_not_of("0123456789") == std::string::npos) {
     co_return std::nullopt;
-  const std::string opened_name = co_await InspectCaller(runtime_, [thread_id] {
+  }
+  const std::string call_name = co_await InspectCaller(runtime_, [thread_id] {
     const SystemCall call = ReadSystemCall(thread_id);
-    return call.kind == CallKind::kOpen ? ReadLastComponent(thread_id, call.address) : std::string();
+    return call.kind == CallKind::kOpen || call.kind == CallKind::kStat ? ReadLastComponent(thread_id, call.address)
+                                                                        : std::string();
   });
-  co_return opened_name == name ? std::optional(*lookup.result) : std::nullopt;
+  co_return call_name == name ? std::optional(*lookup.result) : std::nullopt;
 }
 
 void RecentLookups::ForgetName(pid_t thread_id, const LookupQuery& lookup) {

@@ -30,8 +30,9 @@ class RecentLookups {
   const Result<Attributes>* Find(pid_t thread_id, const LookupQuery& lookup);
   // Whether the thread's last lookup has given the kernel partial attributes of `inode`.
   bool HasPartialResult(pid_t thread_id, InodeId inode);
-  // The whole attributes of `inode`, if a lookup has found them during the open call in which the thread now waits.
-  Task<std::optional<Attributes>> FindOpenedFile(pid_t thread_id, InodeId inode);
+  // The whole attributes of the file `inode`, if a lookup has found them during the open or stat in which the thread
+  // now waits.
+  Task<std::optional<Attributes>> FindFileOfCall(pid_t thread_id, InodeId inode);
 
  private:
   struct Lookup {

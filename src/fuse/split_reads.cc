@@ -121,8 +121,9 @@ Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequ
   if (sequence.parts.empty()) co_return data;
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(part.inode));
   // Buffered writes change no version.
-  if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version)
+  if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version) {
     co_return data;
+  }
 
   // The change may lie elsewhere, as in a growing log.
   const ByteRange whole_range{part.range.offset - earlier_length, earlier_length + part.range.length};

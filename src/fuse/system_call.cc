@@ -11,6 +11,7 @@
 #include <cstring>
 #include <thread>
 
+#include "fuse/process_status.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/synchronization.h"
 
@@ -33,13 +34,12 @@ SystemCall DescribeTransfer(CallKind kind, const Arguments& arguments, bool is_v
 bool IsOtherPathCall(int64_t number) {
   constexpr int64_t kFchmodat2 = 452;  // Newer than Debian 12's headers.
   static constexpr auto kNumbers = std::to_array<int64_t>({
-      SYS_newfstatat, SYS_statx,     SYS_statfs,     SYS_unlinkat,    SYS_linkat,       SYS_symlinkat,
-      SYS_mkdirat,    SYS_mknodat,   SYS_fchmodat,   kFchmodat2,      SYS_fchownat,     SYS_utimensat,
-      SYS_truncate,   SYS_bind,      SYS_chdir,      SYS_getxattr,    SYS_lgetxattr,    SYS_setxattr,
-      SYS_lsetxattr,  SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr,
+      SYS_statfs,    SYS_unlinkat, SYS_linkat,    SYS_symlinkat, SYS_mkdirat,    SYS_mknodat,     SYS_fchmodat,
+      kFchmodat2,    SYS_fchownat, SYS_utimensat, SYS_truncate,  SYS_bind,       SYS_chdir,       SYS_getxattr,
+      SYS_lgetxattr, SYS_setxattr, SYS_lsetxattr, SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr,
 #ifdef __x86_64__
-      SYS_stat,       SYS_lstat,     SYS_unlink,     SYS_rmdir,       SYS_link,         SYS_symlink,
-      SYS_mkdir,      SYS_mknod,     SYS_chmod,      SYS_chown,       SYS_lchown,
+      SYS_unlink,    SYS_rmdir,    SYS_link,      SYS_symlink,   SYS_mkdir,      SYS_mknod,       SYS_chmod,
+      SYS_chown,     SYS_lchown,
 #endif
   });
   return std::ranges::find(kNumbers, number) != kNumbers.end();
@@ -75,9 +75,15 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
       return {CallKind::kAccessWithRealIds};
     case SYS_faccessat2:
       return {(get_flags(3) & AT_EACCESS) != 0 ? CallKind::kOtherPathCall : CallKind::kAccessWithRealIds};
+    case SYS_newfstatat:
+    case SYS_statx:
+      return {.kind = CallKind::kStat, .address = arguments[1]};
     case SYS_openat:
       return {.kind = CallKind::kOpen, .flags = get_flags(2), .address = arguments[1]};
 #ifdef __x86_64__
+    case SYS_stat:
+    case SYS_lstat:
+      return {.kind = CallKind::kStat, .address = arguments[0]};
     case SYS_open:
       return {.kind = CallKind::kOpen, .flags = get_flags(1), .address = arguments[0]};
     case SYS_creat:
@@ -115,7 +121,7 @@ Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) 
 
 bool SystemCall::IsUnableToOpen() const {
   return kind == CallKind::kRename || kind == CallKind::kReadLink || kind == CallKind::kAccessWithRealIds ||
-         kind == CallKind::kOtherPathCall ||
+         kind == CallKind::kStat || kind == CallKind::kOtherPathCall ||
          (kind == CallKind::kOpen && (flags & (O_CREAT | O_EXCL | O_PATH)) == (O_CREAT | O_EXCL));
 }
 
@@ -181,6 +187,17 @@ std::string ReadLastComponent(pid_t thread_id, uint64_t address) {
   if (process_vm_readv(thread_id, &target, 1, &source, 1, 0) < 0) return {};
   path.resize(std::min(path.find('\0'), path.size()));
   return path.substr(path.rfind('/') + 1);
+}
+
+// Each line is "[<ADDRESS>] NAME+OFFSET/SIZE".
+std::set<std::string, std::less<>> ReadKernelFrames(pid_t thread_id) {
+  const std::string stack = ReadProcessFile(thread_id, "stack");
+  std::set<std::string, std::less<>> names;
+  for (size_t index = stack.find(">] "); index != std::string::npos; index = stack.find(">] ", index)) {
+    index += 3;
+    names.insert(stack.substr(index, stack.find('+', index) - index));
+  }
+  return names;
 }
 
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function) {

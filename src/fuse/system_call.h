@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,15 +29,16 @@ enum class CallKind : uint8_t {
   kOpen,
   kRename,
   kReadLink,
+  kStat,
   kAccessWithRealIds,
-  kOtherPathCall,  // Such as stat, unlink and chmod.
+  kOtherPathCall,  // Such as unlink and chmod.
 };
 
 struct SystemCall {
   CallKind kind = CallKind::kUnknown;
   int flags = 0;  // O_* for kOpen, RENAME_* for kRename, RWF_* for kRead and kWrite.
-  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen and kRename: the
-  // path and the target path.
+  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen and kStat: the
+  // path. Of kRename: the target path.
   bool is_vectored = false;
   uint64_t address = 0;
   uint64_t count = 0;
@@ -50,13 +52,15 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These four take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These five take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
 SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
 // The last component of the path at `address`. Empty if it cannot be read.
 std::string ReadLastComponent(pid_t thread_id, uint64_t address);
+// The names of the kernel functions on the thread's stack. Only root can read them.
+std::set<std::string, std::less<>> ReadKernelFrames(pid_t thread_id);
 
 // Runs `function` on a worker thread. Returns false after a timeout, while it may still be running.
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function);

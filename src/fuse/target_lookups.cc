@@ -4,7 +4,6 @@
 
 #include <cstdio>
 
-#include "fuse/process_status.h"
 #include "fuse/system_call.h"
 
 namespace rowan {
@@ -25,13 +24,11 @@ bool IsTargetLookup(pid_t thread_id, const std::string& name) {
     if (source_name.empty() || source_name == name) return false;
   }
   // A symlink can put the same name in the middle of a path. That lookup, and that of a cached name, has other frames.
-  const std::string stack = ReadProcessFile(thread_id, "stack");
-  const auto has_frame = [&](std::string_view function) {
-    return stack.find(fmt::format("] {}+", function)) != std::string::npos;
-  };
-  if (is_creation) return has_frame("fuse_atomic_open");
-  return has_frame("fuse_lookup") && (has_frame("lookup_one_qstr_excl") || has_frame("__lookup_hash")) &&
-         !has_frame("ovl_lookup");
+  const auto frames = ReadKernelFrames(thread_id);
+  if (is_creation) return frames.contains("fuse_atomic_open");
+  return frames.contains("fuse_lookup") &&
+         (frames.contains("lookup_one_qstr_excl") || frames.contains("__lookup_hash")) &&
+         !frames.contains("ovl_lookup");
 }
 
 }  // namespace

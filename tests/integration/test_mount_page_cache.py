@@ -180,3 +180,13 @@ def test_allocation_beyond_the_quota_fails(shots_cluster):
             os.posix_fallocate(file.fileno(), 0, 5 * MIB)
         os.posix_fallocate(file.fileno(), 0, 4 * MIB)
         assert os.fstat(file.fileno()).st_size == 4 * MIB
+
+
+def test_end_of_a_rotated_log_is_its_current_size(mounts):
+    (mounts[1] / "log").write_bytes(b"x" * 1000)
+    with open(mounts[0] / "log", "rb", 0) as file, open(mounts[0] / "copy", "wb", 0) as copy:
+        (mounts[1] / "log").write_bytes(b"y" * 10)
+        # The mount learns of the truncation, but the kernel does not.
+        assert os.copy_file_range(file.fileno(), copy.fileno(), 1) == 1
+        append_bytes(mounts[1] / "log", b"y" * 10)
+        assert file.seek(0, os.SEEK_END) == 20

@@ -47,6 +47,8 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
              "fsync": (lambda: os.fsync(descriptors[-1]), (0, 0)),
              "rename": (lambda: os.rename(directory / "new", directory / "frame"), (TARGET_COST, 1)),
              "stat": (lambda: os.stat(directory / "log"), (1, 0)),
+             "stat of a new file": (lambda: os.stat(directory / "other"), (1, 0)),
+             "open of a replaced file": (lambda: os.close(os.open(directory / "other", os.O_RDONLY)), (1, 0)),
              "unlink": (lambda: os.unlink(directory / "frame"), (0, 1)),
              "unlink of another host's file": (lambda: os.unlink(directory / "other"), (1, 1)),
              "rename of another host's file": (lambda: os.rename(directory / "other", directory / f"{descriptors[-1]}"),

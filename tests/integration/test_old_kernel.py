@@ -13,7 +13,7 @@ import pytest
 
 from harness import ROWAN_BINARY, run_rowan, wait_until
 from harness.guest import run_in_guest
-from mount_support import requires_root, run
+from mount_support import expect_errno, requires_root, run
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 KERNEL_PACKAGE = os.environ.get("ROWAN_KERNEL_PACKAGE", "linux-image-amd64")
@@ -50,7 +50,8 @@ def test_render_wave_is_verified(create_cluster, fuse):
     with open(assets / "geometry/cache-0.abc", "rb") as file:
         assert mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:100] == file.read(100)
     (hosts[0].path / "file").write_text("content")
-    has_warned = "MAP_SHARED" in (hosts[0].state_directory / "log").read_text()
+    # The same command again takes the mount over.
+    has_warned = "MAP_SHARED" in cluster.run(*hosts[0].arguments, "--state-directory", hosts[0].state_directory).stderr
     with open(hosts[0].path / "file", "rb") as file:
         assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == b"content"
         try:
@@ -68,7 +69,7 @@ def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse):
     scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases").path / "shot 1/scratch"
     run("mount", "-t", "tmpfs", "none", scratch)
     cluster.pause_node("gateway-0")
-    with pytest.raises(OSError):
+    with expect_errno(errno.ENOMEM):
         scratch.stat()
     cluster.resume_node("gateway-0")
     wait_until(lambda: os.path.isdir(scratch), "the mount answers again")

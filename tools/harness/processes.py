@@ -1,5 +1,6 @@
 """Running commands, stopping processes and waiting for conditions."""
 
+import errno
 import os
 import select
 import signal
@@ -47,8 +48,11 @@ def stop_process(pid: int, signal_number: int = signal.SIGKILL, grace_period: fl
     """Sends the signal, and SIGKILL after `grace_period` seconds. Returns once every thread has exited."""
     try:
         descriptor = os.pidfd_open(pid)
-    except ProcessLookupError:
-        return
+    except OSError as error:
+        # Some kernels report EINVAL for a process that is being reaped.
+        if error.errno in (errno.ESRCH, errno.EINVAL):
+            return
+        raise
     try:
         for number in (signal_number, signal.SIGKILL):
             signal.pidfd_send_signal(descriptor, number)
