@@ -10,6 +10,7 @@ namespace {
 // A miss is remembered for about as many misses as half of the cache has blocks.
 constexpr size_t kBytesPerRecentMiss = 2 * kChecksumBlockBytes;
 constexpr size_t kMaxRecentMissCount = 1 << 20;
+constexpr ptrdiff_t kMaxRunCountPerLongRun = 16;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ BlockCache::Lookup BlockCache::FindOrReserve(const ObjectRange& range, Admission
   const uint32_t begin = range.offset - range.offset % kChecksumBlockBytes;
   uint32_t end =
       std::min<uint32_t>(CountBlocks(range.offset + range.length) * kChecksumBlockBytes, begin + kMaxRunBytes);
+  if (range.length >= kMinStreamedRunBytes) EvictIfFragmented({range.object, begin, end - begin});
   size_t index = 0;
   if (const auto object = runs_.find(range.object); object != runs_.end()) {
     const auto& runs = object->second;
@@ -77,10 +79,21 @@ void BlockCache::Protect(Run& run) {
   }
 }
 
-void BlockCache::EvictOldest(Segment segment) {
-  Run& victim = GetQueue(segment).runs.front();
+void BlockCache::EvictIfFragmented(const ObjectRange& range) {
+  const auto object = runs_.find(range.object);
+  if (object == runs_.end()) return;
+  const auto first = std::ranges::lower_bound(object->second, range.offset, {}, &RunReference::offset);
+  const auto last =
+      std::ranges::upper_bound(object->second, range.offset + range.length, {}, &RunReference::end_offset);
+  if (last - first <= kMaxRunCountPerLongRun) return;
+  for (const RunReference& reference : std::vector(first, last)) {
+    if (!reference.run->is_pending) Evict(*reference.run);
+  }
+}
+
+void BlockCache::Evict(Run& victim) {
   victim.unlink();
-  GetQueue(segment).size_bytes -= GetCost(victim);
+  GetQueue(victim.segment).size_bytes -= GetCost(victim);
   Erase(victim);
 }
 

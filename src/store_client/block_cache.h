@@ -93,7 +93,11 @@ class BlockCache {
   Queue& GetQueue(Segment segment) { return queues_[static_cast<size_t>(segment)]; }
   void MoveToSegment(Run& run, Segment segment);
   void Protect(Run& run);
-  void EvictOldest(Segment segment);
+  // Short reads leave many small runs. For a long read, fetching them once more is cheaper than visiting each every
+  // time.
+  void EvictIfFragmented(const ObjectRange& range);
+  void EvictOldest(Segment segment) { Evict(GetQueue(segment).runs.front()); }
+  void Evict(Run& victim);
   void Erase(const Run& run);
 
   size_t capacity_bytes_;

@@ -40,8 +40,8 @@ class Host {
         rpc_client_(runtime),
         pool_(rpc_client_,
               {.kind = workload.server_kind,
-               .servers = workload.server_kind == NodeKind::kSite ? workload.config.sites : workload.config.gateways}) {
-  }
+               .servers = workload.server_kind == NodeKind::kSite ? workload.config.sites : workload.config.gateways,
+               .cache_bytes = 0}) {}
 
   // Returns the number of reads that completed after the warm-up.
   Task<Result<uint64_t>> Run(TimePoint start_time) {

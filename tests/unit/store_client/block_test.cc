@@ -89,6 +89,17 @@ TEST(BlockCacheTest, RunsDoNotOverlap) {
   EXPECT_EQ(cache.FindOrReserve({object, 2 * kChecksumBlockBytes, 1}).state, RunState::kReserved);
 }
 
+TEST(BlockCacheTest, ALongReadReplacesManySmallRunsWithOne) {
+  BlockCache cache(8 * kMiB);
+  const ObjectRange range{MakeObjectId(1), 0, BlockCache::kMaxRunBytes};
+  for (uint32_t offset = 0; offset <= range.length; offset += kChecksumBlockBytes) {
+    cache.Complete(cache.FindOrReserve({range.object, offset, 1}).run, Buffer::AllocateZeroed(kChecksumBlockBytes));
+  }
+  EXPECT_EQ(cache.FindOrReserve(range).run->range, range);
+  EXPECT_EQ(cache.FindOrReserve({range.object, range.length, 1}).state, RunState::kComplete);
+  EXPECT_LT(cache.size_bytes(), 2 * kChecksumBlockBytes);
+}
+
 TEST(BlockCacheTest, DoesNotKeepAFailure) {
   BlockCache cache(kMiB);
   cache.Complete(cache.FindOrReserve({MakeObjectId(1), 0, 1}).run, MakeError(ErrorCode::kUnavailable));
