@@ -11,6 +11,9 @@ namespace rowan {
 namespace {
 
 constexpr Duration kBalancingInterval = 250ms;
+// An idle node spends most of its CPU time on waking up, so it measures less often.
+constexpr Duration kIdleBalancingInterval = 1s;
+constexpr double kMaxIdleUtilization = 0.005;
 // Encrypting and sending this many bytes costs about as much as one short request.
 constexpr uint64_t kBytesPerWorkUnit = 8 * kKiB;
 
@@ -101,10 +104,11 @@ std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const Hello& hello
 Task<> WorkerGroup::BalanceLoad() {
   Metrics& metrics = main_.runtime.metrics();
   co_await StartActiveWorkers();
-  while (true) {
+  for (bool is_idle = false;;) {
     metrics.GetValue("node_active_workers") = balancer_.active_count();
-    co_await main_.runtime.Sleep(kBalancingInterval);
+    co_await main_.runtime.Sleep(is_idle ? kIdleBalancingInterval : kBalancingInterval);
     std::vector<WorkerLoad> loads = co_await MeasureLoads();
+    is_idle = balancer_.active_count() == 1 && loads.front().utilization < kMaxIdleUtilization;
     const std::vector<SessionMove> moves = balancer_.Update(main_.runtime.Now(), std::move(loads));
     co_await StartActiveWorkers();
     if (!moves.empty()) move_targets_.clear();

@@ -54,8 +54,9 @@ class Remote {
   // As Call, but a caller on the object's own loop runs `function` directly, so there the object must outlive the task.
   template <typename Function>
   std::invoke_result_t<Function&, T&> CallOrRun(Runtime& caller, Function function) const {
-    if (caller.mailbox() != receiver_->mailbox || receiver_->object == nullptr)
+    if (caller.mailbox() != receiver_->mailbox || receiver_->object == nullptr) {
       return Call(caller, std::move(function));
+    }
     return RunDirectly(*static_cast<T*>(receiver_->object), std::move(function));
   }
 
