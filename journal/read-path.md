@@ -74,3 +74,61 @@ same hour to writes and placement.
 - Deep NBD reads are bound by the one thread of `rowan nbd`. Per MiB it spends 32% in the cipher, 15% in OpenSSL's copies
   and 42% in the kernel; per 4 KiB, 46% in the kernel, a quarter of that waking its clients. Only more threads and
   gateways per export would change that. They were not built.
+
+## One path again
+
+The callbacks had made three versions of a read: callbacks for short reads, coroutines for the rest, and a site's handler.
+They had drifted apart, and the callbacks had never been measured alone. All three became `FileReader`, with coroutines only.
+A read still has no timer and no second task until its store is slow (`InterruptibleTask`).
+
+The first guess was that nine frames in place of 21 would be cheap enough. They were not. Quiet machine, that change alone,
+four alternating runs of 10 s:
+
+| | Callbacks | Coroutines, first version |
+|---|---|---|
+| Gateway CPU per operation, µs | 19.8, 18.5, 18.0, 18.1 | 23.1, 22.6, 21.7, 24.0 |
+| Reads/s | 355k, 382k, 394k, 386k | 312k, 318k, 329k, 298k |
+
+The sizes passed to `operator new` showed why. Clang 19 keeps every temporary whose address escapes in the frame, even if it
+lives across no suspension, and each `co_return` and error macro made one or two `Result`s with a 56-byte `Status` inside.
+
+| Frame, bytes | First version | Now |
+|---|---|---|
+| `FileReader::Read` | 2,128 | 520 |
+| A fetch that bypasses the cache | 1,144 | 424 |
+| `Batcher::Submit` | 896 | 464 |
+| `ReplicaReader::ReadObject` | 592 | 312 |
+
+Four changes followed, which were measured only together:
+
+- `Result` keeps an error's message on the heap, and `co_return` constructs its value in place.
+- Steps that do not wait are plain functions, and `ByReference` lets them read a result where it is.
+- `BufferList` lost its small vector, whose moves were 6% of the gateway.
+- The scheduler prefetches the frames of the next eight ready tasks, so that their misses overlap.
+
+On the shared machine, runs in sequence differed by 2.5x, so three clusters of 2 gateways ran at the same time, twice:
+
+| Gateway CPU per operation, µs | Release 0.1 (callbacks) | First version | Now |
+|---|---|---|---|
+| | 10.5, 7.4 | 14.2, 11.1 | 11.7, 9.0 |
+
+So about 60% of the difference is recovered. The last two columns also have fair admission, deadlines and the checks for
+coded objects, so the rest is not all due to coroutines. A pool of frames was not built: allocation is 1.5% of the profile, and
+the allocator's thread cache already returns the last freed block. What costs is a frame that waits while hundreds of others run.
+
+## Outdated maps and fragmented ranges
+
+**A cached map was dropped only if every store said that an object is missing.** Compaction revokes no lease, and a dead store
+says nothing, so a leased map could fail for ever. Now any payload error drops the map.
+
+**A range of millions of extents** was first asked for whole, twice, and the leader listed and encoded all of it before the frame
+limit refused it. A 4 MiB read of 1.2 million extents took 3 s, and the read of 1.5 million that was reported failed with EIO.
+Now an answer has at most 262,144 extents, counted before they are listed, and `FragmentedReader` reads pages of that many bytes.
+
+- Pages are cached as bytes, so a retry continues a read that outlasted the client's timeout.
+- All pages are validated in one batch, which has one version. Checking afterwards that the whole range is unchanged, as before,
+  never succeeds beside a steady writer.
+- Splitting the read in the client would have been simpler, but fails for hosts of release 0.1 and needs a pin to stay atomic.
+
+1.1 million extents now take 2.1 s, and `test_fragmented_files.py` 31 s instead of 93 s (one run each, busy machine).
+Writing such a file is still slow: an insertion moves the extents behind it in its chunk.

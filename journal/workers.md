@@ -1,0 +1,63 @@
+# Several cores for gateways, sites and stores
+
+## Problem
+
+A site serves 160 hosts with one thread, and under the peak load the gateways' threads are the first to saturate. More
+processes per machine would split the payload cache, and multiply the nodes that an operator manages. But the one thread also
+had merits to keep: no locks in protocol code, a deterministic simulator, large batches, and 5 MiB per idle node.
+
+## Decisions
+
+Unless a number is given, the alternatives were reasoned about and not built.
+
+**Loops that own their objects, not a pool of threads.** Every component relies on state changing only at a `co_await`. A call to
+another loop is a posted function and a posted answer, so the simulator runs it unchanged. Cancellation is posted too, so the
+function must own its arguments. Metrics stay plain integers per loop and are summed on request; atomics would have put shared
+cache lines on every request's path.
+
+**The workers of a gateway share its generation.** The plan was one attachment per node and worker. Three cases spoke against it:
+
+- A client names a generation in each write, and keeps it across reconnections. After a move, its writes would name another
+  worker's generation, which is current, so they could be neither refused as fenced nor stored under the wrong watermark.
+- It needs a new log entry and record, so a cluster could not use workers before its upgrade is confirmed.
+- Each worker's silence would fence part of a gateway, and a leader would track several times as many attachments.
+
+The shared state is a counter and the set of open sequence numbers, under a mutex that is taken per object and per commit batch,
+not per request. Each worker still sends its own commits. `gateway fence` covers all workers without any change.
+
+**Leases are per worker.** A moved client finds that the new worker does not know it, exactly as after a gateway's restart, so no
+new safety argument is needed. It loses its cached answers, and a write to one of them can wait up to 0.8 s once.
+
+**Clients move by reconnecting.** Connections last for days, so choosing a worker at accept time cannot follow the load. Moving a
+live connection would have meant forwarding the replies in progress, for each of a link's connections. Asking the client to open a
+new link and drain the old one costs a handshake. Hosts of release 0.1 cannot be asked, and stay where they were accepted.
+
+**A worker is added only when one uses 90% of a core for half a second.** The measure is the thread's CPU time without polling.
+With wall time, an overloaded machine would make every node start more threads. The count doubles, because a saturated worker
+does not show its clients' demand. One busy client starts no worker, since it could not be divided.
+
+**The payload cache is shared, in up to 8 partitions with a mutex each.** A cache per worker would hold each hot block several
+times, and fetch it several times in a cold wave. A run that is being fetched is in the shared cache, and waiters on other loops
+are woken by a post. The benchmark exposed that 4 KiB reads leave 256 runs per MiB, whose lookups and reference counts were a
+fifth of a site's time in later 1 MiB reads. A long read now replaces them with one run.
+
+**A site's maps and a store's log stay on the main loop.** Their caches and indexes are not thread-safe, and partitioning a log
+would change its format. A site's workers cache maps, so a cached read never reaches the main loop, and send their lookups there
+in one batch per turn. A store's workers only take over sockets and TLS; checksums and disk submission remain on one core.
+
+**A topology is acknowledged only after every loop has it.** Otherwise the catalog could report a grant as removed while a worker
+still honoured it.
+
+## Idle nodes
+
+178 nodes on one busy machine, one run each. Memory is the proportional set size. The new build also has all other changes of
+release 0.2.
+
+| | Release 0.1 | With workers |
+|---|---|---|
+| All nodes, MiB | 1,082 | 1,140 |
+| Gateway, site, store: MiB | 4.7, 7.1, 8.5 | 5.0, 7.5, 9.1 |
+| The same: % of a core | 0.11, 0.36, 0.15 | 0.20, 0.56, 0.29 |
+
+No worker thread starts. That build measured the load four times per second, and wake-ups are most of an idle node's CPU time, so an idle node now
+measures once per second.
