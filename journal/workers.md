@@ -44,6 +44,7 @@ fifth of a site's time in later 1 MiB reads. A long read now replaces them with 
 **A site's maps and a store's log stay on the main loop.** Their caches and indexes are not thread-safe, and partitioning a log
 would change its format. A site's workers cache maps, so a cached read never reaches the main loop, and send their lookups there
 in one batch per turn. A store's workers only take over sockets and TLS; checksums and disk submission remain on one core.
+Forwarding a short request is estimated to cost about what that saves, so only bulk traffic makes a store add workers.
 
 **A topology is acknowledged only after every loop has it.** Otherwise the catalog could report a grant as removed while a worker
 still honoured it.

@@ -49,8 +49,9 @@ class LoadMeter {
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
-      if constexpr (std::is_same_v<Response, ReadResponse>)
+      if constexpr (std::is_same_v<Response, ReadResponse>) {
         sample.byte_count = response.ok() ? response->data.size() : 0;
+      }
       Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
       return std::move(response);
     };

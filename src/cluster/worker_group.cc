@@ -31,21 +31,24 @@ class WorkerGroup::Member {
 
   RpcServer& server() const { return context_.rpc_server; }
 
-  // Since the previous call. Each session is charged by its share of the requests and bytes.
+  // Since the previous call. A session's utilization is the share that would move with it, estimated from its traffic.
   Task<Result<WorkerLoad>> MeasureLoad() {
     const TimePoint start_time = std::exchange(measurement_time_, context_.runtime.Now());
     const Duration initial_busy_time = std::exchange(busy_time_, context_.runtime.GetBusyTime());
     WorkerLoad load{ConvertToSeconds(std::max(busy_time_ - initial_busy_time, Duration::zero())) /
                     ConvertToSeconds(std::max(measurement_time_ - start_time, kBalancingInterval))};
-    const absl::flat_hash_map<uint64_t, uint64_t> initial_work = std::exchange(work_by_link_, {});
+    absl::flat_hash_map<uint64_t, Traffic> initial_traffic = std::exchange(traffic_by_link_, {});
     double total_work = 1;
     for (const RpcServer::SessionInfo& session : server().ListSessions()) {
       if (session.link_id == 0) continue;
-      const uint64_t work = work_by_link_[session.link_id] =
-          session.request_count + session.byte_count / kBytesPerWorkUnit;
-      const auto initial = initial_work.find(session.link_id);
-      const uint64_t new_work = work - (initial != initial_work.end() ? std::min(initial->second, work) : 0);
-      total_work += load.sessions.emplace_back(session.link_id, static_cast<double>(new_work)).utilization;
+      traffic_by_link_[session.link_id] = {session.request_count, session.byte_count};
+      const Traffic initial = initial_traffic[session.link_id];
+      const auto request_work = static_cast<double>(session.request_count - initial.request_count);
+      const double byte_work = static_cast<double>(session.byte_count - initial.byte_count) / kBytesPerWorkUnit;
+      total_work += byte_work + request_work;
+      const double movable_work =
+          worker_->ForwardsAllRequests() ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
+      load.sessions.push_back({session.link_id, movable_work});
     }
     for (SessionLoad& session : load.sessions) session.utilization *= load.utilization / total_work;
     co_return load;
@@ -59,6 +62,11 @@ class WorkerGroup::Member {
   }
 
  private:
+  struct Traffic {
+    uint64_t request_count = 0;
+    uint64_t byte_count = 0;
+  };
+
   // Null on the main loop.
   const std::unique_ptr<LoopContext> loop_context_;
   const NodeContext context_;
@@ -66,7 +74,7 @@ class WorkerGroup::Member {
   // As of the previous MeasureLoad.
   TimePoint measurement_time_ = context_.runtime.Now();
   Duration busy_time_ = context_.runtime.GetBusyTime();
-  absl::flat_hash_map<uint64_t, uint64_t> work_by_link_;
+  absl::flat_hash_map<uint64_t, Traffic> traffic_by_link_;
 };
 
 WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerFactory create_worker)
@@ -89,8 +97,9 @@ WorkerGroup::~WorkerGroup() = default;
 Task<> WorkerGroup::Drain() {
   tasks_.Cancel();
   std::vector<Task<Status>> drains;
-  for (const Remote<Member>& member : members_)
+  for (const Remote<Member>& member : members_) {
     drains.push_back(member.CallOrRun(main_.runtime, std::mem_fn(&Member::Drain)));
+  }
   co_await RunAll(std::move(drains));
 }
 

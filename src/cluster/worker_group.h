@@ -21,6 +21,13 @@ class Worker {
   virtual ~Worker() = default;
   // For a planned stop: see LeaseRelay::Close.
   virtual Task<> ReturnLeases() { co_return; }
+  virtual bool ForwardsAllRequests() const { return false; }
+};
+
+// Takes only the sockets and the cipher off the main loop. That pays for bulk data, but not for short requests.
+class ForwardingWorker final : public Worker {
+ public:
+  bool ForwardsAllRequests() const override { return true; }
 };
 
 class WorkerGroup {

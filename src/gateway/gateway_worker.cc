@@ -155,8 +155,9 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
                             co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation.operation)));
   mutation.principal = GetPrincipal(peer);
-  if (route.is_root_squashed && mutation.privilege != Privilege::kNobody)
+  if (route.is_root_squashed && mutation.privilege != Privilege::kNobody) {
     mutation.privilege = Privilege::kAnyUserButRoot;
+  }
   if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
   // Leased answers would bypass CheckSquashedQuery.
   if (route.is_root_squashed) mutation.requests_leases = false;
@@ -197,8 +198,9 @@ Task<Result<RecallState>> GatewayWorker::HandleRecall(const PeerIdentity& peer, 
 
 Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,
                                                                      Access access) {
-  if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id))
+  if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id)) {
     co_return GetRoute(peer, *volume, access);
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(volume_id));
   co_return GetRoute(peer, volume, access);
 }

@@ -159,8 +159,9 @@ FileReader::Step FileReader::AcceptPayload(Operation& read, Result<BufferList>& 
   // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).
   if (read.cache_alignment > 0) maps_.Erase(GetMapKey(read));
   const bool should_restart = data.code() == ErrorCode::kNotFound || runtime_.Now() < read.restart_deadline;
-  if (!should_restart || read.attempt_count == kMaxAttemptCount)
+  if (!should_restart || read.attempt_count == kMaxAttemptCount) {
     return Fail(read, MakePayloadError(request, data.status()));
+  }
   ++restart_count_;
   return BeginAttempt(read);
 }
@@ -178,8 +179,9 @@ Task<> FileReader::ReadFragmented(Operation& read) {
   ++fragmented_read_count_;
   read.speculation = nullptr;
   read.response = co_await fragmented_reader_.Read(read.source, read.request);
-  if (read.response.code() == ErrorCode::kNotFound)
+  if (read.response.code() == ErrorCode::kNotFound) {
     read.response = MakePayloadError(read.request, read.response.status());
+  }
 }
 
 }  // namespace rowan

@@ -235,9 +235,9 @@ Task<Status> StoreServer::Start() {
   state.tasks.Spawn(state.reserve.Maintain());
   ROWAN_CO_RETURN_IF_ERROR(
       co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start());
-  // The log belongs to the main loop. Workers take over the sockets and the cipher, and forward every request.
+  // The log belongs to the main loop.
   state.workers.emplace(state.context, state.options.workers,
-                        [](NodeContext, size_t) { return std::make_unique<Worker>(); });
+                        [](NodeContext, size_t) { return std::make_unique<ForwardingWorker>(); });
   co_return Status();
 }
 

@@ -16,8 +16,9 @@ constexpr size_t kMaxPartitionCount = 8;
 
 SharedBlockCache::SharedBlockCache(size_t capacity_bytes) {
   const size_t count = std::clamp<size_t>(capacity_bytes / kMinPartitionBytes, 1, kMaxPartitionCount);
-  while (partitions_.size() < count)
+  while (partitions_.size() < count) {
     partitions_.emplace_back(capacity_bytes / count, BlockCache::kMaxStreamedBytes / count);
+  }
 }
 
 // The low bits of the hash choose a store and a slot for recent misses, and the high ones are a fingerprint.

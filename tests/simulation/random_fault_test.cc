@@ -36,6 +36,7 @@ constexpr std::array kRareMetrics = {
     "gateway_read_restarts_total",
     "gateway_term_polls_total",
     "gateway_unchanged_maps_total",
+    "node_session_moves_total",
     "meta_relayed_calls_total",
     "object_log_compacted_segments_total",
     "object_log_index_rebuilds_total",

@@ -77,8 +77,9 @@ TEST_F(WorkersTest, PlannedStopReturnsTheLeasesOfEveryWorker) {
     for (size_t index = 0; index < kWorkerCount; ++index) ASSERT_THAT(Read(*writers_[index], files_[index]), IsOk());
     cluster_->RunFor(100ms);
   }
-  for (SimulatedClient* reader : writers_)
+  for (SimulatedClient* reader : writers_) {
     ASSERT_GT(cluster_->GetMetric("client_leased_answers_total", reader->host().name()), 0U);
+  }
   ASSERT_THAT(Run(cluster_->StopNode("gateway-0")), IsOk());
   const TimePoint start_time = cluster_->runtime().Now();
   for (const InodeId file : files_) EXPECT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
