@@ -121,6 +121,7 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   server.export_name = arguments.volume.ToString();
   VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, server.is_read_only);
   client_options.is_exclusive = arguments.is_exclusive;
+  client_options.spreads_all_transfers = true;
   if (client_options.is_exclusive && !client_options.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
   }

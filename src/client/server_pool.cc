@@ -39,10 +39,11 @@ std::string_view GetKindName(NodeKind kind) { return kind == NodeKind::kSite ? "
 
 }  // namespace
 
-ServerPool::Attempts::Attempts(ServerPool& pool, size_t server_index)
+ServerPool::Attempts::Attempts(ServerPool& pool, size_t spread_bytes)
     : pool_(pool),
       start_time_(pool.runtime().Now()),
-      address_(pool.SelectAddress(server_index)),
+      path_(pool.transfer_paths_, spread_bytes),
+      address_(pool.SelectAddress(path_.path_index())),
       backoff_(pool.runtime(), 5ms, 200ms) {
   ++pool_.operation_count_;
 }
@@ -54,6 +55,7 @@ ServerPool::Attempts::~Attempts() {
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
   is_retrying_ = false;
+  path_.Reset();
   const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
   const bool is_briefly_overloaded = error.code == ErrorCode::kOverloaded && GetElapsedTime() < kOverloadTimeout;
   if (!is_same_on_every_server && !is_briefly_overloaded) {
@@ -158,10 +160,11 @@ Task<Status> ServerPool::RefreshServers(Address address) {
   co_return {};
 }
 
-const Address& ServerPool::SelectAddress(size_t server_index) const {
-  if (server_index == 0 || !options_.allows_failover) return current_address_;
+const Address& ServerPool::SelectAddress(size_t path_index) const {
+  const size_t server_offset = path_index % TransferPaths::kThreadCount;
+  if (server_offset == 0 || !options_.allows_failover) return current_address_;
   const size_t current_index = std::ranges::find(servers_, current_address_, &Endpoint::address) - servers_.begin();
-  const Address& address = servers_[(current_index + server_index) % servers_.size()].address;
+  const Address& address = servers_[(current_index + server_offset) % servers_.size()].address;
   const auto avoided = avoided_until_.find(address);
   return avoided != avoided_until_.end() && runtime().Now() < avoided->second ? current_address_ : address;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/retained_memory.h"
+#include "client/transfer_paths.h"
 #include "rpc/retry_budget.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/gateway.h"
@@ -35,20 +36,18 @@ struct ServerPoolOptions {
   HypervisorClock hypervisor_clock;
 };
 
-// How many servers one large transfer uses, because a single pair of machines has a fraction of either's bandwidth.
-inline constexpr size_t kTransferServerCount = 4;
-
 class ServerPool {
  public:
   // The attempts of one operation: `do { ...Call(...) } while (co_await attempts.PrepareRetry(error));`.
   class Attempts {
    public:
-    // The first attempt goes to the server that is `server_index` positions after the current one, if that has not
-    // failed lately, so that one transfer can use several servers. Retries go to the current server.
     // An attempt fails if its server sends nothing for this long, not even a reply to a ping.
     static constexpr Duration kSilenceTimeout = 700ms;
 
-    explicit Attempts(ServerPool& pool, size_t server_index = 0);
+    // `spread_bytes` is 0, or the size of a read or write whose first attempt may use any of the TransferPaths. These
+    // lead to different servers, because one pair of machines has a fraction of either's bandwidth. Only path 0 reaches
+    // the grantor of this client's leases for certain. Retries use that path.
+    explicit Attempts(ServerPool& pool, size_t spread_bytes = 0);
     Attempts(const Attempts&) = delete;
     ~Attempts();
 
@@ -56,7 +55,7 @@ class ServerPool {
     const Address& address() const { return address_; }
     template <typename Request>
     Task<Result<typename Request::Response>> Call(const Request& request) {
-      return pool_.rpc_client_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
+      return path_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
     Task<bool> PrepareRetry(const Status& error);
@@ -67,6 +66,7 @@ class ServerPool {
 
     ServerPool& pool_;
     TimePoint start_time_;
+    TransferPaths::Reservation path_;
     Address address_;
     size_t failure_count_ = 0;
     // True from the start of a repeated attempt until it has failed.
@@ -107,7 +107,7 @@ class ServerPool {
   Task<Status> RefreshServers(Address address);
   Task<> ChooseNearSites();
   void MoveNearServersFirst();
-  const Address& SelectAddress(size_t server_index) const;
+  const Address& SelectAddress(size_t path_index) const;
   Task<> ReturnToPreferredServer();
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
@@ -117,6 +117,7 @@ class ServerPool {
 
   RpcClient& rpc_client_;
   ServerPoolOptions options_;
+  TransferPaths transfer_paths_{rpc_client_};
   std::vector<Endpoint> servers_;
   FeatureVersion feature_version_ = kFeatureVersion1;
   RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};

@@ -82,7 +82,7 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
                                      .requests_write_lease = options.requests_write_lease},
                         .data = std::move(data)};
   reader_.PrepareMutation(request);
-  result = co_await MutateWithRetries(request, options.gateway_index, /*is_outcome_unknown=*/resumed.has_value());
+  result = co_await MutateWithRetries(request, options.spread_bytes, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   // The condition that has failed may be one that only the predecessor had set.
   if (resumed && result.code() == ErrorCode::kConflict)
@@ -128,12 +128,12 @@ Task<Status> Session::WaitForRecalls(const Operation& operation) {
   co_return Status();
 }
 
-Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t gateway_index,
+Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, size_t spread_bytes,
                                                         bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
   bool has_refreshed_generation = false;
 
-  for (ServerPool::Attempts attempts(pool_, gateway_index);;) {
+  for (ServerPool::Attempts attempts(pool_, spread_bytes);;) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;

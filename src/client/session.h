@@ -14,7 +14,7 @@ namespace rowan {
 struct MutationOptions {
   Privilege privilege = Privilege::kUnrestricted;
   bool requests_write_lease = false;
-  size_t gateway_index = 0;  // As in ServerPool::Attempts.
+  size_t spread_bytes = 0;  // As in ServerPool::Attempts.
 };
 
 class Session {
@@ -47,7 +47,7 @@ class Session {
 
   uint64_t AllocateSequence();
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
-  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t gateway_index, bool is_outcome_unknown);
+  Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t spread_bytes, bool is_outcome_unknown);
   // Waits for the recalls that `operation` needs. kWouldBlock if it is a lock that cannot be granted.
   Task<Status> WaitForRecalls(const Operation& operation);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);

@@ -12,7 +12,7 @@ namespace rowan {
 
 namespace {
 
-// From here on, the read-ahead of a file takes turns among several gateways. Only the current one needs no validation.
+// From here on, the read-ahead of a file is spread over several gateways. Only the current one needs no validation.
 constexpr uint64_t kMinSpreadOffset = 4 * kMiB;
 
 }  // namespace
@@ -211,7 +211,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
       co_return *std::move(data);
     }
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await ReadFromServer(inode, range, claim));
+  ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await ReadFromServer(inode, range, claim, spreads_all_reads_));
   // The file has become quiet. With its size under the lease, later reads can use the cache.
   if (leased_ && leased_->leases.Accept(response.lease) && claim.is_unexpired && !file) {
     std::ignore = co_await AskUntyped(GetAttributesQuery{inode});
@@ -220,15 +220,15 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
 }
 
 Task<std::optional<BufferList>> ViewReader::ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket) {
-  const size_t gateway_index = range.offset < kMinSpreadOffset ? 0 : range.offset / kMiB % kTransferServerCount;
-  Result<ReadResponse> response = co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), gateway_index);
+  const bool may_spread = range.offset >= kMinSpreadOffset;
+  Result<ReadResponse> response = co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), may_spread);
   if (!response.ok() || !leased_->leases.CanAnswer(leased_->leases.BeginRead(), ticket)) co_return std::nullopt;
   co_return std::move(response->data);
 }
 
 Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim,
-                                                      size_t server_index) {
-  for (ServerPool::Attempts attempts(pool_, server_index);;) {
+                                                      bool may_spread) {
+  for (ServerPool::Attempts attempts(pool_, may_spread ? range.length : 0);;) {
     const ReadRequest request{view_, floor_, inode, range, claim};
     Result<ReadResponse> response = co_await attempts.Call(request);
     const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();

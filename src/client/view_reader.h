@@ -64,6 +64,9 @@ class ViewReader {
   // `inode` is as in RecallRequest.
   Task<Result<RecallState>> RecallLease(LeaseKind kind, InodeId inode);
 
+  // Lets every read use any of the TransferPaths. Otherwise only the read-ahead of large files does.
+  void EnableSpreading() { spreads_all_reads_ = true; }
+
   // Makes changes of directory entries and attributes bring new leases on what they change. It pays for a host that
   // reads the attributes before each change, as a mount does.
   void EnableWriterLeases() { requests_writer_leases_ = true; }
@@ -87,7 +90,7 @@ class ViewReader {
   struct LeasedState;
 
   Task<Result<Answer>> AskUntyped(Query query, bool is_prefetch = false);
-  Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, size_t server_index = 0);
+  Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, bool may_spread);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   bool NeedsRecall(SessionId write_lease_holder) const;
   // The lease that keeps `answer` from being fresh, if there is one.
@@ -100,6 +103,7 @@ class ViewReader {
   Version floor_;
   ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;
+  bool spreads_all_reads_ = false;
   std::unique_ptr<LeasedState> leased_;  // Null for a snapshot.
 };
 

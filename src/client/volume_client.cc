@@ -33,7 +33,9 @@ struct RetainedState {
 class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
  public:
   SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
-      : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {}
+      : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {
+    if (options_.spreads_all_transfers) reader_.EnableSpreading();
+  }
 
   Task<Status> Start() {
     SavedState saved = options_.state_path.empty() ? SavedState() : co_await state_file_.Load<SavedState>();
@@ -125,7 +127,9 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
                                      Privilege privilege = Privilege::kUnrestricted) {
     if (write_back_) return write_back_->Mutate(std::move(operation), std::move(data), privilege);
-    return Commit(std::move(operation), std::move(data), {privilege});
+    const MutationOptions options{.privilege = privilege,
+                                  .spread_bytes = options_.spreads_all_transfers ? data.size() : 0};
+    return Commit(std::move(operation), std::move(data), options);
   }
 
   Task<Result<MutationResult>> Commit(Operation operation, BufferList data, MutationOptions options) override {

@@ -16,7 +16,7 @@ constexpr Duration kRetryInterval = 1s;
 // A CloseFile that had to wait for a flush has missed the commit that it was meant to share, and waits for the next.
 constexpr Duration kMaxCloseDelay = 2ms;
 constexpr size_t kHistorySize = 16384;
-// Pieces of at least this size take turns among several gateways. Smaller ones stay together, to share a commit.
+// Pieces of at least this size are spread over several gateways. Smaller ones stay together, to share a commit.
 constexpr size_t kMinSpreadBytes = 512 * kKiB;
 
 // Who may keep these bits is the shard's decision, so nothing is buffered where they matter.
@@ -288,8 +288,8 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
 }
 
 Task<Result<MutationResult>> WriteBackCache::CommitPiece(Operation operation, BufferList data) {
-  const size_t gateway_index = data.size() >= kMinSpreadBytes ? ++large_piece_count_ % kTransferServerCount : 0;
-  return backend_.Commit(std::move(operation), std::move(data), {.gateway_index = gateway_index});
+  const size_t spread_bytes = data.size() >= kMinSpreadBytes ? data.size() : 0;
+  return backend_.Commit(std::move(operation), std::move(data), {.spread_bytes = spread_bytes});
 }
 
 void WriteBackCache::ForgetLinks(InodeId inode) {

@@ -113,7 +113,6 @@ class WriteBackCache final : public ReadOverlay {
   LruCache<EntryName, InodeId> names_;
   // The content version with which each recent lease ended. An answer below it lacks changes that were buffered.
   LruCache<InodeId, Version> flushed_versions_;
-  size_t large_piece_count_ = 0;
   std::map<InodeId, File> files_;
   RecallWatcher watcher_;
   LockDelegations locks_;

@@ -1,5 +1,6 @@
 #include "nbd/socket_stream.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -14,17 +15,46 @@ constexpr size_t kInputBufferBytes = 128 * kKiB;
 constexpr size_t kMaxBytesPerTurn = kMiB;
 // The kernel limits the send buffer to net.core.wmem_max.
 constexpr int kSendBufferBytes = 4 * kMiB;
+// Several large replies accumulate only when copying them limits the event loop. One alone is not worth a thread hop.
+constexpr size_t kMinThreadSendBytes = 2 * kMiB;
+// A client that has stopped reading must not keep a worker thread.
+constexpr std::chrono::milliseconds kThreadSendTimeout = 10ms;
 
 Status MakeDisconnectError() { return MakeError(ErrorCode::kUnavailable, "the client has disconnected"); }
+
+// Returns the number of bytes sent, which is less than data.size() if `socket` has stayed full for `timeout`.
+Result<size_t> Send(int socket, const BufferList& data, std::chrono::milliseconds timeout) {
+  std::vector<iovec> parts;
+  parts.reserve(data.buffers().size());
+  for (const Buffer& buffer : data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  size_t sent_size = 0;
+  for (std::span<iovec> unsent = parts; !unsent.empty();) {
+    const msghdr message{.msg_iov = unsent.data(), .msg_iovlen = std::min<size_t>(unsent.size(), IOV_MAX)};
+    const ssize_t result = sendmsg(socket, &message, MSG_NOSIGNAL);
+    if (result < 0) {
+      if (errno != EAGAIN && errno != EINTR) return MakeDisconnectError();
+      pollfd request{.fd = socket, .events = POLLOUT};
+      if (timeout == 0ms || poll(&request, 1, static_cast<int>(timeout.count())) <= 0) break;
+      continue;
+    }
+    size_t size = result;
+    sent_size += size;
+    for (; !unsent.empty() && size >= unsent.front().iov_len; unsent = unsent.subspan(1)) {
+      size -= unsent.front().iov_len;
+    }
+    if (size > 0) unsent.front() = {static_cast<char*>(unsent.front().iov_base) + size, unsent.front().iov_len - size};
+  }
+  return sent_size;
+}
 
 }  // namespace
 
 SocketStream::SocketStream(PosixRuntime& runtime, FileDescriptor socket)
     : runtime_(runtime),
-      socket_(std::move(socket)),
-      watcher_(runtime.Watch(socket_.get())),
+      socket_(std::make_shared<FileDescriptor>(std::move(socket))),
+      watcher_(runtime.Watch(socket_->get())),
       input_storage_(Buffer::Allocate(kInputBufferBytes)) {
-  setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
+  setsockopt(socket_->get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
 }
 
 Task<Status> SocketStream::Read(std::span<char> destination) {
@@ -64,7 +94,7 @@ Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
     bytes_since_suspension_ = 0;
   }
   while (true) {
-    const ssize_t size = recv(socket_.get(), destination.data(), destination.size(), 0);
+    const ssize_t size = recv(socket_->get(), destination.data(), destination.size(), 0);
     if (size > 0) {
       bytes_since_suspension_ += size;
       co_return static_cast<size_t>(size);
@@ -76,24 +106,22 @@ Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
 }
 
 Task<Status> SocketStream::Write(BufferList data) {
-  std::vector<iovec> parts;
-  parts.reserve(data.buffers().size());
-  for (const Buffer& buffer : data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
-  for (std::span<iovec> unsent = parts; !unsent.empty();) {
-    const msghdr message{.msg_iov = unsent.data(), .msg_iovlen = std::min<size_t>(unsent.size(), IOV_MAX)};
-    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-    if (result < 0) {
-      if (errno != EAGAIN && errno != EINTR) co_return MakeDisconnectError();
-      co_await watcher_->WaitUntilWritable();
-      continue;
-    }
-    size_t size = result;
-    for (; !unsent.empty() && size >= unsent.front().iov_len; unsent = unsent.subspan(1)) {
-      size -= unsent.front().iov_len;
-    }
-    if (size > 0) unsent.front() = {static_cast<char*>(unsent.front().iov_base) + size, unsent.front().iov_len - size};
+  while (true) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const size_t sent_size, data.size() < kMinThreadSendBytes
+                                                          ? Send(socket_->get(), data, 0ms)
+                                                          : co_await SendOnThread(data));
+    if (sent_size == data.size()) co_return Status{};
+    data = data.Slice(sent_size, data.size() - sent_size);
+    co_await watcher_->WaitUntilWritable();
   }
-  co_return Status{};
+}
+
+Task<Result<size_t>> SocketStream::SendOnThread(BufferList data) {
+  const auto sent_size = std::make_shared<Result<size_t>>();
+  co_await runtime_.RunBlocking([sent_size, socket = socket_, data = std::move(data)] {
+    *sent_size = Send(socket->get(), data, kThreadSendTimeout);
+  });
+  co_return *sent_size;
 }
 
 }  // namespace rowan::nbd

@@ -15,13 +15,16 @@ class SocketStream {
   Task<Status> Read(std::span<char> destination);
   Task<Result<Buffer>> ReadBuffer(size_t size);
   Task<Status> Skip(size_t size);
+  // Much `data` is sent by a worker thread. After a cancelled write, the stream may only be destroyed.
   Task<Status> Write(BufferList data);
 
  private:
   Task<Result<size_t>> Receive(std::span<char> destination);
+  Task<Result<size_t>> SendOnThread(BufferList data);
 
   PosixRuntime& runtime_;
-  FileDescriptor socket_;
+  // A send on a worker thread keeps it open.
+  std::shared_ptr<const FileDescriptor> socket_;
   std::unique_ptr<DescriptorWatcher> watcher_;
   Buffer input_storage_;
   std::string_view input_;

@@ -88,6 +88,7 @@ void RpcClient::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
 }
 
 const PeerDirectory& RpcClient::peer_directory() const { return *state_->context.peers; }
+const std::shared_ptr<const PeerDirectory>& RpcClient::SharePeerDirectory() const { return state_->context.peers; }
 
 std::vector<std::string> RpcClient::ListIdentityErrors() const {
   std::set<std::string> errors;

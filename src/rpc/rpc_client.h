@@ -65,6 +65,7 @@ class RpcClient {
   // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
   const PeerDirectory& peer_directory() const;
+  const std::shared_ptr<const PeerDirectory>& SharePeerDirectory() const;
   // One line for each address that has lately led to a wrong or revoked server.
   std::vector<std::string> ListIdentityErrors() const;
 

@@ -84,6 +84,18 @@ def test_fio_verifies_through_the_other_gateway(servers):
     run(*job, f"--uri={servers[1].uri}", "--verify_only")
 
 
+def list_thread_names(server):
+    return run("ps", "-L", "-o", "comm=", "-p", server.get_pid()).stdout.split()
+
+
+def test_only_a_deep_queue_starts_transfer_threads(servers):
+    run_qemu_io(servers[0], "write -P 7 1M 1M", "read -P 7 1M 1M")
+    assert "transfer-1" not in list_thread_names(servers[0])
+    run("fio", "--name=job", "--ioengine=nbd", f"--uri={servers[0].uri}", f"--size={SIZE}", "--rw=write", "--bs=1m",
+        "--iodepth=16", "--verify=crc32c", "--verify_state_save=0")
+    assert ("transfer-1" in list_thread_names(servers[0])) == (len(os.sched_getaffinity(0)) >= 4)
+
+
 def test_trim_and_write_zeroes_make_holes(servers):
     run_qemu_io(servers[0], "write -f -P 7 1M 5M", "discard 2M 1M", "write -z -u 4M 1M", "flush")
     run_qemu_io(servers[1], "read -P 7 1M 1M", "read -P 0 2M 1M", "read -P 0 4M 1M")
