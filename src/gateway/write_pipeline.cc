@@ -37,8 +37,9 @@ Task<Result<PackedData>> WritePipeline::StoreData(VolumeId volume, Generation ge
   // A generation of this gateway's previous process stays current until the next attachment fences it.
   if (!attachment_.generation()) {
     const Status attached = (co_await attachment_.GetGeneration()).status();
-    if (!attached.ok() && attached.code != ErrorCode::kFenced)
+    if (!attached.ok() && attached.code != ErrorCode::kFenced) {
       co_return Status{ErrorCode::kUnavailable, attached.message};
+    }
   }
   if (!generation || generation != attachment_.generation()) co_return PackedData();
   Result<PackedData> stored = co_await GetPacker(volume).Store(std::move(data));
