@@ -54,8 +54,9 @@ def measure_fault(cluster: Cluster, name: str, fault: str, rate: int) -> str:
             f"{report['errors']} errors, {report['wrong_answers']} wrong")
 
 
-def list_leaders(cluster: Cluster) -> list[str]:
-    return [group["leader"] for group in cluster.try_json("status").get("groups", [])]
+def is_leadership_balanced(cluster: Cluster) -> bool:
+    groups = cluster.try_json("status").get("groups", [])
+    return {group["leader"] for group in groups if group["name"] != "catalog"} == set(cluster.list_nodes("meta"))
 
 
 def main() -> None:
@@ -66,14 +67,13 @@ def main() -> None:
     parser.add_argument("--rate", type=int, help="operations per second (default: 70%% of the measured peak)")
     arguments = parser.parse_args()
     with start_cluster(arguments.gateways) as cluster:
-        leaders = list_leaders(cluster)
         peak = run_load(cluster, *LOAD_OPTIONS, "--depth=4096", "--warmup=1", "--duration=5")
         print(f"peak: {format_report(peak)}, CPU {peak['cpu_us_per_operation']['machine']:.1f} us", flush=True)
         for role in arguments.roles:
             names = cluster.list_nodes(role)
             for index, fault in enumerate(arguments.faults):
                 cluster.wait_until_healthy()
-                wait_until(lambda: list_leaders(cluster) == leaders, "each meta server leads its shard again", 400)
+                wait_until(lambda: is_leadership_balanced(cluster), "each meta server leads a shard")
                 rate = arguments.rate or int(LOAD_FRACTION * get_rate(peak))
                 print(measure_fault(cluster, names[index % len(names)], fault, rate), flush=True)
 
