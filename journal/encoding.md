@@ -42,4 +42,33 @@ It costs this:
 - The decoder's safety is Rowan's responsibility. `tests/unit/base/codec_test.cc` gives it truncated, mutated and random
   input.
 
-Protocol Buffers and Cap'n Proto were not measured.
+Cap'n Proto was not measured. `formats.md` describes how readers later learned to skip fields.
+
+## Protocol Buffers
+
+Protobuf 3.21 (lite runtime, on an arena), with a schema and conversions generated from the real structs. Nanoseconds of
+CPU time to encode / decode, from and to those structs; one of three runs on a busy machine, each the best of 15 rounds.
+
+| Message | Own codec | Protobuf |
+|---|---|---|
+| Read request | 101 / 63 | 154 / 198 |
+| Read response, 4 KiB | 162 / 78 | 305 / 285 |
+| Read response, 1 MiB | 149 / 74 | 63,860 / 36,442 |
+| Validation, per query of 32; per answer | 42 / 61; 75 / 172 | 132 / 177; 230 / 335 |
+| Mutation with 4 KiB | 319 / 291 | 586 / 723 |
+| Commit, per mutation of 32 | 142 / 186 | 229 / 294 |
+| All that servers encode and decode per operation of the peak load, if half of the reads miss the cache; three runs | 910 to 1,120 | 2,060 to 2,400 |
+
+The last row is computed from the messages' costs, not measured on a cluster. Protobuf would take 5.6 to 6.5% of the 37 µs
+that an operation cost in version 0.1. The increase alone is 3.1 to 3.5% of that, and 5.0 to 5.6% of the target of 23 µs.
+The bound for adopting it was 5%, so the messages of the peak load stay as they are.
+
+All other messages would cost nothing measurable, and by that bound should use it. They do not, because it would replace
+no code: log entries of format 1 and hosts of version 0.1 need the present codec for the same structs. It would add a
+schema, conversions and 150,000 generated lines, which take 43 s to compile and 3 s in each file that includes them all.
+
+## Without Boost.PFR
+
+`src/base/fields.h` counts fields linearly and passes them to a visitor, where Boost.PFR searches from the size of the
+struct and builds tuples. With that change of the codec alone, `meta/shard_service.cc` compiled in 31.8 s of CPU time instead
+of 37.9, and `catalog/admin_handlers.cc` in 25.0 instead of 29.1 (one run each).

@@ -2,6 +2,8 @@
 
 ## Admission at the gateway
 
+`admission.md` describes what has replaced this fixed limit.
+
 A gateway admitted up to 32,768 requests, and all of them share its validation and commit queues in arrival order. At twice
 the peak load a light client therefore waited behind everybody, and throughput fell.
 

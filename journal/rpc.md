@@ -70,8 +70,4 @@ have separate budgets. A request that waits 1 s gets `kUnavailable`, so long pol
 **Handshakes are evicted only after 1 s.** Refusing at the bound lets silent sockets lock everyone out; evicting at once
 lets a burst of real clients evict each other.
 
-## Known limits
-
-- Admission knows a request's size, not its response's. A handler that returns much data bounds its own concurrency.
-- A large frame delays the frames behind it on the same connection.
-- A pending long poll costs 10 pings per second on an otherwise idle connection.
+`admission.md` and `bulk-lanes.md` describe what was later built on this.

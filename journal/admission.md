@@ -1,0 +1,60 @@
+# Admission that follows the queueing delay
+
+## Problem
+
+A gateway admitted a fixed 1,024 requests (`overload.md`), a number that had to be tuned to the network. Each connection
+could always start 16 more, a read of 1 MiB counted as much as one of 4 KiB, and sites had no such limit. With 3,000
+connections to a cluster on one core, reads fell to zero and stayed there.
+
+## Design
+
+| Choice | Alternative, and why it lost (reasoned) |
+|---|---|
+| A limit on work in progress, adjusted by latency | Controlling only the wait before a request starts, as CoDel does, misses the queues at the leader and the stores. |
+| A baseline per method and size, from mean latencies | The minimum is a cache hit, and says nothing about a read that needs three hops. |
+| Start-time fair queueing over links | With "fewest in progress first", thousands of waiting hosts tie at zero, and a light one waits a whole round. |
+| Requests stop counting after a few typical latencies | Otherwise one volume's election takes every slot. |
+| Only hosts' file operations wait | Long polls, lease renewals and Raft would each need an exemption. |
+| Deadlines on the server's clock | A remaining duration leaves out the socket buffers, which hold tens of thousands of requests. |
+
+`tests/unit/rpc/admission_test.cc` models a bottleneck in virtual time. It showed that a baseline learned on a slow
+network never came down during a lasting overload: a light host still waited 147 ms after the latency had returned to
+2 ms. Short probes with a quarter of the limit correct that.
+
+## Measurements
+
+`tools/measure_overload.py --duration 3` on a quiet 32-core machine, with 6 gateways, 5 stores and one volume. One run per
+row, so differences below 15% are noise. The light host's p99 on the idle cluster was 1.7 to 4.7 ms.
+
+| Tolerated delay, starts per turn | Closed loop, operations/s | At 2x and 10x that load | Light host's p50 / p99 at 2x, ms | At 10x |
+|---|---|---|---|---|
+| 2 ms, 256 | 293k | 94%, 96% | 13 / 69 | 23 / 52 |
+| 4 ms, 256 | 328k | 82%, 80% | 11 / 67 | 23 / 49 |
+| 4 ms, 64 | 311k | 94%, 80% | 12 / 67 | 25 / 69 |
+| **8 ms, 256** | 319k | 92%, 90% | 9 / 44 | 16 / 57 |
+| 8 ms, 64 | 278k | 100%, 90% | 15 / 39 | 22 / 52 |
+| 40 ms, 256 | 282k | 101%, 94% | 36 / 86 | 31 / 109 |
+
+Throughput holds, but the light host's p99 is 9 to 24 times its idle value with 8 ms, and the target is 5. The guess that a
+lower tolerance or shorter turns would close the gap was wrong. Fairness ends at the gateway: all of them queue at the
+one leader of this volume, where a light host has no priority. A gateway at its minimum limit also takes the delay that
+the others cause there for its baseline, which would explain why the tolerance matters so little; that is not confirmed.
+
+## 3,000 connections on one core
+
+| Build | Reads in successive seconds | Errors |
+|---|---|---|
+| 0.1, busy machine | 1,728, 385, 682, ... 220, 103, 37 | 11,978 |
+| Admission alone, busy machine, unoptimized; five runs | 300 to 4,800 in four; one fell to 64 | 0 in four; 12,000 |
+| With all changes below but the retry budget, quiet machine | 8,233, 10,911, 10,674, ... 12,853, 12,545, 12,486 | 0 |
+
+In the run that fell, one gateway also stopped accepting HTTP connections; its log was not kept, and that did not recur.
+Overload fed itself in five ways, whose remedies were not measured one by one:
+
+| Feedback | Remedy |
+|---|---|
+| Every waiting connection pinged ten times per second | The server announces its queueing delay, and clients wait for twice that. |
+| A link was replaced after 3 s of silence | It stays while the server's kernel acknowledges the pings. |
+| A handshake was abandoned after at most 3 s, when the server had done its expensive half | Only the TCP connection has a short timeout. |
+| A retried request competed with its abandoned attempt | The client cancels that, and its retries have a budget. |
+| Lease renewals outnumbered reads about five to one | A host whose leases have saved it no request renews less often. That gave about 0.8 per read. |
