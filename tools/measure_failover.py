@@ -70,12 +70,12 @@ def main() -> None:
         peak = run_load(cluster, *LOAD_OPTIONS, "--depth=4096", "--warmup=1", "--duration=5")
         print(f"peak: {format_report(peak)}, CPU {peak['cpu_us_per_operation']['machine']:.1f} us", flush=True)
         for role in arguments.roles:
-            names = cluster.list_nodes(role)
-            for index, fault in enumerate(arguments.faults):
+            for fault in arguments.faults:
                 cluster.wait_until_healthy()
                 wait_until(lambda: is_leadership_balanced(cluster), "each meta server leads a shard")
                 rate = arguments.rate or int(LOAD_FRACTION * get_rate(peak))
-                print(measure_fault(cluster, names[index % len(names)], fault, rate), flush=True)
+                name = cluster.get_leader("bench-load-0") if role == "meta" else f"{role}-0"
+                print(measure_fault(cluster, name, fault, rate), flush=True)
 
 
 if __name__ == "__main__":
