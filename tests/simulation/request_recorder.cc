@@ -45,7 +45,6 @@ void RequestRecorder::Observe(Simulator& simulator) {
 
 void RequestRecorder::ObserveFrame(const Frame& frame, PendingCommits& pending_commits) {
   const FrameHeader& header = frame.header;
-  if (header.piece_count > 1) return;
   if (header.type == FrameType::kResponse) {
     const auto commit = pending_commits.extract(header.call_id);
     if (commit && HasOnlyFinalResults(frame)) RecordRequest(commit.mapped());
