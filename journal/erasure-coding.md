@@ -80,3 +80,14 @@ Waves of 7 s below `releases/N`, in random order on one cluster.
 The guess was that direct writes would win, as they did for standby copies. But every frame is read at once, and then from
 the disk. Separate streams help only the tail, since the one device serves them in order anyway. Writes of up to 16 KiB also
 got packed objects of their own; that was not measured.
+
+### Streams, and what is missed
+
+At depth 16, 1 MiB writes reached 128, 342 and 411 MiB/s against 143, 240 and 299 with copies, and 256 KiB writes 203, 242
+and 268 against 250, 223 and 236. With the wave's 1.16x, that misses the target of 1.5x. The coded wave writes about 630 MiB/s
+to a disk that has reached twice that, so the bytes are no longer its limit.
+
+### The choice of k
+
+k follows the space: the widest layout with a spare failure domain, up to 8. Its price is availability. With a third of
+the stores cut off, 68% of the objects are readable at 4+2, but 29% at 8+2 (calculated for 120 domains).

@@ -42,5 +42,10 @@ first. Splitting groups was rejected: the group is part of every object id.
 
 The weight is the nominal capacity. The usable one varies with other programs' files, and would move groups for ever.
 
+Group counts were then exactly proportional, but the fill was not: 0.53 to 1.34 of even on 48 stores with 2 GiB. Writers
+remembered the fill of the three original stores from before their data had left, avoided them, and so never learned better.
+And 8 MiB per choice is coarse for so little data. A fill is now forgotten after 5 s and a group takes 2 MiB at a time, which
+together gave 0.98 to 1.02. Data that was recoded while the stores were still being added stays uneven, at 0.10 to 2.11.
+
 Widening has a trap: replacing 7 servers by adding 7 and draining 7 passes through 14 domains, and 8+2 groups do not fit
 into 7. Refusing the drain was the first answer. Now such groups are closed in a new epoch, recoded, and emptied.

@@ -73,7 +73,7 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   if (!result.ok()) state_->health.RecordFailure(store, result.code());
   ROWAN_CO_RETURN_IF_ERROR(result);
   for (const StoreSpace& member : result->members) {
-    if (member.fill != 0) state_->health.GetFill(member.store) = member.fill;
+    if (member.fill != 0) state_->health.RecordFill(member.store, member.fill);
     if (member.is_full && !result->status.ok()) state_->health.RecordFailure(member.store, ErrorCode::kNoSpace);
   }
   co_return result->status;

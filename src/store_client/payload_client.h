@@ -25,7 +25,7 @@ struct PayloadOptions {
   // Per store: the bytes in flight of puts that have succeeded without it, above which it gets only what a put needs.
   size_t max_backlog_bytes = 64 * kMiB;
   // Either moves puts on to another placement group.
-  uint64_t group_rotation_bytes = 8 * kMiB;
+  uint64_t group_rotation_bytes = 2 * kMiB;
   Duration group_rotation_interval = 250ms;
   // Larger objects are bound by bandwidth, not by messages, so they spread over all stores.
   size_t max_home_object_bytes = 128 * kKiB;

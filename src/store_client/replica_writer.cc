@@ -105,7 +105,7 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   }
   if (result.ok()) {
     ++attempt->success_count;
-    health_.GetFill(member.store) = result->fill;
+    health_.RecordFill(member.store, result->fill);
   } else {
     health_.RecordFailure(member.store, result.code());
     if (result.code() == ErrorCode::kNoSpace) ++attempt->full_count;

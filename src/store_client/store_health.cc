@@ -7,6 +7,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kFullStoreRetryDelay = 500ms;
+constexpr Duration kMaxFillAge = 5s;
 
 }  // namespace
 
@@ -29,6 +30,17 @@ NodeId StoreHealth::FindUsableHolder(const PlacementGroup& group, size_t index) 
 bool StoreHealth::IsFull(NodeId store) {
   const TimePoint full_until = records_[store].full_until;
   return full_until != TimePoint() && context_.runtime.Now() < full_until;
+}
+
+uint32_t StoreHealth::GetFill(NodeId store) {
+  const Record& record = records_[store];
+  return context_.runtime.Now() < record.fill_time + kMaxFillAge ? record.fill : 0;
+}
+
+void StoreHealth::RecordFill(NodeId store, uint32_t fill) {
+  Record& record = records_[store];
+  record.fill = fill;
+  record.fill_time = context_.runtime.Now();
 }
 
 void StoreHealth::RecordFailure(NodeId store, ErrorCode code) {

@@ -23,8 +23,9 @@ class StoreHealth {
   bool IsFarBehind(NodeId store) { return GetBacklogBytes(store) >= options_.max_backlog_bytes; }
   bool IsFull(NodeId store);
 
-  // PutObjectResponse::fill of the last put; 0 before the first.
-  uint32_t& GetFill(NodeId store) { return records_[store].fill; }
+  // PutObjectResponse::fill of a recent put. Without one it is 0, so a store that was once fuller is tried again.
+  uint32_t GetFill(NodeId store);
+  void RecordFill(NodeId store, uint32_t fill);
 
   // After a deletion has succeeded.
   void RecordFreeSpace(NodeId store) { records_[store].full_until = {}; }
@@ -37,6 +38,7 @@ class StoreHealth {
   struct Record {
     bool is_suspect = false;
     uint32_t fill = 0;
+    TimePoint fill_time;
     TimePoint full_until;
     size_t backlog_bytes = 0;
   };
