@@ -58,7 +58,8 @@ LeaseReturn ClientLeases::ReturnKeys(std::span<const LeaseKey> keys) {
 Task<> ClientLeases::Close() {
   renewals_.Cancel();
   expiry_ = {};
-  return holder_.Close();
+  co_await DropFromExternalCache({kAllLeaseKeys});
+  co_await holder_.Close();
 }
 
 Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <cerrno>
@@ -63,9 +64,10 @@ void RunWithPrivateDescriptors(int device, const std::function<void()>& function
     if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) != 0 && unshare(CLONE_FILES) != 0) return function();
     closefrom(std::max(device, STDERR_FILENO) + 1);
     if (device >= 0) {
-      for (int descriptor = STDERR_FILENO + 1; descriptor < device; ++descriptor) close(descriptor);
-      const FileDescriptor clone(open("/dev/fuse", O_RDWR));
-      if (ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &device) == 0) dup2(clone.get(), device);
+      // ThreadSanitizer knows only one descriptor table, so these calls bypass it.
+      for (int descriptor = STDERR_FILENO + 1; descriptor < device; ++descriptor) syscall(SYS_close, descriptor);
+      const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
+      if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
     }
     function();
   }).join();
@@ -132,7 +134,7 @@ Task<Status> FuseSession::Serve(FileSystem& file_system, std::function<void()> o
 Task<> FuseSession::HandOver() {
   co_await JoinWithTimeout(runtime_, handlers_, kHandoverDrainTimeout);
   co_await file_system_->PrepareHandover();
-  _exit(EXIT_SUCCESS);
+  syscall(SYS_exit_group, EXIT_SUCCESS);  // After _exit, sanitizers would report what is left as leaked.
 }
 
 Status FuseSession::Mount() {
