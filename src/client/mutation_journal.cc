@@ -28,8 +28,9 @@ uint64_t MutationJournal::ComputeFingerprint(const Operation& operation, size_t 
       [&](const auto& typed) {
         if constexpr (requires { typed.inode.value(); }) fields[2] = typed.inode.value();
         if constexpr (requires { typed.offset; }) fields[3] = typed.offset;
-        if constexpr (requires { typed.lock.type; })
+        if constexpr (requires { typed.lock.type; }) {
           fields[3] = typed.lock.owner + static_cast<uint64_t>(typed.lock.type);
+        }
       },
       operation);
   return ComputeChecksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});

@@ -49,8 +49,9 @@ bool IsPeerSameUser(const FileDescriptor& socket) {
 
 Result<std::pair<ControlChannel, ControlChannel>> ControlChannel::CreatePair() {
   std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, kSocketType, 0, ends.data()) != 0)
+  if (socketpair(AF_UNIX, kSocketType, 0, ends.data()) != 0) {
     return MakeSystemError(errno, "cannot create a socket pair");
+  }
   return std::pair(ControlChannel(FileDescriptor(ends[0])), ControlChannel(FileDescriptor(ends[1])));
 }
 

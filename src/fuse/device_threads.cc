@@ -274,8 +274,9 @@ void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts
   const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
   const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
   const bool is_own = own_reply_ != nullptr && own_reply_->request == nullptr;
-  if (!is_cheap_to_keep || (!is_own && !ShouldQueueReply(reply_bytes, other_request_count)))
+  if (!is_cheap_to_keep || (!is_own && !ShouldQueueReply(reply_bytes, other_request_count))) {
     return WriteReply(request, parts);
+  }
   Reply reply{.request = &request, .data = std::move(data)};
   for (const iovec& part : reply.data.empty() ? parts : parts.first(1)) {
     const auto* bytes = static_cast<const char*>(part.iov_base);
@@ -290,8 +291,9 @@ void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts
     replies_.push_back(std::move(reply));
     has_replies_ = true;
   }
-  if (is_permanent_thread_sleeping_ && is_permanent_thread_sleeping_.exchange(false))
+  if (is_permanent_thread_sleeping_ && is_permanent_thread_sleeping_.exchange(false)) {
     eventfd_write(wake_event_.get(), 1);
+  }
 }
 
 bool DeviceThreads::WriteQueuedReply() {

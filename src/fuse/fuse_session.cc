@@ -223,8 +223,9 @@ void FuseSession::ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, boo
 void FuseSession::ReplyWithData(fuse_req_t request, BufferList data) {
   next_reply_data_ = data.buffers().size() < IOV_MAX ? std::move(data) : data.Flatten();
   absl::InlinedVector<iovec, 8> parts;
-  for (const Buffer& buffer : next_reply_data_.buffers())
+  for (const Buffer& buffer : next_reply_data_.buffers()) {
     parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
+  }
   fuse_reply_iov(request, parts.data(), static_cast<int>(parts.size()));
 }
 

@@ -144,8 +144,9 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
   const auto request = requests_.extract(id);
   if (request.empty()) return;  // The repeated INIT.
   const bool has_mutations = journal_ != nullptr && journal_->HasEntries(id);
-  if (!is_immediate && !has_mutations)
+  if (!is_immediate && !has_mutations) {
     return threads_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
+  }
   threads_.WriteReply(*request.mapped(), parts);
   if (has_mutations) journal_->FinishRequest(id);
 }

@@ -39,8 +39,9 @@ void SharedMemory::MapNextChunk() {
 void SharedMemory::DiscardPages(std::span<char> bytes) {
   const size_t page_bytes = getpagesize();
   const size_t padding = -reinterpret_cast<uintptr_t>(bytes.data()) % page_bytes;
-  if (bytes.size() > padding)
+  if (bytes.size() > padding) {
     madvise(bytes.data() + padding, (bytes.size() - padding) / page_bytes * page_bytes, MADV_REMOVE);
+  }
 }
 
 }  // namespace rowan

@@ -92,8 +92,9 @@ TEST_F(RetainedMemoryTest, EveryRecordIsWholeAfterItsWriterIsKilled) {
     waitpid(child, nullptr, 0);
     const std::multiset<std::string> values = ListValues(RecordKind::kOpenFile);
     ASSERT_EQ(values.size(), kRecordCount);
-    for (const std::string& value : values)
+    for (const std::string& value : values) {
       ASSERT_EQ(value, std::string(value.size(), static_cast<char>(value.size())));
+    }
   }
 }
 
