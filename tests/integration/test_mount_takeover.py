@@ -89,17 +89,17 @@ def test_dirty_mapping_stores_only_its_own_changes(shots_cluster, restart):
     assert (other.path / "table").read_bytes() == b"abc" + bytes(8189)
 
 
-@pytest.mark.old_kernel
-def test_changes_apply_once_across_many_restarts(create_cluster, fuse):
+# An old kernel splits the largest appends.
+@pytest.mark.parametrize("restart_count, repeat_counts", [(40, [1, 1, 1, 1000, 600_000]),
+                                                          pytest.param(4, [1, 600_000], marks=pytest.mark.old_kernel)])
+def test_changes_apply_once_across_restarts(create_cluster, fuse, restart_count, repeat_counts):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
     cluster.run("volume", "create", "shots")
     client = cluster.mount("shots")
-    # An old kernel splits the largest appends.
-    repeat_counts = [1, 1, 1, 1000, 600_000]
     processes = [start_python(CHANGING_SCRIPT, client.path / str(index), count)
                  for index, count in enumerate(repeat_counts)]
     assert all(process.stdout.readline() == "started\n" for process in processes)
-    for index in range(40):
+    for index in range(restart_count):
         time.sleep(random.uniform(0, 0.1) if index % 4 else 1)
         client.start() if index % 8 == 0 else client.kill_server()
     for index, (process, repeat_count) in enumerate(zip(processes, repeat_counts)):
