@@ -76,6 +76,7 @@ void LiveFileSystem::InheritOpenFiles() {
     for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
     }
+    if (session().fails_inherited_requests()) file->RecordFailure(UnfinishedCause::kWriteFailed);
     if (file->has_handles()) open_files_[file->inode()] = file;
   }
 }
