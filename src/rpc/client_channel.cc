@@ -173,6 +173,7 @@ Task<> ClientChannel::MaintainLink() {
     Result<NegotiatedConnection> primary = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
     const Status status =
         primary.ok() ? CheckServer(primary->connection->peer(), primary->wire_version) : primary.status();
+    has_certificate_error_ = status.code == ErrorCode::kPermissionDenied;
     if (status.ok()) {
       connect_timeout = options_.connect_timeout;
       reconnect_delay = options_.reconnect_delay;

@@ -43,6 +43,7 @@ class ClientChannel final : private Link::Owner {
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
   Duration server_queueing_delay() const { return server_queueing_delay_; }
+  bool has_certificate_error() const { return has_certificate_error_; }
 
   // Closes the links whose server the context's PeerDirectory no longer accepts.
   void RecheckIdentity();
@@ -114,6 +115,7 @@ class ClientChannel final : private Link::Owner {
   // Calls fail with `connect_error_` until `reconnect_time_`.
   Status connect_error_;
   TimePoint reconnect_time_;
+  bool has_certificate_error_ = false;
   // Of the last server that was reached.
   Status identity_error_;
   TimePoint identity_check_time_;

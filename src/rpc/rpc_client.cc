@@ -98,6 +98,11 @@ std::vector<std::string> RpcClient::ListIdentityErrors() const {
   return {errors.begin(), errors.end()};
 }
 
+bool RpcClient::HasCertificateError(const Address& address) const {
+  const auto channel = state_->channels_by_address.find(address);
+  return channel != state_->channels_by_address.end() && channel->second->has_certificate_error();
+}
+
 TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
   const auto channel = state_->channels_by_address.find(address);
   return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->GetLastReceiveTime();

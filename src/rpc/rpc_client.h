@@ -69,6 +69,8 @@ class RpcClient {
   // One line for each address that has lately led to a wrong or revoked server.
   std::vector<std::string> ListIdentityErrors() const;
 
+  // Whether the last handshake with `address` has failed because either end refused the other's certificate.
+  bool HasCertificateError(const Address& address) const;
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
   // How long hosts' requests wait for admission at `address`, as that server last announced it.

@@ -59,6 +59,14 @@ BIO* CreateBio(Ciphertext& ciphertext) {
   return bio;
 }
 
+// Whether the OpenSSL `error` is an alert with which the peer refuses this end's certificate. It omits bad_certificate,
+// the alert for a certificate that is not valid yet, because the peer's clock may be about to be set.
+bool IsCertificateAlert(unsigned long error) {
+  const int alert = ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET;
+  return alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR || alert == SSL_AD_CERTIFICATE_EXPIRED ||
+         alert == SSL_AD_UNSUPPORTED_CERTIFICATE;
+}
+
 // Cuts a BufferList into full records.
 class RecordSplitter {
  public:
@@ -253,14 +261,17 @@ class TlsConnection final : public Connection {
   void RecordTlsError() {
     if (ERR_peek_error() == 0) return RecordError("closed by the peer");
     const auto verification = SSL_get_verify_result(session_.get());
+    const bool is_rejected = IsCertificateAlert(ERR_peek_error());
+    const bool is_refusal = is_rejected || (verification != X509_V_OK && verification != X509_V_ERR_CERT_NOT_YET_VALID);
     std::string reason = TakeOpenSslError(ErrorCode::kUnavailable, "TLS error").message;
+    if (is_rejected) reason += " (peer rejects this certificate)";
     if (verification != X509_V_OK) reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
-    RecordError(reason);
+    RecordError(reason, is_refusal ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable);
     TrySendOutput();  // The alert tells the peer the cause.
   }
 
-  void RecordError(std::string_view reason) {
-    if (status_.ok()) status_ = MakeError(ErrorCode::kUnavailable, "connection with {}: {}", peer_address_, reason);
+  void RecordError(std::string_view reason, ErrorCode code = ErrorCode::kUnavailable) {
+    if (status_.ok()) status_ = MakeError(code, "connection with {}: {}", peer_address_, reason);
   }
 
   Status Fail(std::string_view reason) {

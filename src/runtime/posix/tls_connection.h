@@ -1,5 +1,6 @@
 // A Connection over a TCP socket. OpenSSL works on memory, so one system call moves many records, and the large
-// buffers belong to the loop: an idle connection holds none. Every failure is kUnavailable, and is permanent.
+// buffers belong to the loop: an idle connection holds none. Every failure is permanent. It is kPermissionDenied if
+// either end has refused the other's certificate, and otherwise kUnavailable.
 #pragma once
 
 #include <memory>
