@@ -38,6 +38,29 @@ counts from its resignation, and after membership changes some voter has heard a
 
 On a busy 32-core machine, three kills of the leader then stalled FUSE and NBD calls for 1,045, 1,226 and 931 ms.
 
+## A starved leader, and planned transfers
+
+A leader that runs for 20 ms in every 420 is never silent for an election timeout, so it kept leading with a twentieth of
+its time. It now measures how late its ticks are, and hands over after the second long gap. That alone missed the target of
+1.5 s, because the successor then waited 0.8 s for the leases.
+
+| Option | Result |
+|---|---|
+| Hand over after the first gap | Reasoned: every pause of a virtual machine would cause a transfer. |
+| The request for the transfer says that no lease is left | Reasoned: if the transfer fails and the leader grants again, a late request makes reads stale. |
+| The old leader's vote says so | Reasoned: a stalled disk sends no vote, and the third member's may come first. |
+| It revokes first, and says so in a message of its own after its term has ended | Chosen. If the message is lost or a holder is silent, the successor waits as before. |
+
+Longest stall at 2,000 operations per second, with `tools/measure_failover.py --roles meta --gateways 2 --rate 2000` on a
+volume of 128 MiB, both unoptimized builds side by side on a heavily loaded machine:
+
+| Leader | Handover alone | With the revocation |
+|---|---|---|
+| Starved | 1,713, 1,613 and 1,678 ms | 1,260, 445 and 884 ms |
+| Paused; killed | 877 ms; 903 ms | 861 ms; 850 ms |
+
+The second build also had a loop per group. The stalls of a starved leader are multiples of its period of 420 ms.
+
 ## Overwriting a nearly full cluster
 
 With stores of 64 MiB that were 80% full, random overwrites got ENOSPC within 7 s. The simulated test passed, because

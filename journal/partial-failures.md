@@ -39,6 +39,11 @@ Longest call on real processes, one run on a busy 32-core machine with an unopti
 | Full or stalled disk of a meta server | 1.21 s | 0.97 s |
 | Stalled disk of a site | 0.08 s | 1.84 s |
 
+One run in CI then stalled for 3.16 s after a handover from a frozen disk, and the term rose from 3 to 9. A vote counts only
+if the candidate knows the voter's restart epoch from before it asked, and it learned epochs only from pre-votes. The old leader
+grants a pre-vote at once but cannot write its vote, so whenever the third member's pre-vote came second, no vote could count.
+The request for a transfer now carries the epochs, and a candidate keeps them between attempts.
+
 ## Lost objects
 
 Stores compare digests with each other, so three empty stores agree. Only the shard knows what should exist.

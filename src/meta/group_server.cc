@@ -37,13 +37,12 @@ Task<Status> GroupServer::Open(GroupConfig config) {
     ROWAN_CO_ASSIGN_OR_RETURN(group_, co_await catalog_->Start(raft_host_, std::move(config)));
   } else {
     ROWAN_CO_ASSIGN_OR_RETURN(group_, co_await Shard::OpenGroup(raft_host_, std::move(config), options_.shard_state));
-    shard_service_ = std::make_unique<ShardService>(context_, options_.shard);
-    shard_service_->AddShard(*group_);
+    shard_service_ = std::make_unique<ShardService>(context_, *group_, options_.shard);
     auditor_ = std::make_unique<ObjectAuditor>(context_, *group_);
     context_.rpc_server.Register(this, &GroupServer::HandleAuditObjects);
   }
   lease_handover_ = std::make_unique<LeaseHandover>(context_, *group_, [this] {
-    return catalog_ ? catalog_->FindLeaseAuthority() : shard_service_->FindLeaseAuthority(group_->id());
+    return catalog_ ? catalog_->FindLeaseAuthority() : shard_service_->FindLeaseAuthority();
   });
   tasks_.Spawn(FollowDesiredMembers());
   co_return {};

@@ -173,8 +173,8 @@ ShardService::Leadership::~Leadership() {
   requested_collection.Set(MakeError(ErrorCode::kNotLeader));
 }
 
-ShardService::ShardService(NodeContext context, ShardOptions options)
-    : context_(context), options_(options), payload_(context, kRewritePayloadOptions) {
+ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions options)
+    : context_(context), options_(options), payload_(context, kRewritePayloadOptions), shard_(context, group) {
   RpcServer& server = context_.rpc_server;
   server.Register(this, &ShardService::HandleCommit);
   server.Register(this, &ShardService::HandleValidate);
@@ -201,53 +201,38 @@ ShardService::ShardService(NodeContext context, ShardOptions options)
   server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest>);
   server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest>);
   server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest>);
-}
-
-void ShardService::AddShard(RaftGroup& group) {
-  HostedShard& hosted = shards_.try_emplace(group.id(), context_, group).first->second;
-  tasks_.Spawn(FollowLeadership(hosted));
+  tasks_.Spawn(FollowLeadership());
 }
 
 std::set<NodeId> ShardService::ListFencedNodes() {
-  std::set<NodeId> nodes;
-  for (auto& [id, hosted] : shards_) {
-    if (!FindLedShard(id).ok()) continue;
-    for (const NodeId node : hosted.shard.state().queries().GetFencedNodes()) nodes.insert(node);
-  }
-  return nodes;
+  return IsLeading() ? shard_.state().queries().GetFencedNodes() : std::set<NodeId>();
 }
 
-Task<> ShardService::FollowLeadership(HostedShard& hosted) {
-  RaftGroup& group = hosted.shard.group();
+Task<> ShardService::FollowLeadership() {
+  RaftGroup& group = shard_.group();
   for (Term term;; co_await group.leadership_changed().Wait()) {
     if (std::exchange(term, group.GetLeaderTerm()) == group.GetLeaderTerm()) continue;
-    hosted.leadership = nullptr;
-    if (term) hosted.leadership = std::make_unique<Leadership>(context_, hosted.shard, payload_, options_);
+    leadership_ = nullptr;
+    if (term) leadership_ = std::make_unique<Leadership>(context_, shard_, payload_, options_);
     context_.cluster.RequestHeartbeat();
   }
 }
 
-Result<ShardService::HostedShard*> ShardService::FindLedShard(GroupId group) {
-  const auto found = shards_.find(group);
-  if (found == shards_.end()) return MakeError(ErrorCode::kNotLeader);
-  HostedShard& hosted = found->second;
-  if (!hosted.leadership || hosted.leadership->term != hosted.shard.group().GetLeaderTerm()) {
-    return hosted.shard.group().MakeNotLeaderError();
-  }
-  return &hosted;
+Status ShardService::CheckLeadership(GroupId group) {
+  if (group != shard_.group().id()) return MakeError(ErrorCode::kNotLeader);
+  return IsLeading() ? Status() : shard_.group().MakeNotLeaderError();
 }
 
 template <typename Request>
-Task<Result<typename Request::Response>> ShardService::ProposeChange(HostedShard& hosted, const Request& request,
+Task<Result<typename Request::Response>> ShardService::ProposeChange(const Request& request,
                                                                      LeaseAuthority::KeyLister list_keys) {
-  const std::shared_ptr<LeaseAuthority> leases = hosted.leadership->leases;
-  co_return co_await leases->RunChange(std::move(list_keys),
-                                       hosted.shard.ProposeInTerm(hosted.leadership->term, request));
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  co_return co_await leases->RunChange(std::move(list_keys), shard_.ProposeInTerm(leadership_->term, request));
 }
 
 template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   if constexpr (requires { request.request_id; }) {
     bool is_ordered = false;
     if constexpr (requires { request.attempt; }) is_ordered = static_cast<bool>(request.attempt);
@@ -258,130 +243,127 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if (peer.role == Role::kAdmin) LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
                 std::is_same_v<Request, DeleteShardVolumeRequest>) {
-    co_return co_await ProposeChange(*hosted, request, [] { return std::vector{kAllLeaseKeys}; });
+    co_return co_await ProposeChange(request, [] { return std::vector{kAllLeaseKeys}; });
   }
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
     // A hold begins only when no file is open for writing.
     if (request.hold_id == 0 && !request.source_snapshot) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(hosted->leadership->recalls, request.volume, InodeId()));
+      ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, InodeId()));
     }
   }
   if constexpr (std::is_same_v<Request, AcceptUnfinishedRequest>) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(hosted->leadership->recalls, request.volume, request.inode));
+    ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, request.inode));
   }
-  co_return co_await hosted->shard.Propose(std::move(request));
+  co_return co_await shard_.Propose(std::move(request));
 }
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
   const GroupId group = request.group;
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(group));
-  Shard& shard = hosted->shard;
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   const LeaseReturn lease_return = std::exchange(request.lease_return, {});
-  hosted->leadership->leases->HandleReturn(lease_return);
+  leadership_->leases->HandleReturn(lease_return);
   const TimePoint deadline = context_.runtime.Now() + kMaxHoldWait;
-  while (IsAnyVolumeHeld(shard.state(), request.mutations) &&
-         co_await WaitUntil(context_.runtime, shard.proposal_completed(), deadline)) {
-    ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
+  while (IsAnyVolumeHeld(shard_.state(), request.mutations) &&
+         co_await WaitUntil(context_.runtime, shard_.proposal_completed(), deadline)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   }
-  const auto list_keys = [&] { return ListChangedKeys(shard.state(), request.mutations); };
-  co_await shard.group().PreloadRecords(list_keys);
-  ROWAN_CO_RETURN_IF_ERROR(FindLedShard(group));
-  request.is_space_low = shard.group().IsSpaceLow();
-  const Duration batch_interval = hosted->leadership->pacer.RecordBatch(context_.runtime.Now());
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(*hosted, request, list_keys));
-  if (FindLedShard(group).ok()) {
-    AddLeasedAnswers(shard, *hosted->leadership->leases, lease_return.holder, request, response);
+  const auto list_keys = [&] { return ListChangedKeys(shard_.state(), request.mutations); };
+  co_await shard_.group().PreloadRecords(list_keys);
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
+  request.is_space_low = shard_.group().IsSpaceLow();
+  const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(request, list_keys));
+  if (CheckLeadership(group).ok()) {
+    AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {
       if (response.mutation_results[index].code() != ErrorCode::kRecallNeeded) continue;
-      hosted->leadership->recalls->StartRecallsFor(request.mutations[index]);
+      leadership_->recalls->StartRecallsFor(request.mutations[index]);
     }
   }
-  response.commit_point = shard.GetCommitPoint();
+  response.commit_point = shard_.GetCommitPoint();
   response.batch_interval = batch_interval;
   co_return response;
 }
 
 Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& peer, ValidateRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  Shard& shard = hosted->shard;
-  const Term term = hosted->leadership->term;
-  if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard.group().ConfirmLeadership());
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  const Term term = leadership_->term;
+  if (!request.polls_followers) ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
   ValidateResponse response;
-  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard.RunQuery([&](ShardState& state) {
+  ROWAN_CO_ASSIGN_OR_RETURN(response.answers, co_await shard_.RunQuery([&](ShardState& state) {
     return AnswerQueries(state, request.queries);
   }));
-  if (shard.group().GetLeaderTerm() != term) co_return shard.group().MakeNotLeaderError();
+  if (shard_.group().GetLeaderTerm() != term) co_return shard_.group().MakeNotLeaderError();
 
-  Leadership& leadership = *hosted->leadership;
+  Leadership& leadership = *leadership_;
   const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
   bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
-  is_any_leasable |= LeaseFinishedFiles(shard.state(), *leadership.leases, holder, request.queries, response.answers);
+  is_any_leasable |= LeaseFinishedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
   if (is_any_leasable && holder != request.lease_holder) {
     // A lease saves more than the quorum round that it needs.
     request.polls_followers = false;
     co_return co_await HandleValidate(peer, std::move(request));
   }
-  if (request.polls_followers) response.expected_term_reports = shard.group().ListExpectedTermReports();
-  response.commit_point = shard.GetCommitPoint();
+  if (request.polls_followers) response.expected_term_reports = shard_.group().ListExpectedTermReports();
+  response.commit_point = shard_.GetCommitPoint();
   response.batch_interval = leadership.pacer.RecordBatch(context_.runtime.Now());
   response.allows_term_polls = leadership.pacer.IsLightlyLoaded();
   co_return response;
 }
 
 Task<Result<LeaseUpdate>> ShardService::HandleSyncLeases(const PeerIdentity& /*peer*/, SyncShardLeasesRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   if (request.sync.kind == LeaseSyncKind::kRenew) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await hosted->shard.group().ConfirmLeadership());
-    ROWAN_CO_RETURN_IF_ERROR(FindLedShard(request.group));
+    ROWAN_CO_RETURN_IF_ERROR(co_await shard_.group().ConfirmLeadership());
+    ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   }
-  const std::shared_ptr<LeaseAuthority> leases = hosted->leadership->leases;
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
   co_return co_await leases->HandleSync(request.sync);
 }
 
 Task<Result<std::vector<Result<RecallNotice>>>> ShardService::HandleWatchRecalls(const PeerIdentity& /*peer*/,
                                                                                  WatchShardRecallsRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   for (const WatchRecallsRequest& watch : request.watches) {
-    hosted->leadership->expiry_monitor.RecordActivity(watch.volume, watch.session, watch.principal);
+    leadership_->expiry_monitor.RecordActivity(watch.volume, watch.session, watch.principal);
   }
-  const std::shared_ptr<RecallManager> recalls = hosted->leadership->recalls;
+  const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
   co_return co_await recalls->HandleWatches(std::move(request.watches));
 }
 
 Task<Result<RecallState>> ShardService::HandleRecall(const PeerIdentity& /*peer*/, RecallFromShardRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  const std::shared_ptr<RecallManager> recalls = hosted->leadership->recalls;
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
   co_return co_await recalls->HandleRecall(request.recall, kMaxRecallWait);
 }
 
 Task<Result<bool>> ShardService::HandleMove(const PeerIdentity& /*peer*/, MoveShardVolumeRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.ReadFresh([&](ShardState&) -> Result<bool> {
-    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
-    return hosted->leadership->volume_mover.AdvanceMove(request);
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.ReadFresh([&](ShardState&) -> Result<bool> {
+    ROWAN_RETURN_IF_ERROR(CheckLeadership(request.group));
+    return leadership_->volume_mover.AdvanceMove(request);
   });
 }
 
 Task<Result<RenewResponse>> ShardService::HandleRenew(const PeerIdentity& /*peer*/, RenewRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   // A deposed leader would not know newer attachments and sessions, and would report them as ended.
-  co_return co_await hosted->shard.ReadFresh([&](ShardState&) -> Result<RenewResponse> {
-    ROWAN_RETURN_IF_ERROR(FindLedShard(request.group));
-    return hosted->leadership->expiry_monitor.Renew(std::move(request));
+  co_return co_await shard_.ReadFresh([&](ShardState&) -> Result<RenewResponse> {
+    ROWAN_RETURN_IF_ERROR(CheckLeadership(request.group));
+    return leadership_->expiry_monitor.Renew(std::move(request));
   });
 }
 
 Task<Result<DifferencePage>> ShardService::HandleReadDifference(const PeerIdentity& /*peer*/,
                                                                 ReadDifferenceRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.RunFreshQuery(
-      [&](ShardState& state) { return state.queries().ReadDifference(request); });
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ReadDifference(request); });
 }
 
 Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const PeerIdentity& /*peer*/,
                                                                         CheckObjectsRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) -> Result<std::vector<ObjectState>> {
     std::vector<ObjectState> states;
     states.reserve(request.objects.size());
     for (const ObjectId& object : request.objects) states.push_back(state.garbage().GetObjectState(object));
@@ -391,23 +373,21 @@ Task<Result<std::vector<ObjectState>>> ShardService::HandleCheckObjects(const Pe
 
 Task<Result<std::vector<ObjectUsage>>> ShardService::HandleListObjects(const PeerIdentity& /*peer*/,
                                                                        ListVolumeObjectsRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.RunFreshQuery(
-      [&](ShardState& state) { return state.garbage().ListObjects(request); });
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.garbage().ListObjects(request); });
 }
 
 Task<Result<std::vector<ObjectForward>>> ShardService::HandleFindForwards(const PeerIdentity& /*peer*/,
                                                                           FindForwardsRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->shard.RunFreshQuery(
-      [&](ShardState& state) { return state.garbage().FindForwards(request); });
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.garbage().FindForwards(request); });
 }
 
 Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentity& /*peer*/,
                                                                CollectGarbageRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   // The work belongs to the term, not to this handler. Concurrent requests share it.
-  Leadership& leadership = *hosted->leadership;
+  Leadership& leadership = *leadership_;
   if (leadership.tasks.size() == 0) {
     leadership.requested_collection = {};
     leadership.tasks.Spawn(
@@ -418,8 +398,8 @@ Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentit
 }
 
 Task<Result<bool>> ShardService::HandleReclaimSpace(const PeerIdentity& /*peer*/, ReclaimSpaceRequest request) {
-  ROWAN_CO_ASSIGN_OR_RETURN(HostedShard * hosted, FindLedShard(request.group));
-  co_return co_await hosted->leadership->space_reclaimer.Reclaim();
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await leadership_->space_reclaimer.Reclaim();
 }
 
 }  // namespace rowan

@@ -1,7 +1,6 @@
-// The RPC handlers of all shards on one meta server, and the work that each shard's leader runs for its term.
+// The RPC handlers of one shard on one meta server, and the work that its leader runs for its term.
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "meta/batch_pacer.h"
@@ -14,14 +13,10 @@ namespace rowan {
 
 class ShardService {
  public:
-  ShardService(NodeContext context, ShardOptions options);
+  ShardService(NodeContext context, RaftGroup& group, ShardOptions options);
 
-  void AddShard(RaftGroup& group);
-  // Null unless this node leads `group`.
-  std::shared_ptr<LeaseAuthority> FindLeaseAuthority(GroupId group) {
-    const Result<HostedShard*> hosted = FindLedShard(group);
-    return hosted.ok() ? (*hosted)->leadership->leases : nullptr;
-  }
+  // Null unless this node leads the shard.
+  std::shared_ptr<LeaseAuthority> FindLeaseAuthority() { return IsLeading() ? leadership_->leases : nullptr; }
   // For NodeReport::fenced_nodes.
   std::set<NodeId> ListFencedNodes();
 
@@ -46,21 +41,15 @@ class ShardService {
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
-  struct HostedShard {
-    HostedShard(NodeContext context, RaftGroup& group) : shard(context, group) {}
 
-    Shard shard;
-    std::unique_ptr<Leadership> leadership;
-  };
-
-  Task<> FollowLeadership(HostedShard& hosted);
-  // kNotLeader unless this node leads the group.
-  Result<HostedShard*> FindLedShard(GroupId group);
+  Task<> FollowLeadership();
+  bool IsLeading() { return leadership_ && leadership_->term == shard_.group().GetLeaderTerm(); }
+  // kNotLeader unless `group` is this shard, and this node leads it.
+  Status CheckLeadership(GroupId group);
 
   // Proposes `request` once the leases on its keys have ended.
   template <typename Request>
-  Task<Result<typename Request::Response>> ProposeChange(HostedShard& hosted, const Request& request,
-                                                         LeaseAuthority::KeyLister list_keys);
+  Task<Result<typename Request::Response>> ProposeChange(const Request& request, LeaseAuthority::KeyLister list_keys);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
@@ -81,7 +70,8 @@ class ShardService {
   NodeContext context_;
   ShardOptions options_;
   PayloadClient payload_;
-  std::map<GroupId, HostedShard> shards_;
+  Shard shard_;
+  std::unique_ptr<Leadership> leadership_;
   TaskGroup tasks_;
 };
 

@@ -67,7 +67,11 @@ class StagingPool::HugePages : public std::enable_shared_from_this<HugePages> {
   std::vector<char*> free_pages_;
 };
 
-StagingPool::StagingPool() : huge_pages_(std::make_shared<HugePages>()) {}
+StagingPool::StagingPool() {
+  // All loops of a process share the free pages, so that each idle loop does not keep one.
+  static const auto* const shared_pages = new std::shared_ptr(std::make_shared<HugePages>());
+  huge_pages_ = *shared_pages;
+}
 
 BufferList StagingPool::Stage(const BufferList& data) {
   BufferList staged;

@@ -1,0 +1,22 @@
+# Validations in two round trips
+
+A validation took three round trips in a row: host to gateway, gateway to leader, and leader to followers. Between machines
+that is 6 to 10 ms, for every call in a directory that several hosts change.
+
+| Option | Result |
+|---|---|
+| A leader lease | Rejected: a paused leader's clock would decide whether a read is fresh. |
+| Followers answer reads | Reasoned: a follower learns of a commit one message late, so a busy shard's reads would wait for that. |
+| The gateway asks the followers for their terms while it asks the leader | Chosen. |
+
+The leader returns its voters with their disk ids, and its term. If it and the voters that report exactly that are a majority,
+no later leader was elected before the read arrived, since a majority would have voted in a later term. A member that is
+recovering from a restart reports nothing (I15). Otherwise the gateway asks again with the leader's own round, and does not poll
+for 5 s.
+
+In the simulator, 2,000 queries in a row take 1.61 ms each without polls and 1.20 ms with them.
+
+A leader's round is shared by all gateways, and a poll is not. So the leader allows polls only below a quarter of its batch limit
+(reasoned, not tuned). A lease outlasts the read that was polled for, so a batch that can get one takes the leader's round.
+
+The safeguard removal `term-poll` counts every follower that answers, whatever its term.
