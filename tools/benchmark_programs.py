@@ -41,8 +41,9 @@ for _ in range(int(sys.argv[1])):
 
 
 def run_command(*command: object, directory: Path) -> str:
+    # With a timeout, subprocess polls for the exit, which rounds the measured time up by as much as 50 ms.
     return subprocess.run([str(word) for word in command], cwd=directory, env=ENVIRONMENT, check=True, text=True,
-                          stdout=subprocess.PIPE, timeout=3600, user=USER_ID, group=USER_ID, extra_groups=[]).stdout
+                          stdout=subprocess.PIPE, user=USER_ID, group=USER_ID, extra_groups=[]).stdout
 
 
 def create_user_directory(path: Path) -> None:

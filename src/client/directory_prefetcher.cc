@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/overloaded.h"
 #include "client/view_reader.h"
@@ -28,6 +29,7 @@ constexpr size_t kFilesPerFetch = 16;
 constexpr size_t kMaxFileFetchCount = 64;
 constexpr size_t kMaxSkippedFileCount = 4096;
 constexpr size_t kMaxRecentFileCount = 1024;
+constexpr size_t kMaxUnleasedDirectoryCount = 1024;
 
 bool IsSmallFile(const Attributes& attributes) {
   return S_ISREG(attributes.mode) && attributes.size > 0 && attributes.size <= DirectoryPrefetcher::kMaxPrefetchedBytes;
@@ -38,7 +40,10 @@ size_t GetNameCost(const std::string& name) { return kNameOverheadBytes + 2 * na
 }  // namespace
 
 DirectoryPrefetcher::DirectoryPrefetcher(ViewReader& reader, size_t capacity_bytes)
-    : reader_(reader), listings_(capacity_bytes), file_directories_(kMaxRecentFileCount) {}
+    : reader_(reader),
+      listings_(capacity_bytes),
+      file_directories_(kMaxRecentFileCount),
+      unleased_miss_counts_(kMaxUnleasedDirectoryCount) {}
 
 auto DirectoryPrefetcher::FindListing(InodeId directory, Version version) -> SharedListing {
   const SharedListing* found = listings_.Find(directory);
@@ -142,6 +147,8 @@ void DirectoryPrefetcher::RecordMutation(const Operation& operation, const Mutat
 void DirectoryPrefetcher::RecordMiss(const Attributes& directory, const LookupQuery& lookup, bool was_found) {
   SharedListing listing = FindListing(directory.inode, directory.content_version);
   if (!listing) listing = CreateListing(directory.inode, directory.content_version);
+  if (const size_t* earlier_count = unleased_miss_counts_.Find(directory.inode)) listing->miss_count += *earlier_count;
+  unleased_miss_counts_.Erase(directory.inode);
   if (++listing->miss_count < kMissesPerFetch || listing->is_fetching_names ||
       name_fetches_.size() >= kMaxNameFetchCount) {
     return;
@@ -149,6 +156,15 @@ void DirectoryPrefetcher::RecordMiss(const Attributes& directory, const LookupQu
   listing->miss_count = 0;
   listing->is_fetching_names = true;
   name_fetches_.Spawn(FetchNames(std::move(listing), lookup, was_found));
+}
+
+void DirectoryPrefetcher::RecordMissWithoutLease(InodeId directory) {
+  size_t* miss_count = unleased_miss_counts_.Find(directory);
+  if (miss_count == nullptr) miss_count = &unleased_miss_counts_.Insert(directory, 0);
+  // A directory that keeps changing gets no lease, so the attempts become rarer.
+  if (++*miss_count > 1 && std::has_single_bit(*miss_count) && name_fetches_.size() < kMaxNameFetchCount) {
+    name_fetches_.Spawn(reader_.Prefetch(GetAttributesQuery{directory}));
+  }
 }
 
 Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings) {

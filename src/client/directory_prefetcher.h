@@ -40,6 +40,8 @@ class DirectoryPrefetcher {
   void RecordMutation(const Operation& operation, const MutationResult& result);
   // After a server has answered `lookup`, in a directory that is leased.
   void RecordMiss(const Attributes& directory, const LookupQuery& lookup, bool was_found);
+  // The same in a directory that is not leased. A path walk asks only for its permissions, so this asks for its lease.
+  void RecordMissWithoutLease(InodeId directory);
   // Notes the directory of a file that may be read next.
   void RecordAnswer(const Query& query, const Result<Answer>& answer);
   // For a read at the start of a leased file.
@@ -81,6 +83,7 @@ class DirectoryPrefetcher {
   ViewReader& reader_;
   LruCache<InodeId, SharedListing> listings_;
   LruCache<InodeId, InodeId> file_directories_;
+  LruCache<InodeId, size_t> unleased_miss_counts_;
   TaskGroup name_fetches_;
   TaskGroup file_fetches_;
 };

@@ -84,6 +84,8 @@ struct ViewReader::LeasedState {
     directories.RecordAnswer(query, response.answer);
     if (const auto parent = FindAttributes(leases.BeginRead(), volume, {lookup->directory})) {
       directories.RecordMiss(parent->first, *lookup, response.answer.ok());
+    } else {
+      directories.RecordMissWithoutLease(lookup->directory);
     }
   }
 

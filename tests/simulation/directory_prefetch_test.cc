@@ -23,7 +23,7 @@ class DirectoryPrefetchTest : public ScenarioTest {
 
   // As in a path walk, which checks the directory's permissions first.
   Result<Attributes> LookUp(const std::string& name) {
-    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{kRootInode})), IsOk());
+    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{kRootInode, asks_only_for_permissions_})), IsOk());
     return Run(reader_->reader().Ask(LookupQuery{kRootInode, name}));
   }
 
@@ -42,7 +42,14 @@ class DirectoryPrefetchTest : public ScenarioTest {
 
   SimulatedClient* writer_ = nullptr;
   SimulatedClient* reader_ = nullptr;
+  bool asks_only_for_permissions_ = false;  // As a mount does that checks them itself.
 };
+
+TEST_F(DirectoryPrefetchTest, DirectoryThatIsOnlyTraversedIsPrefetchedToo) {
+  asks_only_for_permissions_ = true;
+  EXPECT_LT(CountMisses("", ErrorCode::kOk), kFileCount / 10);
+  EXPECT_EQ(CountMisses(".absent", ErrorCode::kNotFound), 0);
+}
 
 TEST_F(DirectoryPrefetchTest, NameIsAbsentOnlyUntilAnotherHostCreatesIt) {
   EXPECT_LT(CountMisses(".absent", ErrorCode::kNotFound), kFileCount / 10);
