@@ -17,9 +17,14 @@ SIGKILL ends it, and `FUSE_NOTIFY_RESEND` needs Linux 6.9.
 | The supervisor reads the device and forwards | Rejected: a second wake-up doubles the cost of every request |
 | Copy each request to shared memory after `read` | Rejected: a SIGKILL that arrives during the call takes effect before the copy |
 | Answer every id in a plausible range with an error | Rejected: ends the hang, but fails the jobs |
-| Let the kernel copy directly into shared memory | Chosen: no window and no additional copy |
+| Let the kernel copy directly into shared memory | Chosen: a request is always in the kernel's queue or in that memory |
 
-Each slot has room for the largest write, but occupies only the pages that were touched. A slot cannot tell whether its
+At first each request stayed in the slot that had received it, whose pages were faulted in on demand. A stress test with
+appends of 1 to 2 MB then got one EIO in about 200 kills: with SIGKILL pending, the kernel does not fault a page in for its
+copy, and fails the request. So each reader has one slot whose pages are all present, 4 MiB on a live mount, and moves the
+request from there.
+
+A slot cannot tell whether its
 reply was written just before the process died. The kernel can: it accepts an empty reply to the id of a request's
 INTERRUPT exactly while the request awaits its own reply, and otherwise ignores it (`fuse_dev_do_write`). Before protocol
 7.28 interrupts had ids of their own, so there the request is repeated regardless, which is harmless.

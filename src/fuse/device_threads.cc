@@ -209,8 +209,8 @@ bool DeviceThreads::ReceiveRequests(Reader& reader) {
 }
 
 DeviceThreads::ReadOutcome DeviceThreads::ReadRequest(Reader& reader) {
-  if (reader.empty_slot == nullptr) reader.empty_slot = &slots_.Allocate();
-  RequestSlot& slot = *reader.empty_slot;
+  if (reader.receive_slot == nullptr) reader.receive_slot = &slots_.AllocateReceiveSlot();
+  RequestSlot& slot = *reader.receive_slot;
   ++reader.read_sequence;
   const ssize_t size = read(device_, slot.GetBuffer().data(), RequestSlot::kCapacity);
   const int error_number = size < 0 ? errno : 0;
@@ -246,8 +246,9 @@ void DeviceThreads::WaitForEarlierReads() const {
 }
 
 void DeviceThreads::QueueRequest(Reader& reader) {
+  RequestSlot& request = slots_.MoveRequest(*reader.receive_slot);
   const std::lock_guard lock(request_mutex_);
-  requests_.push_back(std::exchange(reader.empty_slot, nullptr));
+  requests_.push_back(&request);
 }
 
 void DeviceThreads::DispatchRequests() {

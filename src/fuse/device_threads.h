@@ -66,7 +66,7 @@ class DeviceThreads {
   struct alignas(kCacheLineBytes) Reader {
     // Odd from before a read until a RELEASE that it returned is in `requests_`.
     std::atomic<uint64_t> read_sequence = 0;
-    RequestSlot* empty_slot = nullptr;
+    RequestSlot* receive_slot = nullptr;
     // Whether its last requests had to wait for a server.
     bool is_batching = false;
     // For the measurement of its load.

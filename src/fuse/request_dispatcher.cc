@@ -30,7 +30,7 @@ RequestDispatcher::RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supe
       device_(supervisor.mount().device.get()),
       request_count_(runtime.metrics().GetValue("fuse_requests_total")),
       init_record_(&supervisor.retained_memory(), RecordKind::kFuseConnection),
-      slots_(supervisor.request_file()),
+      slots_(supervisor.request_file(), /*receives_writes=*/journal_ != nullptr),
       threads_(runtime, device_, slots_, *this) {}
 
 RequestDispatcher::~RequestDispatcher() {

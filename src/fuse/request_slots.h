@@ -42,14 +42,21 @@ struct RequestSlot {
 class RequestSlots {
  public:
   // `file` is as for SharedMemory.
-  explicit RequestSlots(int file);
+  RequestSlots(int file, bool receives_writes);
 
   // The slots that were in use at construction, in the order of their requests.
   std::vector<RequestSlot*> TakeInheritedSlots() { return std::move(inherited_slots_); }
-  RequestSlot& Allocate();
+  // A slot for read(2), whose pages are present. Once SIGKILL is pending, the kernel refuses to fault a page in for its
+  // copy, and fails the request with EIO.
+  RequestSlot& AllocateReceiveSlot();
+  // Moves the request to a slot of its own.
+  RequestSlot& MoveRequest(RequestSlot& receive_slot);
   void Free(RequestSlot& slot);
 
  private:
+  RequestSlot& Allocate();
+
+  const size_t max_request_bytes_;
   SpinMutex mutex_;  // Guards the members below.
   SharedMemory memory_;
   std::vector<RequestSlot*> inherited_slots_;

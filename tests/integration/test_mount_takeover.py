@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -108,6 +109,19 @@ def test_changes_apply_once_across_restarts(create_cluster, fuse, restart_count,
         expected = b"".join(b"%d\n" % number * repeat_count for number in range(int(output)))
         assert (client.path / str(index) / "log").read_bytes() == expected
     wait_until(lambda: cluster.try_json("volume", "unfinished", "shots") == [], "all files are finished")
+
+
+def test_kill_during_the_copy_of_a_large_write_does_not_fail_it(shots_cluster):
+    client = shots_cluster.mount("shots")
+    content = random.Random(1).randbytes(4 * MIB)
+    with open(client.path / "frame", "wb", buffering=0) as file:
+        for _ in range(80):
+            killer = threading.Timer(random.uniform(0, 0.003), client.kill_server)
+            killer.start()
+            assert os.pwrite(file.fileno(), content, 0) == len(content)
+            killer.join()
+            assert os.fstat(file.fileno()).st_size == len(content)
+    assert (client.path / "frame").read_bytes() == content
 
 
 @RESTARTS
