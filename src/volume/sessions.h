@@ -1,6 +1,8 @@
 // Client sessions, and the results that make their mutations apply at most once (I4).
 #pragma once
 
+#include <algorithm>
+
 #include "volume/operations.h"
 
 namespace rowan::volume {
@@ -8,7 +10,12 @@ namespace rowan::volume {
 struct Session {
   size_t EstimateHeapBytes() const {
     constexpr size_t kNodeBytes = 48;
-    return host_name.size() + results.size() * (sizeof(OperationResult) + kNodeBytes) + pins.size() * kNodeBytes;
+    // After a stall, every busy session keeps thousands of results until its client has caught up. If those could evict
+    // the session, each of its mutations would decode them all, and the shard would never catch up.
+    constexpr size_t kMaxChargedResultCount = 8;
+    return host_name.size() +
+           std::min(results.size(), kMaxChargedResultCount) * (sizeof(OperationResult) + kNodeBytes) +
+           pins.size() * kNodeBytes;
   }
 
   std::string host_name;

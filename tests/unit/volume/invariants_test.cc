@@ -254,5 +254,23 @@ TEST(StoreFormatTest, UndecodableRecordSetsTheStoreError) {
   EXPECT_EQ(disk.store->status().code, ErrorCode::kCorrupt);
 }
 
+// Otherwise each mutation after a stall decodes and encodes thousands of results, and the backlog never shrinks.
+TEST(SessionCacheTest, BusySessionsStayCachedHoweverManyResultsTheyKeep) {
+  TestShard shard({.cache_bytes = 256 * kKiB});
+  std::vector<SessionId> sessions;
+  while (sessions.size() < 12) sessions.push_back(shard.OpenWriter("host"));
+  for (size_t index = 0; index < 500 * sessions.size(); ++index) {
+    Mutation mutation = shard.MakeMutation(SetAttributes{kRootInode}, sessions[index % sessions.size()]);
+    mutation.lowest_unfinished_sequence = 1;
+    ASSERT_TRUE(shard.Commit(mutation).ok());
+  }
+  shard.Reopen();
+  for (const size_t expected_read_count : {sessions.size(), size_t{0}}) {
+    shard.disk.read_count = 0;
+    for (const SessionId session : sessions) EXPECT_TRUE(shard.state->queries().HasSession(kVolume, session));
+    EXPECT_EQ(shard.disk.read_count, expected_read_count);
+  }
+}
+
 }  // namespace
 }  // namespace rowan
