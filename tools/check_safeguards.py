@@ -91,6 +91,9 @@ SAFEGUARDS = {
     "write-lease-recall": [
         return_early("src/client/view_reader.cc", "NeedsRecall(SessionId write_lease_holder) const {", "return false"),
     ],
+    "leases-ended-check": [
+        Edit("src/meta/lease_handover.cc", " && authority->HaveAllLeasesEnded()", ""),
+    ],
     "draining-voter": [
         Edit("src/meta/meta_server.cc", "return group.has_started &&", "return false && group.has_started &&"),
     ],

@@ -204,7 +204,9 @@ TEST_F(InvariantTest, I5TermPollRejectsTheAnswerOfADeposedLeader) {
   const std::string leader = cluster_->FindLeader(volume_.group);
   for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta))
     cluster_->SetLinkCut(leader, name, name != leader);
-  for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Pause(/*freezes_clock=*/true);
+  GetHost(leader).Pause(/*freezes_clock=*/true);
+  // With a frozen clock, the followers would refuse its poll as expired.
+  GetHost("gateway-1").Pause(/*freezes_clock=*/false);
   CreateWrittenFile(writer, "texture");
   for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Resume();
   const Result<VolumeUsage> usage = Run(reader.reader().Ask(GetUsageQuery{}));
