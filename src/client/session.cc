@@ -42,8 +42,9 @@ uint64_t Session::AllocateSequence() {
 void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
   unfinished_sequences_.erase(sequence);
   state_.abandoned_sequences.insert(sequence);
-  if (opens_file && state_.abandoned_creations.size() < kMaxAbandonedSequences)
+  if (opens_file && state_.abandoned_creations.size() < kMaxAbandonedSequences) {
     state_.abandoned_creations.insert(sequence);
+  }
   record_.Store(state_);
 }
 
@@ -85,8 +86,9 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   result = co_await MutateWithRetries(request, options.spread_bytes, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   // The condition that has failed may be one that only the predecessor had set.
-  if (resumed && result.code() == ErrorCode::kConflict)
+  if (resumed && result.code() == ErrorCode::kConflict) {
     co_return co_await Mutate(std::move(request.mutation.operation), std::move(request.data), options);
+  }
   co_return std::as_const(result);  // `finish` still reads it.
 }
 
@@ -132,12 +134,14 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
                                                         bool is_outcome_unknown) {
   const bool allows_failover = pool_.options().allows_failover;
   bool has_refreshed_generation = false;
+  Status fence_error;
 
   for (ServerPool::Attempts attempts(pool_, spread_bytes);;) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
     Status error = generation.status();
+    if (error.code == ErrorCode::kFenced) fence_error = error;
     if (generation.ok()) {
       request.generation = *generation;
       Result<MutationResult> result = co_await SendAttempt(attempts, request);
@@ -166,6 +170,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     }
     if (co_await attempts.PrepareRetry(error)) continue;
 
+    // The last attempt may have gone to a dead gateway, whose error would hide that the live one is fenced.
+    if (!fence_error.ok() && error.code == ErrorCode::kUnavailable) {
+      error = MakeError(error.code, "{}; {}", fence_error, error);
+    }
     if (is_outcome_unknown && BypassesDeduplication(error.code)) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }

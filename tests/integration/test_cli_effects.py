@@ -60,14 +60,15 @@ def test_cluster_down_works_on_a_kernel_without_process_descriptors(create_clust
 
 
 def test_fence_covers_a_cell_that_is_added_later(create_cluster):
-    cluster = create_cluster("--sites", 0, "--gateways", 1)
+    cluster = create_cluster("--sites", 0, "--gateways", 2)
     cluster.run("gateway", "fence", "gateway-0")
     old_groups = [group["name"] for group in cluster.run_json("status")["groups"]]
     cluster.run("node", "add", "meta", "meta-3", "meta-4", "meta-5", "--cell", 1)
     new_group = next(group["name"] for group in cluster.run_json("status")["groups"] if group["name"] not in old_groups)
     cluster.run("volume", "create", "shots")
     wait_until(lambda: cluster.run("volume", "move", "shots", new_group, check=False).returncode == 0, "it has moved")
-    arguments = ["import", cluster.config, "shots"]
+    arguments = ["import", cluster.config, "shots", "--gateway", "gateway-0"]
+    cluster.kill_nodes("gateway-1")
     with pytest.raises(CommandError, match="fenced"):
         cluster.run(*arguments, "--io-timeout", 3)
     cluster.run("gateway", "unfence", "gateway-0")
