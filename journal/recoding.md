@@ -49,3 +49,10 @@ together gave 0.98 to 1.02. Data that was recoded while the stores were still be
 
 Widening has a trap: replacing 7 servers by adding 7 and draining 7 passes through 14 domains, and 8+2 groups do not fit
 into 7. Refusing the drain was the first answer. Now such groups are closed in a new epoch, recoded, and emptied.
+That includes the objects of deleted volumes, which at first were skipped, so that a drain waited a day for their purge.
+
+## Lost objects
+
+One lost object failed its whole batch in every pass, and so kept up to 4 MiB as copies. Such a batch is now bisected down to
+the size from which objects are coded, which takes at most about 64 attempts. An object whose copies are all corrupt still
+fails its batch, because its error is that of unreachable stores.

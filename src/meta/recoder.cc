@@ -10,6 +10,8 @@ constexpr Duration kMaxTurnDuration = 2s;
 constexpr size_t kMinWindowBytes = 256 * kKiB;
 constexpr size_t kWindowBytesPerStore = kMiB;
 constexpr size_t kMaxWindowBytes = 256 * kMiB;
+// The halves of a smaller batch are not worth coding. It also bounds the attempts if every object is lost.
+constexpr size_t kMinSplitBytes = 2 * kRewritePayloadOptions.min_coded_object_bytes;
 // Bounds the wait for the record cache of a busy shard to become clean.
 constexpr int kMaxPartialFlushes = 1024;
 
@@ -52,10 +54,13 @@ Task<GarbageReport> Recoder::RunRound(bool is_forced) {
 Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report) {
   Runtime& runtime = context_.runtime;
   const Result<VolumeInfo> info = co_await context_.cluster.FindVolume(volume);
-  if (!info.ok()) co_return;
-  const uint32_t data_fragment_count =
-      info->redundancy == Redundancy::kAuto ? GetCurrentDataFragmentCount(context_.cluster.topology()) : 1;
-  scanner.Update(shard_.state(), data_fragment_count, runtime.Now(), is_forced);
+  // A deleted volume may be restored, so its objects keep a closed group, and with it a drain, from finishing.
+  const bool is_deleted = info.code() == ErrorCode::kStale;
+  if (!info.ok() && !is_deleted) co_return;
+  const uint32_t data_fragment_count = is_deleted || info->redundancy == Redundancy::kAuto
+                                           ? GetCurrentDataFragmentCount(context_.cluster.topology())
+                                           : 1;
+  scanner.Update(shard_.state(), {data_fragment_count, is_deleted}, runtime.Now(), is_forced);
   for (const TimePoint deadline = runtime.Now() + kMaxTurnDuration;
        scanner.is_scanning() && runtime.Now() < deadline;) {
     const TimePoint start_time = runtime.Now();
@@ -63,27 +68,21 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
     for (int count = 0; count < kMaxPartialFlushes && shard_.state().FlushCachesPartly(); ++count) {
       co_await runtime.Yield();
     }
-    std::vector<Task<Result<uint64_t>>> batches;
+    std::vector<Task<Status>> batches;
     std::vector<ObjectRange> taken_objects;
     const size_t batch_bytes = std::min(window_bytes_, kMaxObjectBytes);
     for (size_t count = window_bytes_ / batch_bytes; count > 0 && scanner.is_scanning(); --count) {
       std::vector<ObjectRange> objects = scanner.TakeBatch(shard_.state(), batch_bytes);
       std::ranges::copy(objects, std::back_inserter(taken_objects));
-      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count > 1));
+      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count > 1, report));
       co_await runtime.Yield();
     }
     Status error;
-    for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(batches))) {
-      if (!byte_count.ok()) {
-        error = byte_count.status();
-        continue;
-      }
-      report.relocated_bytes += *byte_count;
-      runtime.metrics().GetValue("shard_recoded_bytes_total") += *byte_count;
-      window_bytes_ = std::min(window_bytes_ + *byte_count / 4, GetWindowLimit(context_.cluster.topology()));
+    for (const Status& status : co_await RunAll(std::move(batches))) {
+      if (!status.ok()) error = status;
     }
     if (!error.ok()) {
-      LogDebug("cannot recode objects of volume {:?}: {}", info->name, error);
+      LogDebug("cannot recode objects of volume {}: {}", volume, error);
       scanner.RecordFailure(runtime.Now());
       if (error.code != ErrorCode::kNoSpace) co_return;
       scanner.ReturnBatch(shard_.state(), taken_objects);
@@ -97,7 +96,23 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
   report.has_more_work |= scanner.is_scanning();
 }
 
-Task<Result<uint64_t>> Recoder::RecodeBatch(std::vector<ObjectRange> objects, bool is_coded) {
+Task<Status> Recoder::RecodeBatch(std::vector<ObjectRange> objects, bool is_coded, GarbageReport& report) {
+  const Result<uint64_t> byte_count = co_await ForwardToNewObject(objects, is_coded);
+  if (byte_count.ok()) {
+    report.relocated_bytes += *byte_count;
+    context_.runtime.metrics().GetValue("shard_recoded_bytes_total") += *byte_count;
+    window_bytes_ = std::min(window_bytes_ + *byte_count / 4, GetWindowLimit(context_.cluster.topology()));
+  }
+  if (byte_count.code() != ErrorCode::kNotFound || objects.size() == 1 || SumLengths(objects) < kMinSplitBytes) {
+    co_return byte_count.status();
+  }
+  const auto middle = objects.begin() + std::ssize(objects) / 2;
+  const Status first_status = co_await RecodeBatch({objects.begin(), middle}, is_coded, report);
+  ROWAN_CO_RETURN_IF_ERROR(co_await RecodeBatch({middle, objects.end()}, is_coded, report));
+  co_return first_status;
+}
+
+Task<Result<uint64_t>> Recoder::ForwardToNewObject(std::vector<ObjectRange> objects, bool is_coded) {
   std::vector<ObjectRange> sources;
   for (const ObjectRange& object : objects) {
     const std::optional<ObjectUsage> usage = shard_.state().garbage().FindObject(object.object);

@@ -23,8 +23,10 @@ class Recoder {
   Task<> Run();
   Task<GarbageReport> RunRound(bool is_forced);
   Task<> RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report);
+  // Bisects a batch that has a lost object, so that most of the others are recoded even though it returns an error.
+  Task<Status> RecodeBatch(std::vector<ObjectRange> objects, bool is_coded, GarbageReport& report);
   // Returns the number of bytes recoded.
-  Task<Result<uint64_t>> RecodeBatch(std::vector<ObjectRange> objects, bool is_coded);
+  Task<Result<uint64_t>> ForwardToNewObject(std::vector<ObjectRange> objects, bool is_coded);
 
   NodeContext context_;
   Shard& shard_;

@@ -21,14 +21,14 @@ double GetOverhead(uint32_t data_fragment_count) {
 
 }  // namespace
 
-void RecodingScanner::Update(ShardState& state, uint32_t data_fragment_count, TimePoint now, bool is_forced) {
+void RecodingScanner::Update(ShardState& state, RecodingGoal goal, TimePoint now, bool is_forced) {
   const Result<VolumeSummary> summary = state.queries().GetVolumeSummary(volume_);
   if (!summary.ok()) return;
   if (std::exchange(version_, summary->version) != summary->version) {
     change_time_ = now;
     is_version_scanned_ = false;
   }
-  const uint32_t previous_count = std::exchange(data_fragment_count_, data_fragment_count);
+  const RecodingGoal previous_goal = std::exchange(goal_, goal);
   const std::vector<PlacementGroup>& groups = cluster_.topology().placement_groups;
   const size_t previous_closed_count =
       std::exchange(closed_group_count_, std::ranges::count_if(groups, &PlacementGroup::is_closed));
@@ -36,13 +36,13 @@ void RecodingScanner::Update(ShardState& state, uint32_t data_fragment_count, Ti
   has_closing_groups_ =
       std::ranges::any_of(groups, [](const PlacementGroup& group) { return group.is_closed && !group.stores.empty(); });
   is_forced |= has_closing_groups_;
-  if (previous_count == 0) {
+  if (previous_goal == RecodingGoal()) {
     aging_ = state.garbage().GetSealPoint();
     aging_start_time_ = now;
-  } else if (previous_count != data_fragment_count || previous_closed_count != closed_group_count_) {
+  } else if (previous_goal != goal || previous_closed_count != closed_group_count_) {
     pass_.reset();
     Restart();
-    is_forced = true;
+    is_forced |= previous_goal.data_fragment_count != goal.data_fragment_count;
   }
   if (pass_ || (retry_time_ && now < *retry_time_ && !is_forced)) return;
   if (std::exchange(retry_time_, std::nullopt)) {
@@ -94,7 +94,7 @@ std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state, size_t ma
   }
   if (!candidates_.empty() || !pass_->has_listed_all) return batch;
   scanned_ = std::exchange(pass_, std::nullopt)->cold;
-  if (data_fragment_count_ == 1 || has_closing_groups_ ||
+  if (goal_.data_fragment_count == 1 || has_closing_groups_ ||
       batch_bytes >= kRewritePayloadOptions.min_coded_object_bytes) {
     return batch;
   }
@@ -146,9 +146,11 @@ bool RecodingScanner::ShouldRecode(ShardState& state, const ObjectUsage& usage) 
   const Placement placement = (usage.forward ? usage.forward->object : usage.object).placement;
   const PlacementGroup* group = FindPlacementGroup(cluster_.topology(), placement.group());
   if (group != nullptr && group->is_closed) return true;
+  if (goal_.only_empties_closed_groups) return false;
   const uint32_t present_count = std::max(placement.data_fragment_count(), 1U);
-  if (data_fragment_count_ == 1 ? present_count > 1
-                                : GetOverhead(present_count) > kMinOverheadRatio * GetOverhead(data_fragment_count_)) {
+  if (goal_.data_fragment_count == 1
+          ? present_count > 1
+          : GetOverhead(present_count) > kMinOverheadRatio * GetOverhead(goal_.data_fragment_count)) {
     return true;
   }
   const std::optional<ObjectUsage> target =

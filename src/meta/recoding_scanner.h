@@ -13,14 +13,20 @@
 
 namespace rowan {
 
+struct RecodingGoal {
+  uint32_t data_fragment_count = 0;  // The layout that the volume's objects should have.
+  bool only_empties_closed_groups = false;
+
+  bool operator==(const RecodingGoal&) const = default;
+};
+
 class RecodingScanner {
  public:
   RecodingScanner(const ClusterView& cluster, VolumeId volume, const ShardOptions& options)
       : cluster_(cluster), volume_(volume), options_(options) {}
 
-  // Begins a pass if none is under way and one is due. `data_fragment_count` is the layout that the volume's objects
-  // should have. With `is_forced`, every sealed object counts as cold.
-  void Update(ShardState& state, uint32_t data_fragment_count, TimePoint now, bool is_forced);
+  // Begins a pass if none is under way and one is due. With `is_forced`, every sealed object counts as cold.
+  void Update(ShardState& state, RecodingGoal goal, TimePoint now, bool is_forced);
   bool is_scanning() const { return pass_.has_value(); }
   // Continues the pass by a bounded step. Returns whole objects for one new object, or none if it has too few so far.
   // Only a batch of one object exceeds `max_bytes`.
@@ -45,7 +51,7 @@ class RecodingScanner {
   const ClusterView& cluster_;
   const VolumeId volume_;
   const ShardOptions& options_;
-  uint32_t data_fragment_count_ = 0;
+  RecodingGoal goal_;
   size_t closed_group_count_ = 0;
   bool has_closing_groups_ = false;  // Some closed group still has members.
   Version version_;

@@ -146,6 +146,32 @@ TEST_F(ErasureCodingTest, RecodingWaitsForAllFragments) {
   ExpectContent(client_->reader());
 }
 
+TEST_F(ErasureCodingTest, LostObjectDoesNotBlockTheRecodingOfItsBatch) {
+  StartCodedCluster();
+  WriteFile(16 * kKiB);
+  const ObjectId lost = Run(cluster_->CallVolume(ListVolumeObjectsRequest{volume_.group, volume_.id}))->at(41).object;
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) {
+    ASSERT_THAT(Run(cluster_->CallNode(name, DeleteObjectsRequest{{lost}})), IsOk());
+  }
+  EXPECT_TRUE(
+      cluster_->WaitUntil([&] { return cluster_->GetMetric("shard_recoded_bytes_total") >= kFileBytes / 8 * 7; }));
+  CollectGarbage();
+  ExpectContent(client_->reader(), /*first_write_id=*/1, /*step=*/2);
+}
+
+TEST_F(ErasureCodingTest, DrainMovesTheDataOfADeletedVolumeOutOfClosedGroups) {
+  StartCodedCluster();
+  WriteFile(256 * kKiB);
+  ASSERT_THAT(Run(cluster_->CallCatalog(DeleteVolumeRequest{{}, kVolumeName})), IsOk());
+  for (const char* name : {"store-0", "store-1", "store-2", "store-3"}) {
+    ASSERT_THAT(Run(cluster_->CallCatalog(DrainNodeRequest{{}, name})), IsOk());
+    ASSERT_TRUE(WaitUntilWithoutGroups(name)) << name;
+    ASSERT_THAT(Run(cluster_->RemoveNode(name)), IsOk());
+  }
+  ASSERT_THAT(Run(cluster_->CallCatalog(RestoreVolumeRequest{{}, kVolumeName})), IsOk());
+  ExpectContent(MountVolume().reader());
+}
+
 TEST_F(ErasureCodingTest, VolumeIsConvertedInBothDirections) {
   StartCodedCluster();
   WriteFile(256 * kKiB);
