@@ -70,8 +70,9 @@ Task<Result<typename TypedQuery::Answer>> SnapshotCut::RunQuery(const SnapshotSo
                             co_await CallShard(source, ValidateRequest{source.volume.group, {view_query}}));
   if (response.answers.size() == 1) {
     ROWAN_CO_RETURN_IF_ERROR(response.answers.front().answer);
-    if (const auto* answer = std::get_if<typename TypedQuery::Answer>(&*response.answers.front().answer))
+    if (const auto* answer = std::get_if<typename TypedQuery::Answer>(&*response.answers.front().answer)) {
       co_return *answer;
+    }
   }
   co_return MakeError(ErrorCode::kCorrupt, "shard {} sent a malformed answer", source.volume.group);
 }

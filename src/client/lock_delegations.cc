@@ -107,8 +107,9 @@ void LockDelegations::ReturnIdleDelegations() {
   const auto is_idle = [&](const File& file) { return file.use_time < runtime_.Now() - kIdleTimeout; };
   for (const auto& [inode, file] : files_) {
     if (file->epoch) watcher_.KeepWatching();
-    if (file->epoch && !file->is_recalled && is_idle(*file))
+    if (file->epoch && !file->is_recalled && is_idle(*file)) {
       HandleRecall({LeaseKind::kLockDelegation, inode, file->epoch});
+    }
   }
   std::erase_if(files_, [&](const auto& entry) {
     return entry.second.use_count() == 1 && !entry.second->epoch && is_idle(*entry.second);

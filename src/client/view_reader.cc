@@ -44,8 +44,9 @@ struct ViewReader::LeasedState {
   std::optional<Result<Answer>> AnswerLocally(LeaseClaim claim, VolumeId volume, const Query& query) {
     if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, query)) return entry->answer;
     if (const auto* get = std::get_if<GetAttributesQuery>(&query); get != nullptr && get->is_for_traversal) {
-      if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, GetAttributesQuery{get->inode}))
+      if (const AnswerCache::Entry* entry = FindAnswer(claim, volume, GetAttributesQuery{get->inode})) {
         return entry->answer;
+      }
     }
     if (const auto* lookup = std::get_if<LookupQuery>(&query)) {
       const auto parent = FindAttributes(claim, volume, {lookup->directory});
@@ -271,8 +272,9 @@ Task<Result<RecallState>> ViewReader::RecallLease(LeaseKind kind, InodeId inode)
   for (ServerPool::Attempts attempts(pool_);;) {
     Result<RecallState> state = co_await attempts.Call(request);
     if (state.ok() && *state != RecallState::kPending) co_return state;
-    if (state.ok())
+    if (state.ok()) {
       state = MakeError(ErrorCode::kRecallNeeded, "another host is still saving its writes to inode {}", inode);
+    }
     if (!co_await attempts.PrepareRetry(state.status())) co_return state;
   }
 }

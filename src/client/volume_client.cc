@@ -120,8 +120,9 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
 
  private:
   void StartWriteBack() {
-    if (options_.uses_write_back && options_.is_writer)
+    if (options_.uses_write_back && options_.is_writer) {
       write_back_.emplace(pool_, reader_, *this, volume_.is_root_squashed);
+    }
   }
 
   Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
@@ -269,8 +270,9 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   StateFile state_file_{pool_.runtime(), options_.state_path};
   RetainedRecord record_{retained_memory(), RecordKind::kVolumeClient};
   MutationJournal journal_{retained_memory(), [this](const MutationJournal::Entry& entry) {
-                             if (session_ && entry.session == session_->id())
+                             if (session_ && entry.session == session_->id()) {
                                session_->AbandonMutation(entry.sequence, entry.opens_file);
+                             }
                            }};
   // Null after Close. Mutations in flight keep an expired session's object alive.
   std::shared_ptr<Session> session_;

@@ -207,8 +207,9 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   }
   file->committed_version = std::max(file->committed_version, result->version);
   if (file->lease && result->attributes) file->lease->buffer.ResetContent(*result->attributes);
-  if (options.requests_write_lease && result->lease_epoch)
+  if (options.requests_write_lease && result->lease_epoch) {
     AdoptLease(operation, *result, link_change_count == link_change_count_);
+  }
   co_return result;
 }
 
@@ -309,8 +310,9 @@ void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult
   if (file->lease && file->lease->buffer.epoch() > epoch) return;
   DropLease(*file);
   // The reply to a concurrent mutation, which applied later, may have arrived first.
-  if (is_stopped_ || watcher_.MayHaveMissedRecall(epoch) || file->committed_version > epoch)
+  if (is_stopped_ || watcher_.MayHaveMissedRecall(epoch) || file->committed_version > epoch) {
     return StartReturn(inode, epoch);
+  }
   file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
   file->lease->is_link_count_known = are_links_known;
   if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && !create->is_anonymous) {

@@ -58,8 +58,9 @@ Task<Result<Answer>> WriteBackCache::FetchAttributes(Query query) {
     const Attributes* committed = GetAttributes(answer);
     if (committed == nullptr || committed->inode == flushed_inode) co_return answer;
     const std::shared_ptr<Lease> lease = FindCurrentLease(committed->inode);
-    if (lookup != nullptr && files_.contains(committed->inode))
+    if (lookup != nullptr && files_.contains(committed->inode)) {
       names_.Insert({lookup->directory, lookup->name}, committed->inode);
+    }
     if (lease && committed->content_version >= lease->buffer.epoch()) {
       const bool are_links_known = link_change_count == link_change_count_;
       if (are_links_known || !lease->is_link_count_known) lease->buffer.UpdateLinks(*committed);

@@ -54,8 +54,9 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
                          (piece->size == 0 || (range.offset >= piece->offset && range.offset <= piece->GetEndOffset() &&
                                                end_offset - piece->offset <= kPieceBytes));
   if (!can_merge) {
-    if (held_back_bytes_ + range.length > kPieceBytes || GetEndIndex() - flush_index_ >= kMaxHeldBackPieceCount)
+    if (held_back_bytes_ + range.length > kPieceBytes || GetEndIndex() - flush_index_ >= kMaxHeldBackPieceCount) {
       StartFlush();
+    }
     piece = &AddPiece();
   }
   StoreBytes(*piece, range.offset, std::move(data));
@@ -208,8 +209,9 @@ Buffer WriteBuffer::ReadRange(ByteRange range, const BufferList& committed_data)
   for (const Piece& piece : pieces_) {
     const uint64_t begin = std::max(piece.offset, range.offset);
     const uint64_t end = std::min(piece.GetEndOffset(), range.offset + range.length);
-    if (begin < end)
+    if (begin < end) {
       std::memcpy(&bytes[begin - range.offset], piece.storage.data() + (begin - piece.offset), end - begin);
+    }
   }
   return data;
 }

@@ -90,8 +90,9 @@ std::vector<Query> ListFollowUpQueries(const Operation& operation, const Mutatio
   if (properties.follow_up_leases == FollowUpLeases::kNone) return queries;
   InodeId previous_inode;
   for (const OperationTarget& target : properties.targets) {
-    if (std::exchange(previous_inode, target.inode) != target.inode)
+    if (std::exchange(previous_inode, target.inode) != target.inode) {
       queries.emplace_back(GetAttributesQuery{target.inode});
+    }
   }
   if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && result.attributes) {
     const bool is_directory = S_ISDIR(create->mode);

@@ -122,8 +122,9 @@ std::optional<RecallManager::RecallResult> RecallManager::StartRecall(const Reca
                                                                       SessionId requester) {
   const std::optional<HeldLease> lease =
       shard_.state().queries().FindLease(request.volume, request.inode, request.kind);
-  if (!lease || lease->holder == requester || (request.max_epoch && lease->epoch > request.max_epoch))
+  if (!lease || lease->holder == requester || (request.max_epoch && lease->epoch > request.max_epoch)) {
     return std::nullopt;
+  }
   const HolderKey key{request.volume, lease->holder};
   Holder& holder = holders_[key];
   const auto [entry, is_new] = holder.recalls.try_emplace({request.kind, request.inode, lease->epoch});
@@ -145,8 +146,9 @@ Task<> RecallManager::RunRecall(HolderKey key, Recall recall, RecallResult resul
     } else if (IsSilent(key)) {
       LogInfo("volume {}: breaking the write lease of silent session {} on inode {}", volume, key.second, recall.inode);
       ++runtime_.metrics().GetValue("shard_write_lease_breaks_total");
-      if ((co_await shard_.ProposeInTerm(term_, BreakWriteLeaseCommand{volume, recall.inode, recall.epoch})).ok())
+      if ((co_await shard_.ProposeInTerm(term_, BreakWriteLeaseCommand{volume, recall.inode, recall.epoch})).ok()) {
         break;
+      }
     }
     if (runtime_.Now() < polling_time) {
       co_await WaitUntil(runtime_, shard_.proposal_completed(), polling_time);

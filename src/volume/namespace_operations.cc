@@ -261,8 +261,9 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);
   MutationResult result = MakeLinkResult(*source.target, source);
   result.previous_target_directory_version = target.directory_version;
-  if (target.target != nullptr && target.target->value.write_lease.epoch)
+  if (target.target != nullptr && target.target->value.write_lease.epoch) {
     result.leased_target = target.target->value.id();
+  }
   return result;
 }
 

@@ -238,8 +238,9 @@ Result<Empty> CommandExecutor::Execute(const FreeUnlinkedInodes& command) {
 }
 
 Empty CommandExecutor::Execute(const ReclaimRecords&) {
-  if (!shard_.header.deletion_cursors.empty())
+  if (!shard_.header.deletion_cursors.empty()) {
     shard_.DeleteVolumeRecords(shard_.header.deletion_cursors.begin()->first);
+  }
   for (size_t work_count = 0; work_count < kReclamationBudget;) {
     LiveVolume* volume = shard_.FindReclaimableVolume();
     if (volume == nullptr) break;

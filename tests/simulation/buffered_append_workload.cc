@@ -23,8 +23,9 @@ class BufferedAppendWorkload final : public Workload {
   explicit BufferedAppendWorkload(WorkloadContext& context) : context_(context) {}
 
   Task<> SetUp(SimulatedClient& client) override {
-    while (files_.size() < kFileCount)
+    while (files_.size() < kFileCount) {
       files_.push_back(*co_await client.CreateFile(fmt::format("buffered-{}", files_.size())));
+    }
   }
 
   Task<> RunWrite(SimulatedClient& client) override {
@@ -35,8 +36,9 @@ class BufferedAppendWorkload final : public Workload {
       const absl::Cleanup close_handle = [&] { --writer_count; };
       co_await AppendAndFlush(client, file_index, random.DrawInteger(1, 8));
     }
-    if (writer_count == 0 && random.DrawBoolean())
+    if (writer_count == 0 && random.DrawBoolean()) {
       std::ignore = co_await client.volume().Mutate(CloseFile{files_[file_index]});
+    }
   }
 
   Task<> RunRead(SimulatedClient& client) override {
@@ -96,8 +98,10 @@ class BufferedAppendWorkload final : public Workload {
     }
     const uint64_t break_count = CountBreaks();
     for (auto& [write_id, append] : appends_) {
-      if (append.file_index != file_index || append.return_timestamp > start_timestamp || found_ids.contains(write_id))
+      if (append.file_index != file_index || append.return_timestamp > start_timestamp ||
+          found_ids.contains(write_id)) {
         continue;
+      }
       append.was_missed |= append.break_count == break_count || append.flush_timestamp < start_timestamp;
       if (append.was_missed && append.flush_timestamp != UINT64_MAX) ReportStaleRead(client, write_id);
     }

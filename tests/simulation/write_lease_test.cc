@@ -173,8 +173,9 @@ TEST_F(WriteLeaseTest, FlushThroughSeveralGatewaysShowsNoHoleWhenOneIsSlowAndThe
   cluster_->SetPartitioned({holder_->host().name()}, true);
   const uint64_t size = Run(other_->reader().Ask(GetAttributesQuery{file_}))->size;
   EXPECT_LT(size, (kPieceCount + 4) * kMiB);
-  for (uint64_t offset = 0; offset < size; offset += kMiB)
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
     EXPECT_THAT(Read(*other_, file_, {offset, kMiB}), IsOkAndHolds(1));
+  }
   ASSERT_THAT(Run(other_->volume().Mutate(RemoveEntry{kRootInode, "frame"})), IsOk());
   EXPECT_THAT(cluster_->WaitUntilOk([&] { return CheckStoresAreEmpty(*cluster_); }), IsOk());
 }
@@ -210,8 +211,9 @@ TEST_F(WriteLeaseTest, LostHolderDelaysOthersOnlyOnce) {
   const InodeId second_file = CreateOpenFile("second");
   cluster_->SetPartitioned({holder_->host().name()}, true);
   const TimePoint start_time = cluster_->runtime().Now();
-  for (const InodeId file : {file_, second_file})
+  for (const InodeId file : {file_, second_file}) {
     EXPECT_THAT(Run(other_->reader().Ask(GetAttributesQuery{file})), IsOk());
+  }
   EXPECT_LT(cluster_->runtime().Now() - start_time, kWriteLeaseDuration + 500ms);
   EXPECT_EQ(CountBreaks(), 2);
 }
