@@ -38,9 +38,10 @@ another host rewrote a file for 25 to 30 s, about 3,000 times, one run each:
 | Accept only a repetition of a refused range | 12 |
 | Let one short read be applied before the next is judged | 26 |
 | Also judge reads that begin while a growth drops pages | 11 |
-| Keep a closed file's state until its notification has ended | 0 |
+| Keep a closed file's state until its notification has ended | 0; later 2, 8 and 0 at a load average of 140 |
+| Distrust the kernel's size after every smaller reply, also just after a close | 0 in each of 12 runs |
 
-The first three came from reading the source and did not show in this test; a trace found the last. A wrong guess: that
+The first three came from reading the source and did not show in this test; traces found the last two. A wrong guess: that
 `FUSE_NOTIFY_RETRIEVE` tells the kernel's size during a read. Recent kernels skip a page that is not up to date.
 
 ## What remains

@@ -31,8 +31,11 @@ class Caller {
   bool MayActAsOwner(const Attributes& inode);
   // Whether a file of `inode.group_id` may keep its setgid bit when this caller changes it.
   bool MayKeepSetgid(const Attributes& inode);
-  // For access(2), whose request has the thread's real ids.
-  void AllowRealIds() { may_use_real_ids_ = true; }
+  // For access(2), whose requests have the thread's real ids.
+  void AllowRealIds() {
+    may_use_real_ids_ = true;
+    if (!is_squashed_) credentials_.reset();
+  }
 
  private:
   struct Credentials {

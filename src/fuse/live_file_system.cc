@@ -197,7 +197,7 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
 
 Task<Status> LiveFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t node, int mask) {
   Caller caller = GetCaller(request);
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccessRequest(caller, InodeId(node), mask));
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), mask));
   co_return ReplySuccess(request);
 }
 

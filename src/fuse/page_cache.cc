@@ -116,11 +116,8 @@ void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
 Task<> PageCache::ForgetFile(std::shared_ptr<File> file) {
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   if (!file->handle_flags.empty() || FindFile(file->inode) != file) co_return;
-  // The kernel has applied the replies to all writes before it sends RELEASE.
-  const bool may_be_larger = file->size.may_be_larger;
-  closed_file_sizes_.Insert(file->inode, {.bytes = file->size.bytes,
-                                          .may_be_larger = may_be_larger,
-                                          .reply_time = may_be_larger ? session_.runtime().Now() : TimePoint::min()});
+  file->size.reply_time = session_.runtime().Now();
+  closed_file_sizes_.Insert(file->inode, file->size);
   open_files_.erase(file->inode);
 }
 
@@ -130,8 +127,8 @@ void PageCache::RecordSizeOfClosedFile(const Attributes& attributes) {
   const TimePoint now = session_.runtime().Now();
   const bool is_racing = size->reply_time > now - kReplyRaceDuration;
   *size = {.bytes = attributes.size,
-           .may_be_smaller = is_racing && (size->may_be_smaller || size->bytes < attributes.size),
-           .may_be_larger = is_racing && (size->may_be_larger || size->bytes > attributes.size),
+           .may_be_smaller = size->bytes < attributes.size || (is_racing && size->may_be_smaller),
+           .may_be_larger = size->bytes > attributes.size || (is_racing && size->may_be_larger),
            .reply_time = now};
 }
 

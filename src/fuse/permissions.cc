@@ -112,24 +112,23 @@ Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode
 
 Task<Status> PermissionChecker::CheckBits(Caller& caller, Attributes inode, uint32_t bits) {
   ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, inode, bits));
-  co_return RequireAccess(is_granted || IsGrantedByCapability(caller, inode, bits));
+  if (is_granted) co_return Status{};
+  const bool has_capability = IsGrantedByCapability(caller, inode, bits);
+  if (has_capability ? caller.user_id() == 0 : caller.HasKnownGroups()) co_return RequireAccess(has_capability);
+  // All requests of access(2) have the real ids, and no capabilities for a user other than root.
+  if ((co_await FindSystemCall(runtime_, caller.thread_id())).kind != CallKind::kAccessWithRealIds) {
+    co_return RequireAccess(has_capability);
+  }
+  caller.AllowRealIds();
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted_to_real_ids, co_await IsGranted(caller, inode, bits));
+  co_return RequireAccess(is_granted_to_real_ids ||
+                          (caller.user_id() == 0 && IsGrantedByCapability(caller, inode, bits)));
 }
 
 Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint32_t bits) {
   if (!IsChecked(caller)) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
   co_return co_await CheckBits(caller, attributes, bits);
-}
-
-Task<Status> PermissionChecker::CheckAccessRequest(Caller& caller, InodeId inode, uint32_t bits) {
-  if (bits == 0) co_return Status{};
-  caller.AllowRealIds();
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
-  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, attributes, bits));
-  if (is_granted || !IsGrantedByCapability(caller, attributes, bits)) co_return RequireAccess(is_granted);
-  // Unlike chdir and AT_EACCESS, access(2) drops the capabilities of a user other than root.
-  co_return RequireAccess(caller.user_id() == 0 ||
-                          (co_await FindSystemCall(runtime_, caller.thread_id())).kind == CallKind::kOtherPathCall);
 }
 
 Task<Status> PermissionChecker::CheckFoundEntry(Caller& caller, InodeId directory, Attributes child) {

@@ -20,8 +20,6 @@ class PermissionChecker {
 
   // `bits` combines S_IROTH, S_IWOTH and S_IXOTH.
   Task<Status> CheckAccess(Caller& caller, InodeId inode, uint32_t bits);
-  // For an ACCESS request, which access(2) and chdir send.
-  Task<Status> CheckAccessRequest(Caller& caller, InodeId inode, uint32_t bits);
   // Call it after a lookup has found `child`, and the search permission of `directory` has been checked.
   Task<Status> CheckFoundEntry(Caller& caller, InodeId directory, Attributes child);
   Task<Status> CheckOpen(Caller& caller, Attributes file, int flags);

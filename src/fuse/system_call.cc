@@ -30,7 +30,7 @@ SystemCall DescribeTransfer(CallKind kind, const Arguments& arguments, bool is_v
           arguments[1], arguments[2], uses_position ? std::nullopt : std::optional(arguments[3])};
 }
 
-// No number here may open a path as an i386 call, which a 64-bit process can make too. That excludes access (mount).
+// No number here may open a path as an i386 call, which a 64-bit process can make too.
 bool IsOtherPathCall(int64_t number) {
   constexpr int64_t kFchmodat2 = 452;  // Newer than Debian 12's headers.
   static constexpr auto kNumbers = std::to_array<int64_t>({
@@ -71,6 +71,9 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_splice:
     case SYS_copy_file_range:
       return {CallKind::kSplice};
+#ifdef __x86_64__
+    case SYS_access:  // The i386 call of this number is mount.
+#endif
     case SYS_faccessat:
       return {CallKind::kAccessWithRealIds};
     case SYS_faccessat2:
@@ -120,8 +123,8 @@ Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) 
 }  // namespace
 
 bool SystemCall::IsUnableToOpen() const {
-  return kind == CallKind::kRename || kind == CallKind::kReadLink || kind == CallKind::kAccessWithRealIds ||
-         kind == CallKind::kStat || kind == CallKind::kOtherPathCall ||
+  return kind == CallKind::kRename || kind == CallKind::kReadLink || kind == CallKind::kStat ||
+         kind == CallKind::kOtherPathCall ||
          (kind == CallKind::kOpen && (flags & (O_CREAT | O_EXCL | O_PATH)) == (O_CREAT | O_EXCL));
 }
 

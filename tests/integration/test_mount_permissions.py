@@ -20,6 +20,7 @@ pytestmark = requires_root
 LIBC = ctypes.CDLL(None, use_errno=True)
 USER_IDS, GROUP_IDS = [0, 1001, 1002, 1003], [0, 2001, 2002, 2003]
 CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = range(5)
+CAP_SETUID = 7
 CAPABILITY_VERSION, PR_SET_KEEPCAPS, CLONE_NEWUSER = 0x20080522, 8, 0x10000000
 ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = (1 << bit for bit in range(6))
 ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
@@ -166,11 +167,28 @@ def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
         for step in range(STEP_COUNT):
             identity, (description, function) = draw_identity(generator), draw_call(generator)
             expected_errno = call_as(identity, local_root, function)
-            assert call_as(identity, root, function) == expected_errno, f"{seed=} {step=} {identity} {description}"
+            # The kernel compares the types of a rename's two inodes before the mount can refuse it.
+            is_refused_rename = description.startswith("rename") and expected_errno in (errno.EACCES, errno.EPERM)
+            allowed_errnos = [expected_errno, *([errno.EISDIR, errno.ENOTDIR] if is_refused_rename else [])]
+            assert call_as(identity, root, function) in allowed_errnos, f"{seed=} {step=} {identity} {description}"
             outcome_counts[expected_errno] += 1
         assert describe_tree(other_host_root) == describe_tree(local_root), f"{seed=}"
     assert min(outcome_counts[number] for number in (0, errno.EACCES, errno.EPERM)) > SEED_COUNT
     assert 255 not in outcome_counts
+
+
+def test_path_walk_of_access_uses_the_real_credentials(mounts):
+    def access_as_effective_user():
+        os.seteuid(1001)
+        check_access("private/file", os.R_OK, effective_ids=False)
+
+    (mounts[0] / "private").mkdir(0o700)
+    (mounts[0] / "private/file").touch()
+    os.chown(mounts[0] / "private", 1002, 2002)
+    assert call_as(Identity(0, 0, (), (CAP_DAC_OVERRIDE, CAP_SETUID)), mounts[0], access_as_effective_user) == 0
+    for effective_ids, expected_errno in ((True, 0), (False, errno.EACCES)):
+        assert call_as(Identity(1001, 2001, (), (CAP_DAC_OVERRIDE,)), mounts[0],
+                       lambda: check_access("private/file", os.R_OK, effective_ids)) == expected_errno
 
 
 def test_change_of_data_removes_privileges(mounts):
