@@ -74,8 +74,8 @@ def start_wave(machine: Machine, arguments: argparse.Namespace) -> "subprocess.P
     command = [ROWAN_BINARY, "bench", "render", "--json", "--through-current", "--duration", arguments.duration,
                "--tasks", host_count * arguments.tasks_per_host, "--wave", arguments.start_at, "--part", part_index,
                "--start-at", arguments.start_at, *arguments.render_options]
-    for host_index in range(part_index * host_count, (part_index + 1) * host_count):
-        mounts = machine.mount_host(host_index, arguments.mount_options, arguments.release_options)
+    for _ in range(host_count):
+        mounts = machine.mount_host(arguments.mount_options, arguments.release_options)
         command += ["--assets", mounts.assets, "--shots", mounts.shots, "--compositor", mounts.compositor]
     wave = machine.cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE))
     machine.cleanup.callback(wave.kill)

@@ -89,7 +89,7 @@ class Machine(ABC):
         """Makes the version of `get_asset_version` current."""
 
     @abstractmethod
-    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
         """Starts the clients of one render host, with empty caches."""
 
     def get_asset_version(self) -> int:
@@ -144,10 +144,9 @@ class RowanMachine(Machine):
     def publish_assets(self) -> None:
         run_command(*self.get_command("release", "publish", "assets"))
 
-    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        gateways = [f"gateway-{index % len(self.layout.gateways)}" for index in (host_index, host_index + 1)]
+    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
         return HostMounts(self.mount("release", "mount", *asset_options, "assets") / "current/assets",
-                          *(self.mount("mount", *shot_options, "--gateway", gateway, "shots") for gateway in gateways))
+                          self.mount("mount", *shot_options, "shots"), self.mount("mount", *shot_options, "shots"))
 
 
 class MooseFsMachine(Machine):
@@ -180,11 +179,11 @@ class MooseFsMachine(Machine):
     def publish_assets(self) -> None:
         publish_release(self.get_root(), self.get_asset_version())
 
-    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
         return HostMounts(self.mount(*asset_options) / "current", self.mount(*shot_options) / "shots",
                           self.mount(*shot_options) / "shots")
 
 
 class CachedMooseFsMachine(MooseFsMachine):
-    def mount_host(self, host_index: int, shot_options: list[str], asset_options: list[str]) -> HostMounts:
-        return super().mount_host(host_index, shot_options, [*moosefs.LONG_CACHE_OPTIONS, *asset_options])
+    def mount_host(self, shot_options: list[str], asset_options: list[str]) -> HostMounts:
+        return super().mount_host(shot_options, [*moosefs.LONG_CACHE_OPTIONS, *asset_options])
