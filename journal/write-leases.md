@@ -49,8 +49,8 @@ Commits that a program waits for, one after another, from gateway counters and `
 | rsync, per file | Write leases | 4 | |
 | | Buffered attributes share the rename's commit | 4 | |
 | | Closing a read-only descriptor does not flush | 3 | |
-| SQLite, per transaction | Write leases and lock delegation: create, three syncs, unlink | 5 | 3.7 |
-| | An unlink outdates only its own file | 5 | 1.0 |
+| SQLite, per transaction | Write leases and lock delegation: create, three syncs, unlink | 5 | 2 to 3 |
+| | An unlink outdates only its own file | 5 | 0 (26 in a run of 400) |
 
 The second rsync step gained nothing alone: the C library's `lchmod` opens and closes the file, and that close had already
 flushed the attributes. The trace showed it; the counters did not.
