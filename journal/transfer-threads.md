@@ -1,0 +1,50 @@
+# Threads for a client's bulk data
+
+## Problem
+
+An NBD export read 870 MiB/s with 1 MiB requests at depth 16, which is 0.44 of Ceph RBD. Its one thread was saturated. Of that
+thread's time, 25% went to sending on the Unix socket, 21% to receiving from TCP, 11% to page faults, 9% to copies in user
+space and only 6% to AES-GCM. So no single copy was worth a factor of 3. And one link reaches only one worker of a gateway,
+which needs about as much CPU time per MiB as the export does.
+
+The figures here are CPU time per request from `schedstat`, in single runs of 2.5 s on a 512 MiB volume. The machine was
+overloaded three times, which inflates all of them, so only their ratios count. `docs/performance.md` has the throughput.
+
+## Roofline
+
+One connection is a byte stream, with one sender and one receiver at a time. fio needed 560 to 590 µs per MiB to receive, and
+the export 440 µs to send, of its 1,770 µs in all. So one connection can gain a factor of about 3.1, and fio is then the limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Move each bulk connection to a thread, below `Link` | Reasoned: it keeps a mount's leases, but the link still ends at one gateway worker |
+| A session for each NBD connection | Reasoned: it gains nothing for one connection, and `--exclusive` needs one session |
+| Threads with an `RpcClient` each, below `ServerPool::Attempts` | Kept. Sequence numbers, floors, leases and retries stay on one loop, and mounts use it too. |
+| Send a backlog of replies from a worker thread | Kept. A single reply is still sent by the loop. |
+| `vmsplice` and `splice` instead of `sendmsg` | Reasoned: the socket would refer to the buffer's pages. A proxy that splices keeps them after the socket is empty, so reusing a buffer could change data that has been sent. |
+
+## Results
+
+Per request, in µs. The second figure of a pair is with every request spread.
+
+| Workload | The export's loop | Busiest transfer thread | Sending thread | Busiest gateway | All gateways | fio |
+|---|---|---|---|---|---|---|
+| 1 MiB read, depth 16 | 1,770 → 353 | 376 | 244 | 846 → 1,061 | 2,141 → 2,665 | 562 → 593 |
+| 1 MiB write, depth 16 | 1,873 → 530 | 356 | | 5,078 → 2,199 | 5,078 → 4,996 | 676 → 758 |
+| 16 KiB mix, 8 x 16 | 58 → 53 | 14 | | 83 → 55 | 83 → 124 | 30 → 30 |
+| 4 KiB read, 8 x 32 | 21 → 32 | 6 | | 14 → 21 | 14 → 48 | 14 → 21 |
+| 4 KiB write, 8 x 32 | 47 → 51 | 9 | | 49 → 28 | 49 → 76 | 17 → 19 |
+
+The transfer threads alone take the loop's share of a 1 MiB read from 1,770 to about 600 µs, and the sending thread to 353.
+The read-ahead used three gateways before, too.
+
+The guess that deep queues of 4 KiB would gain was wrong: a call to another loop costs as much as the TLS and the batched
+system calls that it saves, and the gateways' batches shrink. So requests below 16 KiB stay on the loop. Their cost there is
+spread thinly over coroutine frames and the NBD sockets' system calls; no function has 5%.
+
+## What stays on a mount's loop
+
+- Written-through data. A write returns its host's leases, which only the granting gateway worker can accept.
+- A release's blocks. They are already spread over near sites, and each further link would add handshakes to a cold start.
