@@ -63,3 +63,27 @@ It now probes up to twelve, 50 ms apart. The majority's longest stall in a parti
 The first version probed after every failure. When all gateways were restarted under 6,400 sessions, slow handshakes started
 further probes, the machine had 39,000 connections, and the clients had not recovered after a minute. Probes now start only
 when a server falls silent after 10 s without a failover, and the same test's longest stall is 2.6 s.
+
+## Slow servers
+
+Clients stayed on a gateway that ran for 20 ms in every 420. Its silences were below the 700 ms that start a failover. Its
+requests waited in the sockets, where it does not count them, so its load did not show the fault. Sites give no advice at all.
+
+| Option | Verdict |
+|---|---|
+| A shorter silence timeout | Reasoned: busy servers would be taken for dead ones again |
+| Compare the latencies of operations | Reasoned: a slow leader or store would move every client, to no gain |
+| Servers report their own stalls | Reasoned: it misses a slow link, and the advice comes from the slow server |
+| Clients compare probes, now that these bypass admission | Kept |
+
+Only a slow operation starts a probe, and only a slow probe a comparison. That takes the medians of five simultaneous probes of
+two servers, so one pause, a handshake or a slow client moves nothing. Comparisons that find no better server back off to 16 s.
+A client repeats the comparison before it returns, and before it follows advice, since a deserted gateway has the lowest load.
+
+## Spreading after a failover
+
+Each client fails over to a random gateway, which is even only for many sessions and equally loaded gateways. Advice corrects
+the rest, but clients with `--gateway`, as are those of `rowan bench load`, never asked for any. They now do while they are
+away from the gateway that they named. In the simulator, the less busy of two remaining gateways had 5 of 32 sessions after the
+failover, and 9, 13 and 14 after 5, 10 and 15 s. Advice ignores the remaining difference. That is slower than the 5 s in which
+the p99 should recover; faster moves were not tried, because the loads are a second old.

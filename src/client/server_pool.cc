@@ -1,10 +1,12 @@
 #include "client/server_pool.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.h"
 #include "client/near_servers.h"
 #include "client/server_list.h"
+#include "client/slow_servers.h"
 
 namespace rowan {
 namespace {
@@ -29,6 +31,9 @@ constexpr size_t kMaxProbeCount = 12;
 constexpr Duration kProbeInterval = 50ms;
 constexpr size_t kMaxNearSiteCount = 4;
 constexpr Duration kMinHealthyDuration = 10s;
+// A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
+constexpr Duration kMaxSlownessProbeDelay = 200ms;
+constexpr Duration kSlownessProbeInterval = 500ms;
 
 struct RetainedServers {
   std::vector<Endpoint> servers;
@@ -50,6 +55,9 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t spread_bytes)
 
 ServerPool::Attempts::~Attempts() {
   if (is_retrying_) pool_.retry_budget_.RecordSuccess();
+  if (pool_.options_.allows_failover && pool_.slowness_check_.size() == 0 && GetElapsedTime() >= kMinSlowResponseTime) {
+    pool_.slowness_check_.Spawn(pool_.LeaveServerIfSlow(address_));
+  }
 }
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
@@ -83,21 +91,9 @@ Task<Status> ServerPool::Connect() {
   const auto find_preferred = [&] { return std::ranges::find(servers_, options_.preferred_server, &Endpoint::name); };
   const bool knows_servers =
       InheritServers() && (options_.preferred_server.empty() || find_preferred() != servers_.end());
-  size_t index = find_preferred() != servers_.end() ? find_preferred() - servers_.begin()
-                                                    : runtime().GetRandomBelow(servers_.size());
-  const TimePoint deadline =
-      options_.io_timeout == Duration::zero() ? TimePoint::max() : runtime().GetDeadline(options_.io_timeout);
-  Backoff backoff(runtime(), 1ms, 100ms);
-  for (size_t attempt = 1; !knows_servers; ++attempt) {
-    preferred_address_ = servers_[index++ % servers_.size()].address;
-    const Status status = co_await RefreshServers(preferred_address_);
-    if (status.ok()) break;
-    const bool is_final = runtime().Now() >= deadline || !IsRetryable(status.code);
-    if (is_final && attempt >= std::min(servers_.size(), kMinConnectAttempts)) {
-      co_return MakeError(ErrorCode::kUnavailable, "no {} answers: {}", kind_name, status);
-    }
-    co_await backoff.Wait();
-  }
+  const size_t first_index = find_preferred() != servers_.end() ? find_preferred() - servers_.begin()
+                                                                : runtime().GetRandomBelow(servers_.size());
+  if (!knows_servers) ROWAN_CO_RETURN_IF_ERROR(co_await DiscoverServers(first_index));
 
   if (!options_.preferred_server.empty()) {
     if (find_preferred() == servers_.end()) {
@@ -115,6 +111,26 @@ Task<Status> ServerPool::Connect() {
   current_address_ = preferred_address_;
   if (options_.allows_failover) tasks_.Spawn(ReturnToPreferredServer());
   co_return {};
+}
+
+Task<Status> ServerPool::DiscoverServers(size_t first_index) {
+  const TimePoint deadline =
+      options_.io_timeout == Duration::zero() ? TimePoint::max() : runtime().GetDeadline(options_.io_timeout);
+  // A certificate error at one of many addresses may be that server's fault, and the others may still be starting.
+  const size_t max_refusal_count = std::min((servers_.size() + 1) / 2, kMinConnectAttempts);
+  std::set<Address> refusing_addresses;
+  Backoff backoff(runtime(), 1ms, 100ms);
+  for (size_t attempt = 1;; ++attempt) {
+    const Address address = servers_[(first_index + attempt - 1) % servers_.size()].address;
+    const Status status = co_await RefreshServers(address);
+    if (rpc_client_.HasCertificateError(address)) refusing_addresses.insert(address);
+    if (status.ok() || refusing_addresses.size() == max_refusal_count) co_return status;
+    const bool is_final = runtime().Now() >= deadline || !IsRetryable(status.code);
+    if (is_final && attempt >= std::min(servers_.size(), kMinConnectAttempts)) {
+      co_return MakeError(ErrorCode::kUnavailable, "no {} answers: {}", GetKindName(options_.kind), status);
+    }
+    co_await backoff.Wait();
+  }
 }
 
 bool ServerPool::InheritServers() {
@@ -165,9 +181,15 @@ const Address& ServerPool::SelectAddress(size_t path_index) const {
   if (server_offset == 0 || !options_.allows_failover) return current_address_;
   const size_t current_index = std::ranges::find(servers_, current_address_, &Endpoint::address) - servers_.begin();
   const Address& address = servers_[(current_index + server_offset) % servers_.size()].address;
-  const auto avoided = avoided_until_.find(address);
-  return avoided != avoided_until_.end() && runtime().Now() < avoided->second ? current_address_ : address;
+  return IsAvoided(address) ? current_address_ : address;
 }
+
+bool ServerPool::IsAvoided(const Address& address) const {
+  const auto avoided = avoided_until_.find(address);
+  return avoided != avoided_until_.end() && runtime().Now() < avoided->second;
+}
+
+void ServerPool::AvoidServer(const Address& address) { avoided_until_[address] = runtime().Now() + kAvoidanceDuration; }
 
 Task<> ServerPool::ReturnToPreferredServer() {
   for (Duration interval = kMinReturnInterval;;) {
@@ -175,6 +197,7 @@ Task<> ServerPool::ReturnToPreferredServer() {
     const bool had_failed_over = current_address_ != preferred_address_;
     // A revoked server cannot serve, but does not learn of its revocation. Its successor has to tell.
     if (had_failed_over) std::ignore = co_await RefreshServers(current_address_);
+    if (had_failed_over && co_await IsMuchSlower(rpc_client_, preferred_address_, current_address_)) continue;
     if ((co_await RefreshServers(preferred_address_)).ok()) {
       current_address_ = preferred_address_;
       interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
@@ -182,8 +205,31 @@ Task<> ServerPool::ReturnToPreferredServer() {
   }
 }
 
+Task<> ServerPool::LeaveServerIfSlow(Address address) {
+  const Duration delay = runtime().GetRandomDuration(kMaxSlownessProbeDelay);
+  if (co_await MeasureResponseTime(rpc_client_, address, delay) < kMinSlowResponseTime) {
+    comparison_backoff_.Reset();
+    co_return co_await runtime().Sleep(kSlownessProbeInterval);
+  }
+  const auto found = std::ranges::find_if(
+      servers_, [&](const Endpoint& server) { return server.address != address && !IsAvoided(server.address); });
+  if (found == servers_.end()) co_return co_await comparison_backoff_.Wait();
+  const Address alternative = found->address;
+  if (!co_await IsMuchSlower(rpc_client_, address, alternative)) {
+    // If all servers are overloaded, comparisons must become rare.
+    co_await comparison_backoff_.Wait();
+    // This also reorders `servers_`, so that the next comparison may be with another server.
+    if (!(co_await RefreshServers(alternative)).ok()) AvoidServer(alternative);
+    co_return;
+  }
+  LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
+  ++runtime().metrics().GetValue("client_slow_servers_total");
+  AvoidServer(address);
+  if (current_address_ == address) current_address_ = alternative;
+}
+
 Task<> ServerPool::StartBalancing(VolumeId volume) {
-  if (!options_.preferred_server.empty() || !options_.allows_failover || servers_.size() < 2) co_return;
+  if (!options_.allows_failover || servers_.size() < 2) co_return;
   co_await FollowAdvice({volume, /*is_new_session=*/true});
   balancing_.Cancel();
   balancing_.Spawn(RunBalancing(volume));
@@ -198,23 +244,27 @@ Task<> ServerPool::RunBalancing(VolumeId volume) {
 
 Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
   const Address origin = current_address_;
+  const bool has_named_server = !options_.preferred_server.empty();
+  if (has_named_server && origin == preferred_address_) co_return;
   const Result<std::optional<Endpoint>> advice = co_await rpc_client_.Call(origin, request, kAdviceTimeout);
   if (!advice.ok() || !advice->has_value()) co_return;
   const Address target = (*advice)->address;
-  std::erase_if(avoided_until_, [now = runtime().Now()](const auto& entry) { return entry.second <= now; });
-  if (avoided_until_.contains(target)) co_return;
+  if (IsAvoided(target)) co_return;
+  // A slow gateway that its clients have left has the lowest load. A new session does not wait for this check.
+  const bool is_slow = !request.is_new_session && co_await IsMuchSlower(rpc_client_, target, origin);
   // This also opens the connection, so that no operation waits for the handshake.
-  if (!(co_await RefreshServers(target)).ok()) {
-    avoided_until_[target] = runtime().Now() + kAvoidanceDuration;
+  if (is_slow || !(co_await RefreshServers(target)).ok()) {
+    AvoidServer(target);
   } else if (current_address_ == origin) {
     ++runtime().metrics().GetValue("client_gateway_moves_total");
-    current_address_ = preferred_address_ = target;
+    current_address_ = target;
+    if (!has_named_server) preferred_address_ = target;
   }
 }
 
 void ServerPool::ReportFailure(const Address& address, bool was_slow) {
   if (!options_.allows_failover) return;
-  avoided_until_[address] = runtime().Now() + kAvoidanceDuration;
+  AvoidServer(address);
   if (address != current_address_) return;
   const auto failed = std::ranges::find(servers_, address, &Endpoint::address);
   const size_t next_index = failed == servers_.end() ? 0 : (failed - servers_.begin() + 1) % servers_.size();

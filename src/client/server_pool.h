@@ -1,5 +1,4 @@
-// The gateways or the sites that a client may use, failover between them (I8), and moves to a better
-// gateway.
+// The gateways or the sites that a client may use, failover between them (I8), and moves from busy or slow ones.
 #pragma once
 
 #include <map>
@@ -76,11 +75,11 @@ class ServerPool {
 
   ServerPool(RpcClient& rpc_client, ServerPoolOptions options);
 
-  // Learns the cluster's servers. Fails if none answers within io_timeout, or if
-  // `preferred_server` does not exist.
+  // Learns the cluster's servers. Fails if none answers within io_timeout, if several handshakes fail because of a
+  // certificate, or if `preferred_server` does not exist.
   Task<Status> Connect();
   // Moves to the gateway that suits `volume`, and later follows the gateways' advice for the volume of the last call.
-  // Does nothing with a `preferred_server`, or without failover.
+  // Does nothing while the client uses its `preferred_server`, or without failover.
   Task<> StartBalancing(VolumeId volume);
 
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
@@ -104,11 +103,15 @@ class ServerPool {
 
  private:
   bool InheritServers();
+  Task<Status> DiscoverServers(size_t first_index);
   Task<Status> RefreshServers(Address address);
   Task<> ChooseNearSites();
   void MoveNearServersFirst();
   const Address& SelectAddress(size_t path_index) const;
+  bool IsAvoided(const Address& address) const;
+  void AvoidServer(const Address& address);
   Task<> ReturnToPreferredServer();
+  Task<> LeaveServerIfSlow(Address address);
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
   void ReportFailure(const Address& address, bool was_slow);
@@ -126,11 +129,13 @@ class ServerPool {
   std::vector<Address> near_addresses_;
   // Operations since the last request for advice.
   size_t operation_count_ = 0;
-  // Servers that this client could not use. Advice to move there is ignored until the given time.
+  // Servers that this client could not use, or found slow. Until the given time, only a failover leads there.
   std::map<Address, TimePoint> avoided_until_;
   TimePoint last_failover_time_ = TimePoint::min();
+  Backoff comparison_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
+  TaskGroup slowness_check_;
   TaskGroup balancing_;
   TaskGroup tasks_;
 };

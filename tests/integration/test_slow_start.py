@@ -1,9 +1,10 @@
 """Programs that start before the cluster or the name service, as after a power failure, wait for them."""
 
+import shutil
 import subprocess
 import time
 
-from harness import ROWAN_BINARY, wait_until
+from harness import ROWAN_BINARY, run_rowan, wait_until
 from harness.processes import find_rowan_processes
 from mount_support import requires_root
 
@@ -30,6 +31,27 @@ def test_clients_wait_for_their_io_timeout(create_cluster, fuse):
     time.sleep(12)  # With no quorum.
     cluster.start()
     assert [(process.communicate(timeout=120)[1], process.returncode) for process in processes] == [(b"", 0)] * 5
+
+
+def test_client_with_a_refused_certificate_does_not_wait(create_cluster):
+    cluster, other_cluster = create_cluster("--sites", 0), create_cluster("--gateways", 1, "--sites", 0)
+    cluster.run("volume", "create", "disk", "--block", "1M")
+    revoked = cluster.run_json("access", "issue", "revoked", cluster.root / "revoked")
+    cluster.run("access", "revoke", "--serial", revoked["serial"])
+    foreign, mixed = (other_cluster.run_json("access", "issue", name, cluster.root / name)["config"]
+                      for name in ("foreign", "mixed"))
+    for config in (foreign, mixed):
+        shutil.copy(revoked["config"], config)
+    shutil.copy(cluster.root / "revoked/tls/ca.pem", cluster.root / "mixed/tls")
+    cluster.stop_node("gateway-1")
+
+    def start_export(config):
+        return run_rowan("nbd", "disk", "--socket", cluster.root / "socket", "--state-directory",
+                         cluster.root / "state", "--io-timeout", 0, config=config, check=False).stderr
+
+    assert "certificate verify failed" in start_export(foreign)
+    assert "rejects this certificate" in start_export(mixed)
+    wait_until(lambda: "rejects this certificate" in start_export(revoked["config"]), "the revocation applies")
 
 
 def test_interrupted_mount_command_leaves_no_process_that_mounts_later(shots_cluster):

@@ -30,6 +30,21 @@ class GatewayChoiceTest : public ScenarioTest {
   static Task<Status> WriteUntilError(SimulatedClient& client, InodeId file) {
     while (true) ROWAN_CO_RETURN_IF_ERROR(co_await client.WritePattern(file, {0, 16}, 1));
   }
+
+  // Each result is set if its stream fails.
+  std::vector<Future<Status>> StartWriters(const std::vector<SimulatedClient*>& clients, int stream_count) {
+    const InodeId file = CreateWrittenFile(*clients.front(), "frame");
+    std::vector<Future<Status>> errors;
+    for (SimulatedClient* client : clients) {
+      for (int stream = 0; stream < stream_count; ++stream) errors.push_back(Start(WriteUntilError(*client, file)));
+    }
+    return errors;
+  }
+
+  Address GetGatewayAddress(const std::string& name) {
+    const std::vector<Endpoint> gateways = cluster_->ListEndpoints(NodeKind::kGateway);
+    return std::ranges::find(gateways, name, &Endpoint::name)->address;
+  }
 };
 
 TEST_F(GatewayChoiceTest, SessionsOfDifferentShardsUseDifferentGateways) {
@@ -54,12 +69,58 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   cluster_->simulator().SetNetworkLatency(40ms);
   const std::vector<SimulatedClient*> clients = MountVolumes(24);
   ASSERT_LE(CountSessions(clients).size(), 4);
-  const InodeId file = CreateWrittenFile(*clients.front(), "frame");
-  std::vector<Future<Status>> errors;
-  for (SimulatedClient* client : clients) {
-    for (int stream = 0; stream < 20; ++stream) errors.push_back(Start(WriteUntilError(*client, file)));
-  }
+  const std::vector<Future<Status>> errors = StartWriters(clients, /*stream_count=*/20);
   EXPECT_TRUE(cluster_->WaitUntil([&] { return CountSessions(clients).size() > 6; }));
+  EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
+}
+
+TEST_F(GatewayChoiceTest, SessionsLeaveASlowGatewayUntilItRecovers) {
+  StartCluster({.gateway_count = 3});
+  cluster_->simulator().SetNetworkLatency(10ms);
+  std::vector<SimulatedClient*> clients = MountVolumes(8);
+  clients.push_back(&MountVolume({.preferred_server = "gateway-0"}));
+  const std::vector<Future<Status>> errors = StartWriters(clients, /*stream_count=*/4);
+  const auto is_in_use = [&, address = GetGatewayAddress("gateway-0")] {
+    return CountSessions(clients).contains(address);
+  };
+
+  TaskGroup throttle;
+  throttle.Spawn(ThrottleHost("gateway-0"));
+  cluster_->RunFor(5s);
+  for (int second = 5; second < 35; ++second) {
+    ASSERT_FALSE(is_in_use()) << "after " << second << " s";
+    cluster_->RunFor(1s);
+  }
+  throttle.Cancel();
+  EXPECT_TRUE(cluster_->WaitUntil(is_in_use));
+  EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
+}
+
+TEST_F(GatewayChoiceTest, SessionStaysWhenAllGatewaysAreSlow) {
+  StartCluster({.gateway_count = 3});
+  SimulatedClient& client = MountVolume({.preferred_server = "gateway-0"});
+  StartWriters({&client}, /*stream_count=*/1);
+  cluster_->simulator().SetNetworkLatency(80ms);
+  cluster_->RunFor(30s);
+  EXPECT_EQ(cluster_->GetMetric("client_slow_servers_total", client.host().name()), 0);
+  EXPECT_LT(cluster_->GetMetric(R"(rpc_calls_total{method="ListServers"})", client.host().name()), 120);
+}
+
+TEST_F(GatewayChoiceTest, SessionsOfAFailedGatewayEvenOutTheLoadOfTheOthers) {
+  StartCluster({.gateway_count = 3});
+  cluster_->simulator().SetNetworkLatency(40ms);
+  std::vector<SimulatedClient*> clients = MountVolumes(6);
+  for (const char* name : {"gateway-0", "gateway-1"}) {
+    for (int count = 0; count < 13; ++count) clients.push_back(&MountVolume({.preferred_server = name}));
+  }
+  const std::vector<Future<Status>> errors = StartWriters(clients, /*stream_count=*/8);
+  const Address failed_address = GetGatewayAddress("gateway-0");
+  const Address idle_address = GetGatewayAddress("gateway-2");
+  GetHost("gateway-0").Kill();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !CountSessions(clients).contains(failed_address); }));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountSessions(clients)[idle_address] >= 14; }));
+  cluster_->RunFor(10s);
+  EXPECT_NEAR(CountSessions(clients)[idle_address], 16, 2);
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 

@@ -41,6 +41,19 @@ class ReleaseRollTest : public ScenarioTest {
   TaskGroup hosts_;
 };
 
+TEST_F(ReleaseRollTest, HostLeavesASlowSite) {
+  StartReleases({.site_count = 3});
+  SimulatedClient& client = MountChannel({.preferred_server = "site-0"});
+  const Address slow_address = client.pool().current_address();
+  TaskGroup throttle;
+  throttle.Spawn(ThrottleHost("site-0"));
+  for (const TimePoint end_time = cluster_->runtime().Now() + 5s; cluster_->runtime().Now() < end_time;) {
+    Complete(releases_->RunJob(client, 100ms));
+  }
+  EXPECT_NE(client.pool().current_address(), slow_address);
+  EXPECT_EQ(cluster_->GetMetric("client_slow_servers_total", client.host().name()), 1);
+}
+
 TEST_F(ReleaseRollTest, HostsThatFailOverDuringASlowRollAcrossFortySitesNeverGoBackOrSeeAMix) {
   StartReleases({.site_count = 40, .configure = [](NodeConfig& config) {
                    config.site.staging_bytes_per_second = kKiB;

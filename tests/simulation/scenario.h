@@ -1,6 +1,8 @@
 // The fixture of the scenario tests, which drive a cluster step by step.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <list>
 
 #include "rpc/schema/store.h"
@@ -59,6 +61,16 @@ class ScenarioTest : public testing::Test {
   void CutPowerAndRestart(const std::vector<std::string>& node_names) {
     for (const std::string& name : node_names) GetHost(name).CutPower();
     for (const std::string& name : node_names) cluster_->StartNode(name);
+  }
+  // Lets the host `name` run for only 20 ms in every 420, until the task is cancelled.
+  Task<> ThrottleHost(std::string name) {
+    const absl::Cleanup resume = [&] { GetHost(name).Resume(); };
+    while (true) {
+      GetHost(name).Pause(/*freezes_clock=*/false);
+      co_await cluster_->runtime().Sleep(400ms);
+      GetHost(name).Resume();
+      co_await cluster_->runtime().Sleep(20ms);
+    }
   }
   // Blocks or unblocks what `source` sends to the nodes of `kind`.
   void SetLinksBlocked(const std::string& source, NodeKind kind, bool is_blocked) {

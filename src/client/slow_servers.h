@@ -1,0 +1,18 @@
+// Tells a slow server process from a busy one, or from one that waits for a slow leader or store. The probes bypass
+// admission and involve no other node, so they measure only how soon the process gets to run
+// (journal/gateway-choice.md).
+#pragma once
+
+#include "rpc/rpc_client.h"
+
+namespace rowan {
+
+// A server that answers sooner than this is never left for being slow.
+inline constexpr Duration kMinSlowResponseTime = 50ms;
+
+// Sends one probe after `delay`. A failure counts as 1 s.
+Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay);
+// Probes both servers at the same times for about 0.4 s, so that a slow client or uplink affects both.
+Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
+
+}  // namespace rowan
