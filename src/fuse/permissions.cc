@@ -200,32 +200,47 @@ Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operati
   if (auto* creation = std::get_if<CreateInode>(&operation)) co_return co_await CheckCreation(caller, *creation);
   if (const auto* link = std::get_if<CreateLink>(&operation)) co_return co_await CheckLink(caller, *link);
   if (const auto* removal = std::get_if<RemoveEntry>(&operation)) {
-    co_return co_await CheckEntryChange(caller, removal->directory, removal->name, /*is_moved=*/false);
+    co_return co_await CheckEntryChange(caller, removal->directory, removal->name);
   }
-  const auto* rename = std::get_if<RenameEntry>(&operation);
-  if (rename == nullptr) co_return Status{};
-  const bool is_moved = rename->source_directory != rename->target_directory;
-  ROWAN_CO_RETURN_IF_ERROR(co_await CheckEntryChange(caller, rename->source_directory, rename->source_name, is_moved));
-  if (rename->mode == RenameMode::kNoReplace) {
-    co_return co_await CheckAccess(caller, rename->target_directory, kChangeEntryBits);
-  }
-  co_return co_await CheckEntryChange(caller, rename->target_directory, rename->target_name,
-                                      is_moved && rename->mode == RenameMode::kExchange);
+  if (const auto* rename = std::get_if<RenameEntry>(&operation)) co_return co_await CheckRename(caller, *rename);
+  co_return Status{};
 }
 
-Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name, bool is_moved) {
+// In the order of Linux, which decides between EACCES and EPERM.
+Task<Status> PermissionChecker::CheckRename(Caller& caller, const RenameEntry& rename) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckEntryChange(caller, rename.source_directory, rename.source_name));
+  if (rename.mode == RenameMode::kNoReplace) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(caller, rename.target_directory, kChangeEntryBits));
+  } else {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckEntryChange(caller, rename.target_directory, rename.target_name));
+  }
+  if (rename.source_directory == rename.target_directory) co_return Status{};
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckNewParent(caller, rename.source_directory, rename.source_name));
+  if (rename.mode != RenameMode::kExchange) co_return Status{};
+  co_return co_await CheckNewParent(caller, rename.target_directory, rename.target_name);
+}
+
+// The kernel has looked the name up in this same call.
+Task<Result<Attributes>> PermissionChecker::FindChild(const Caller& caller, InodeId directory, std::string name) {
+  const LookupQuery lookup = MakePathLookup(directory, std::move(name));
+  if (const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup)) co_return *recent;
+  co_return co_await reader_.Ask(lookup);
+}
+
+Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
-  const bool is_restricted = (parent.mode & S_ISVTX) != 0 && parent.user_id != caller.user_id();
-  if (!is_restricted && !is_moved) co_return Status{};
-  const LookupQuery lookup = MakePathLookup(directory, std::move(name));
-  // The kernel has looked the name up in this same call.
-  const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup);
-  const Result<Attributes> child = recent != nullptr ? *recent : co_await reader_.Ask(lookup);
+  if ((parent.mode & S_ISVTX) == 0 || parent.user_id == caller.user_id()) co_return Status{};
+  const Result<Attributes> child = co_await FindChild(caller, directory, std::move(name));
   if (child.code() == ErrorCode::kNotFound) co_return Status{};
   ROWAN_CO_RETURN_IF_ERROR(child);
-  if (is_restricted) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(*child)));
-  if (!is_moved || !S_ISDIR(child->mode)) co_return Status{};
+  co_return RequirePrivilege(caller.MayActAsOwner(*child));
+}
+
+Task<Status> PermissionChecker::CheckNewParent(Caller& caller, InodeId directory, std::string name) {
+  const Result<Attributes> child = co_await FindChild(caller, directory, std::move(name));
+  ROWAN_CO_RETURN_IF_ERROR(child);
+  if (!S_ISDIR(child->mode)) co_return Status{};
   co_return co_await CheckBits(caller, *child, S_IWOTH);  // Its entry ".." changes.
 }
 

@@ -39,8 +39,12 @@ class PermissionChecker {
   Task<Result<bool>> IsGranted(Caller& caller, Attributes inode, uint32_t bits);
   Task<Status> CheckBits(Caller& caller, Attributes inode, uint32_t bits);
   Task<Status> CheckSpecialFile(Caller& caller, Attributes file, bool is_protected);
-  // Checks that `name` may be added, replaced or removed. With `is_moved`, its inode gets another parent.
-  Task<Status> CheckEntryChange(Caller& caller, InodeId directory, std::string name, bool is_moved);
+  Task<Result<Attributes>> FindChild(const Caller& caller, InodeId directory, std::string name);
+  // Checks that `name` may be added, replaced or removed.
+  Task<Status> CheckEntryChange(Caller& caller, InodeId directory, std::string name);
+  // Checks that the inode behind `name` may move to another directory.
+  Task<Status> CheckNewParent(Caller& caller, InodeId directory, std::string name);
+  Task<Status> CheckRename(Caller& caller, const RenameEntry& rename);
   Task<Status> CheckCreation(Caller& caller, CreateInode& creation);
   Task<Status> CheckLink(Caller& caller, const CreateLink& link);
   Task<Status> CheckAttributeChange(Caller& caller, SetAttributes& change);

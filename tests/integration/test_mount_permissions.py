@@ -28,6 +28,7 @@ DIRECTORIES = ["a", "b", "a/c", "a/empty", "b/empty"]
 FILES = ["file", "a/file", "b/file", "a/c/file"]
 SEED_COUNT = int(os.environ.get("ROWAN_PERMISSION_SEEDS", 25))
 STEP_COUNT = 40
+INVALID_RENAME_ERRNOS = [errno.ENOENT, errno.EISDIR, errno.ENOTDIR]
 
 Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
 
@@ -167,9 +168,10 @@ def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
         for step in range(STEP_COUNT):
             identity, (description, function) = draw_identity(generator), draw_call(generator)
             expected_errno = call_as(identity, local_root, function)
-            # The kernel compares the types of a rename's two inodes before the mount can refuse it.
-            is_refused_rename = description.startswith("rename") and expected_errno in (errno.EACCES, errno.EPERM)
-            allowed_errnos = [expected_errno, *([errno.EISDIR, errno.ENOTDIR] if is_refused_rename else [])]
+            # The kernel finds an absent source and compares the types of two inodes before the mount can refuse.
+            is_rename = description.startswith(("rename", "exchange"))
+            is_refused_rename = is_rename and expected_errno in (errno.EACCES, errno.EPERM)
+            allowed_errnos = [expected_errno, *(INVALID_RENAME_ERRNOS if is_refused_rename else [])]
             assert call_as(identity, root, function) in allowed_errnos, f"{seed=} {step=} {identity} {description}"
             outcome_counts[expected_errno] += 1
         assert describe_tree(other_host_root) == describe_tree(local_root), f"{seed=}"
