@@ -40,10 +40,11 @@ Task<Result<BufferList>> CallRelay::HandleRelayed(const PeerIdentity& peer, Rela
 
 Task<Result<Empty>> CallRelay::HandleUnreachableReport(const PeerIdentity& peer, UnreachableReport report) {
   if (report.member != context_.cluster.self().address) {
-    for (const auto& [id, node] : context_.cluster.topology().nodes) {
-      if (node.kind != NodeKind::kMeta || node.address != report.member || !report.reporter_name.empty()) continue;
-      context_.rpc_client.Send(AddRouteKey(node.address, report.group.value()),
-                               UnreachableReport{report.group, node.address, peer.name});
+    // The cut link affects all groups of that server, also those that the reporter has not called.
+    for (const auto& [id, group] : context_.cluster.topology().groups) {
+      if (!report.reporter_name.empty() || std::ranges::count(group.members, report.member, &GroupMember::address) == 0)
+        continue;
+      context_.rpc_client.Send(AddRouteKey(report.member, id.value()), UnreachableReport{id, report.member, peer.name});
     }
     co_return Empty();
   }

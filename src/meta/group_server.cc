@@ -50,7 +50,7 @@ Task<Status> GroupServer::Open(GroupConfig config) {
 
 Task<Result<NodeReport>> GroupServer::CreateReport(bool is_check) {
   if (is_check && auditor_) co_await auditor_->Refresh();
-  NodeReport report{.groups = {group_->GetStatus()}};
+  NodeReport report{.groups = {group_->GetStatus()}, .is_disk_unwritable = raft_host_.IsSpaceLow()};
   if (shard_service_) {
     report.fenced_nodes = shard_service_->ListFencedNodes();
     auditor_->FillReport(report);

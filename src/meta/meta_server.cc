@@ -127,7 +127,9 @@ struct MetaServer::State {
 
   void FillReport(NodeReport& report) const {
     for (const std::string& error : open_errors) report.AddProblem(Severity::kDegraded, error);
-    if (reserve.is_space_low()) {
+    // The groups learn of freed space a little later, and act on the shortage until then.
+    const auto lacks_space = [](const auto& entry) { return entry.second.report.is_disk_unwritable; };
+    if (reserve.is_space_low() || std::ranges::any_of(groups, lacks_space)) {
       report.AddProblem(Severity::kDegraded,
                         "its disk is nearly full, and writes fail once a quorum needs it; free disk space");
     }

@@ -77,6 +77,8 @@ RaftGroup* RaftHost::FindGroup(GroupId group) {
 
 void RaftHost::SetUnreachable(bool is_unreachable) { state_->context.condition.is_unreachable = is_unreachable; }
 
+bool RaftHost::IsSpaceLow() const { return state_->context.condition.is_space_low; }
+
 Task<Result<RaftGroup*>> RaftHost::OpenGroup(GroupConfig config) {
   ROWAN_CHECK(state_->group == nullptr);
   auto group = std::make_unique<GroupRunner>(state_->context, std::move(config));

@@ -45,6 +45,8 @@ class RaftHost {
 
   // Makes the member unfit to lead (raft/fitness.h).
   void SetUnreachable(bool is_unreachable);
+  // What the member tells its leader about its own disk.
+  bool IsSpaceLow() const;
 
  private:
   struct State;
