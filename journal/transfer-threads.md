@@ -46,5 +46,6 @@ spread thinly over coroutine frames and the NBD sockets' system calls; no functi
 
 ## What stays on a mount's loop
 
-- Written-through data. A write returns its host's leases, which only the granting gateway worker can accept.
+- A write that returns its host's leases, which only the granting gateway worker can accept. Other writes are spread
+  (`render-wave.md`).
 - A release's blocks. They are already spread over near sites, and each further link would add handshakes to a cold start.

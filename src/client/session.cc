@@ -83,7 +83,9 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
                                      .requests_write_lease = options.requests_write_lease},
                         .data = std::move(data)};
   reader_.PrepareMutation(request);
-  result = co_await MutateWithRetries(request, options.spread_bytes, /*is_outcome_unknown=*/resumed.has_value());
+  // Only the gateway that granted the leases can take them back.
+  const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;
+  result = co_await MutateWithRetries(request, spread_bytes, /*is_outcome_unknown=*/resumed.has_value());
   if (result.ok()) reader_.RecordMutation(request.mutation.operation, *result);
   // The condition that has failed may be one that only the predecessor had set.
   if (resumed && result.code() == ErrorCode::kConflict) {

@@ -10,13 +10,6 @@
 
 namespace rowan {
 
-namespace {
-
-// From here on, the read-ahead of a file is spread over several gateways. Only the current one needs no validation.
-constexpr uint64_t kMinSpreadOffset = 4 * kMiB;
-
-}  // namespace
-
 struct ViewReader::LeasedState {
   LeasedState(ViewReader& reader, ServerPool& pool, uint64_t cache_bytes)
       : leases(pool, reader.view().volume),
@@ -223,8 +216,8 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
 }
 
 Task<std::optional<BufferList>> ViewReader::ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket) {
-  const bool may_spread = range.offset >= kMinSpreadOffset;
-  Result<ReadResponse> response = co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), may_spread);
+  Result<ReadResponse> response =
+      co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), /*may_spread=*/true);
   if (!response.ok() || !leased_->leases.CanAnswer(leased_->leases.BeginRead(), ticket)) co_return std::nullopt;
   co_return std::move(response->data);
 }

@@ -128,8 +128,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   Task<Result<MutationResult>> Apply(Operation operation, BufferList data,
                                      Privilege privilege = Privilege::kUnrestricted) {
     if (write_back_) return write_back_->Mutate(std::move(operation), std::move(data), privilege);
-    const MutationOptions options{.privilege = privilege,
-                                  .spread_bytes = options_.spreads_all_transfers ? data.size() : 0};
+    const MutationOptions options{.privilege = privilege, .spread_bytes = data.size()};
     return Commit(std::move(operation), std::move(data), options);
   }
 

@@ -28,8 +28,8 @@ struct VolumeClientOptions {
   // many times faster. It is off by default because a change that has returned is then saved only after Flush. Turn it
   // on for programs that expect no more of a local disk (journal/write-leases.md).
   bool uses_write_back = false;
-  // Lets every read and write use any of the TransferPaths, which multiplies the throughput of a deep queue. It is off
-  // for mounts, whose writer leases a write through another gateway would revoke, and on for block devices
+  // Also lets reads without a lease use any of the TransferPaths, which multiplies the throughput of a deep queue. It
+  // is off for mounts, which get leases only through their own gateway, and on for block devices
   // (journal/transfer-threads.md).
   bool spreads_all_transfers = false;
   // A file on Runtime::disk() for the session id and floor, so that a restarted client closes its predecessor. If
