@@ -96,6 +96,29 @@ def test_only_a_deep_queue_starts_transfer_threads(servers):
     assert ("transfer-1" in list_thread_names(servers[0])) == (len(os.sched_getaffinity(0)) >= 4)
 
 
+def test_deep_queue_survives_failures_of_the_other_gateways(cluster, servers, tmp_path):
+    image = tmp_path / "image"
+    faults = [lambda: None, lambda: cluster.pause_node("gateway-1"), lambda: cluster.kill_nodes("gateway-2")]
+    for seed, inject_fault in enumerate(faults):
+        image.write_bytes(random.Random(seed).randbytes(SIZE))
+        inject_fault()
+        run("nbdcopy", f"--request-size={MIB}", image, servers[0].uri)
+        run("nbdcopy", f"--request-size={MIB}", servers[0].uri, tmp_path / "copy")
+        run("cmp", image, tmp_path / "copy")
+
+
+def test_backlog_of_replies_outlasts_a_client_that_stops_reading(servers):
+    run_qemu_io(servers[0], "write -P 7 0 4M")
+    stalled, abandoned = (connect_without_extensions(servers[0]) for _ in range(2))
+    for connection in (stalled, abandoned):
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 0, 77, 0, 4 * MIB) * 8)
+        connection.recv(1, socket.MSG_PEEK)
+    abandoned.close()
+    run_qemu_io(servers[0], "read -P 7 0 4M")
+    expected_reply = struct.pack(">IIQ", 0x67446698, 0, 77) + bytes([7]) * (4 * MIB)
+    assert all(stalled.recv(len(expected_reply), socket.MSG_WAITALL) == expected_reply for _ in range(8))
+
+
 def test_trim_and_write_zeroes_make_holes(servers):
     run_qemu_io(servers[0], "write -f -P 7 1M 5M", "discard 2M 1M", "write -z -u 4M 1M", "flush")
     run_qemu_io(servers[1], "read -P 7 1M 1M", "read -P 0 2M 1M", "read -P 0 4M 1M")
