@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from soak.checker import check_history
-from soak.faults import FAULT_WEIGHTS, generate_schedule
+from soak.faults import DISK_IMAGE_FAULTS, FAULT_WEIGHTS, generate_schedule
 from soak.history import FINAL_MACHINE, HistoryWriter, Window
 from soak.local_run import RunOptions, run_locally
 from soak.machine import FILE_MOUNTS, NBD_SERVERS, RELEASE_MOUNTS, SOURCE_MOUNTS, WRITE_BACK_MOUNT, Machine
@@ -63,8 +63,9 @@ def main() -> bool:
     arguments = parse_arguments()
     if arguments.command == "run":
         schedule = generate_schedule(arguments.faults, arguments.seed)
+        has_disk_image = not DISK_IMAGE_FAULTS.isdisjoint(arguments.faults)
         return run_locally(arguments.output, RunOptions(schedule, arguments.duration, arguments.seed,
-                                                        "cut_power" in arguments.faults, arguments.load_rate))
+                                                        has_disk_image, arguments.load_rate))
     if arguments.command == "check":
         return check_history(arguments.output)
     if arguments.command == "prepare":

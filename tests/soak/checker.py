@@ -6,17 +6,15 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from soak.history import (ADMINISTRATOR, FINAL_MACHINE, Call, Violation, Window, group_by_key, read_calls,
-                          read_windows)
-from soak.machine import NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT
+from soak.history import (ADMINISTRATOR, FINAL_MACHINE, WRITE_LEASE_DURATION, Call, Violation, Window, group_by_key,
+                          read_calls, read_windows)
+from soak.machine import NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT, WRITE_BACK_MOUNTS
 from soak.recording import WORKER_FAILURE
 from soak.workloads import WORKLOADS
 from soak.workloads.takeovers import CLIENT_PREFIX
 
 # How long an isolated client may answer reads under its leases.
 LEASE_DURATION = 0.64
-# Seconds at each end of a command that cover its start and exit, and the leases from before an outage.
-COMMAND_MARGIN = 1.0
 MAX_PRINTED_VIOLATION_COUNT = 3
 PROCESS_COUNT = 4
 
@@ -37,22 +35,13 @@ class Report:
         return "\n".join(lines)
 
 
-def is_during_gateway_outage(command: Call, calls: list[Call]) -> bool:
-    """Whether no call of the same machine succeeded while `command` was trying to connect."""
-    start, end = command.start + COMMAND_MARGIN, command.end - COMMAND_MARGIN
-    return start < end and not any(
-        call.machine == command.machine and not call.error and start < call.start and call.end < end for call in calls)
-
-
-def is_error_expected(call: Call, calls: list[Call], windows: list[Window]) -> bool:
+def is_error_expected(call: Call, windows: list[Window]) -> bool:
     if call.client == ADMINISTRATOR or call.client.startswith(CLIENT_PREFIX):
         return call.machine != FINAL_MACHINE
-    if call.client == "export" and "no gateway answers" in call.error:
-        # Like every command, an export does not start while the cluster is down.
-        return is_during_gateway_outage(call, calls)
-    if call.client in (NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT) and call.error == "EIO":
+    if call.error == "EIO" and (call.client in (NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT) or call.may_have_lost_lease):
         return True
-    return any(window.kind == "outage" and window.machine == call.machine and call.client in window.clients
+    kinds = ("outage", "crash") if call.error == "EIO" else ("outage",)
+    return any(window.kind in kinds and window.machine == call.machine and call.client in window.clients
                and window.start <= call.end and min(call.start, call.open_time or call.start) <= window.end
                for window in windows)
 
@@ -60,20 +49,23 @@ def is_error_expected(call: Call, calls: list[Call], windows: list[Window]) -> b
 def find_unexpected_errors(calls: list[Call], windows: list[Window]) -> list[Violation]:
     """No fault shorter than --io-timeout may reach an application as an error, unless it kills that client."""
     return [Violation("availability", call.error, [call]) for call in calls
-            if call.error and not is_error_expected(call, calls, windows)]
+            if call.error and not is_error_expected(call, windows)]
 
 
 def find_missing_refusals(calls: list[Call], windows: list[Window]) -> list[Violation]:
     """Finds the calls that succeeded entirely within a window in which their client had to refuse them."""
     violations = []
-    for window in (window for window in windows if window.kind != "outage"):
-        for call in calls:
-            if (window.start < call.start and call.end < window.end and not call.error
+    # Closing a file whose changes are already saved needs no server.
+    successes = [call for call in calls if not call.error and call.action != "close"]
+    for window in (window for window in windows if window.kind in ("isolation", "fence")):
+        for call in successes:
+            if (window.start < call.start and (call.save_time or call.end) < window.end
                     and call.machine == window.machine and call.client in window.clients):
+                lease_duration = WRITE_LEASE_DURATION if call.client in WRITE_BACK_MOUNTS else LEASE_DURATION
                 if call.is_write or (call.action == "claim" and call.value):
                     promise = "fencing" if window.kind == "fence" else "minority refusal"
                     violations.append(Violation(promise, f"a change succeeded during {window}", [call]))
-                elif window.kind == "isolation" and call.start > window.start + LEASE_DURATION:
+                elif window.kind == "isolation" and call.start > window.start + lease_duration:
                     violations.append(Violation("minority refusal", f"a read succeeded during {window}", [call]))
     return violations
 

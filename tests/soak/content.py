@@ -26,3 +26,8 @@ def get_header_value(data: bytes) -> int:
 def decode_content(data: bytes, expected_size: int) -> int:
     value = get_header_value(data)
     return value if data == encode_content(value, expected_size) else INVALID_VALUE
+
+
+def decode_records(data: bytes, record_size: int) -> list[int]:
+    return [decode_content(data[offset:offset + record_size], record_size)
+            for offset in range(0, len(data), record_size)]

@@ -14,15 +14,20 @@ from harness import wait_until
 from soak.history import HistoryWriter, Window
 from soak.local_cluster import ADMINISTRATOR_HOST, CLIENT_HOSTS, LocalCluster, get_role
 from soak.machine import (BLOCK_VOLUME, FILE_VOLUME, MOUNTS, NO_FAILOVER_MOUNT, RELEASE_MOUNTS, RELEASE_VOLUMES,
-                          Machine, get_host_index)
+                          WRITE_BACK_MOUNTS, Machine, get_host_index)
 
 VOLUMES = (FILE_VOLUME, FILE_VOLUME, BLOCK_VOLUME, *RELEASE_VOLUMES)
-# Around the election timeout (0.5 s), the lease term (0.8 s) and the silence after which a gateway is fenced (5 s).
+# Around the election timeout (0.5 s), the lease duration (0.8 s) and the silence after which a gateway is fenced (5 s).
 FAULT_DURATIONS = (0.3, 0.7, 1.2, 3, 7)
 # Longer than the session timeout and --io-timeout.
 SESSION_EXPIRY_DURATION = 70
 # How long a client may take after an outage to close the files whose locks it has lost.
 CLIENT_RECOVERY_DURATION = 10
+# Longer than the 5 s after which other hosts proceed without the holder of a write lease.
+WRITE_LEASE_EXPIRY_DURATION = 7
+# Well below --io-timeout, because no client can write meanwhile.
+MAX_FENCED_REPAIR_DURATION = 25
+STALL_COUNT = 15
 FLIPPED_BIT_COUNT = 20
 OVERLAPPING_FAULT_COUNT = 25
 
@@ -33,6 +38,7 @@ class FaultInjector:
         self._machine = machine
         self._windows = HistoryWriter(history_directory, "windows", machine.index)
         self._random = random.Random(seed)
+        self._copied_volumes: set[str] = set()
 
     def kill_node(self) -> None:
         self._interrupt_nodes([self._choose_node()], self._cluster.kill_nodes, self._cluster.start_node)
@@ -113,6 +119,32 @@ class FaultInjector:
         for source, destination in links:
             self._cluster.set_packet_loss(source, destination, False)
 
+    def cut_link(self) -> None:
+        name = self._choose_node()
+        peer = self._random.choice([host for host in self._cluster.host_indexes if host != name])
+        log_step(f"cutting the link to {peer}")
+        with self._cluster.network.cut_links([(self._cluster.host_indexes[name], self._cluster.host_indexes[peer])]):
+            self._verify_progress()
+            self._sleep()
+
+    def stall_node_repeatedly(self) -> None:
+        """The node runs just often enough to appear alive."""
+        name = self._choose_node()
+        for _ in range(STALL_COUNT):
+            self._cluster.pause_node(name)
+            time.sleep(self._random.uniform(0.1, 0.7))
+            self._cluster.resume_node(name)
+            time.sleep(self._random.uniform(0.005, 0.05))
+
+    def slow_network(self) -> None:
+        with self._cluster.limit_bandwidth(self._choose_node(), self._random.choice([2, 20])):
+            self._sleep(max(FAULT_DURATIONS))
+
+    def stall_disks(self) -> None:
+        assert self._cluster.disk_image is not None
+        with self._cluster.disk_image.freeze():
+            self._sleep()
+
     def overlap_faults(self) -> None:
         """Short pauses, kills and partitions follow each other without recovery, during a volume move and `gc`."""
         commands = [self._start_volume_move(), self._cluster.spawn("gc")]
@@ -148,6 +180,26 @@ class FaultInjector:
         for name in names:
             self._cluster.wipe_node(name)
         self._verify_progress()
+        self._cluster.start_stopped_nodes()
+        self._cluster.wait_until_repaired()
+
+    def wipe_two_stores(self) -> None:
+        """A new write survives the loss of only one store, so all gateways are fenced from the fsck until the loss."""
+        names = self._shuffle(self._cluster.list_nodes("store"))[:2]
+        for gateway in self._machine.gateways:
+            self._cluster.run("gateway", "fence", gateway)
+        try:
+            wait_until(self._cluster.is_repaired, "repair has ended", MAX_FENCED_REPAIR_DURATION)
+        except TimeoutError:
+            names.pop()
+        log_step(f"wiping {names}")
+        self._cluster.kill_nodes(*names)
+        for name in names:
+            self._cluster.wipe_node(name)
+        for gateway in self._machine.gateways:
+            self._cluster.run("gateway", "unfence", gateway)
+        self._verify_progress()
+        self._sleep()
         self._cluster.start_stopped_nodes()
         self._cluster.wait_until_repaired()
 
@@ -226,15 +278,49 @@ class FaultInjector:
         self.kill_node()
         collection.communicate(timeout=300)
 
-    def pause_client(self) -> None:
-        name = self._random.choice(list(self._machine.clients))
+    def change_redundancy(self) -> None:
+        """A node is killed during the conversion."""
+        volume = self._random.choice(VOLUMES)
+        self._copied_volumes ^= {volume}
+        redundancy = "copies" if volume in self._copied_volumes else "auto"
+        log_step(f"converting {volume} to {redundancy}")
+        self._cluster.run("volume", "set", volume, "--redundancy", redundancy)
+        self.collect_garbage()
+
+    def pause_client(self, names: Sequence[str] = (), duration: float | None = None) -> None:
+        name = self._random.choice(names or list(self._machine.clients))
         log_step(f"pausing {name}")
         pid = self._machine.clients[name].get_pid()
         os.kill(pid, signal.SIGSTOP)
         try:
-            self._sleep()
+            self._sleep(duration)
         finally:
             os.kill(pid, signal.SIGCONT)
+
+    def pause_write_lease_holder(self) -> None:
+        self.pause_client(WRITE_BACK_MOUNTS, WRITE_LEASE_EXPIRY_DURATION)
+
+    def kill_mount_server(self) -> None:
+        """The supervisor restarts it. Only buffered writes may fail."""
+        name = self._choose_mount()
+        with self._record_window("crash", [name] if name in WRITE_BACK_MOUNTS else []):
+            self._machine.clients[name].kill_server()
+
+    def take_over_mount(self) -> None:
+        self._machine.clients[self._choose_mount()].start()
+
+    def kill_mount_server_during_pause(self) -> None:
+        """The new server inherits calls whose outcome is unknown."""
+        name = self._choose_node(self._random.choice(["meta", "gateway"]))
+        self._cluster.pause_node(name)
+        time.sleep(self._random.uniform(0, 0.3))
+        self.kill_mount_server()
+        self._sleep()
+        if self._random.randrange(2):
+            self._cluster.resume_node(name)
+        else:
+            self._cluster.kill_nodes(name)
+            self._cluster.start_node(name)
 
     def kill_client(self) -> None:
         name = self._random.choice(list(self._machine.clients))
@@ -262,6 +348,12 @@ class FaultInjector:
         volume = self._random.choice([None, *VOLUMES])
         if role == "meta" and self._random.random() < 0.7:
             name = self._cluster.get_leader(volume)
+        log_step(f"chose {name}")
+        return name
+
+    def _choose_mount(self) -> str:
+        mounts = [name for name, client in self._machine.clients.items() if client.is_mount]
+        name = self._random.choice([*mounts, *MOUNTS, *WRITE_BACK_MOUNTS])
         log_step(f"chose {name}")
         return name
 
@@ -320,7 +412,11 @@ FAULT_WEIGHTS = {
     "isolate_minority_until_sessions_expire": 1, "drop_packets": 3, "wipe_disks": 2, "roll_back_disk": 3,
     "corrupt_disk": 3, "drain_store": 1, "destroy_and_replace_node": 1, "fence_gateway": 2, "move_volume": 4,
     "collect_garbage": 2, "pause_client": 3, "kill_client": 3, "cut_power": 4, "overlap_faults": 4,
+    "cut_link": 3, "stall_node_repeatedly": 2, "slow_network": 2, "stall_disks": 1, "wipe_two_stores": 2,
+    "change_redundancy": 3, "pause_write_lease_holder": 3, "kill_mount_server": 5, "take_over_mount": 5,
+    "kill_mount_server_during_pause": 4,
 }
+DISK_IMAGE_FAULTS = {"cut_power", "stall_disks"}
 
 
 def generate_schedule(fault_names: Sequence[str], seed: int) -> Iterator[str]:

@@ -17,6 +17,8 @@ FINAL_MACHINE = -1
 FINAL_TIME = 1e12
 # The `client` of administrative commands, which report an outage as an error instead of waiting.
 ADMINISTRATOR = "administrator"
+# How long a write-back mount uses a write lease after it last reached the leader. Other hosts wait 1 s longer.
+WRITE_LEASE_DURATION = 4.0
 
 
 @dataclass(slots=True)
@@ -35,6 +37,10 @@ class Call:
     error: str = ""
     # When the descriptor that the call uses was opened, if that was before `start`.
     open_time: float | None = None
+    # When a buffered write was saved, if that was after `end`.
+    save_time: float | None = None
+    # Whether another host may have changed the file after this client's write lease had expired.
+    may_have_lost_lease: bool = False
 
     @property
     def is_write(self) -> bool:
@@ -47,7 +53,7 @@ class Call:
 
 @dataclass(slots=True)
 class Window:
-    """A period in which `clients` are exempt from errors ("outage"), or must refuse ("isolation", "fence")."""
+    """While it lasts, `clients` may fail ("outage"), lose buffers ("crash"), or must refuse ("isolation", "fence")."""
 
     machine: int
     kind: str

@@ -1,9 +1,11 @@
 """A cluster on this machine in which every node, and every host of clients, has a network namespace of its own."""
 
+import contextlib
+import json
 import random
 import shutil
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness import Cluster, run_rowan, wait_until
@@ -11,8 +13,10 @@ from harness.network import Network
 from harness.disk_image import DiskImage
 from soak.machine import HOST_COUNT, Machine
 
-NODE_COUNTS = {"meta": 3, "store": 5, "gateway": 3, "site": 3}
-SETTINGS = {"cache_size": "32M", "store.capacity": "1500M", "site.capacity": "128M"}
+NODE_COUNTS = {"meta": 3, "store": 7, "gateway": 3, "site": 3}
+# With the default recoding age and worker count, this load would neither recode nor start a second worker.
+SETTINGS = {"cache_size": "32M", "store.capacity": "1100M", "site.capacity": "128M", "meta.recoding_age": "10s",
+            "min_workers": 2}
 PORT = 7000
 MAX_CLOCK_OFFSET = 1_000_000
 ADMINISTRATOR_HOST = "administrator"
@@ -47,7 +51,7 @@ class LocalCluster(Cluster):
     def initialize(self) -> None:
         nodes = [f'{{ name = "{name}", role = "{get_role(name)}", address = "{self.get_host_address(name)}:{PORT}" }},'
                  for name in self.host_indexes if get_role(name) in NODE_COUNTS]
-        settings = [f'{key} = "{value}"' for key, value in SETTINGS.items()]
+        settings = [f"{key} = {json.dumps(value)}" for key, value in SETTINGS.items()]
         topology_path = self.root / "topology.toml"
         topology_path.write_text("\n".join(["nodes = [", *nodes, "]", "[settings]", *settings]))
         run_rowan("cluster", "init", topology_path, self.directory)
@@ -108,17 +112,25 @@ class LocalCluster(Cluster):
             f"neighbor replace {neighbor} lladdr {UNUSED_LINK_ADDRESS} nud permanent" if is_lost
             else f"neighbor delete {neighbor}")
 
+    @contextlib.contextmanager
+    def limit_bandwidth(self, host: str, megabits_per_second: int) -> Iterator[None]:
+        command = [*self.get_command_prefix(host), "tc", "qdisc"]
+        subprocess.run([*command, "add", "dev", "eth0", "root", "tbf", "rate", f"{megabits_per_second}mbit",
+                        "burst", "128k", "latency", "500ms"], check=True)
+        yield
+        subprocess.run([*command, "delete", "dev", "eth0", "root"], check=True)
+
+    def is_repaired(self) -> bool:
+        report = self.try_json("fsck")
+        if report.get("lost_object_count"):
+            raise AssertionError(f"fsck reports lost objects: {report}")
+        return bool(report) and not any(report[key] for key in (
+            "unreachable_object_count", "under_replicated_object_count", "damaged_copy_count", "problems"))
+
     def wait_until_repaired(self) -> None:
         """Waits for what the runbooks require before the next disk may be lost."""
-        def is_repaired() -> bool:
-            report = self.try_json("fsck")
-            if report.get("lost_object_count"):
-                raise AssertionError(f"fsck reports lost objects: {report}")
-            return bool(report) and not any(report[key] for key in (
-                "unreachable_object_count", "under_replicated_object_count", "damaged_copy_count", "problems"))
-
         self.wait_until_healthy(300)
-        wait_until(is_repaired, "fsck finds 3 intact copies of every object", 300)
+        wait_until(self.is_repaired, "fsck finds every copy and fragment intact", 300)
 
     def destroy(self) -> None:
         if self.disk_image:

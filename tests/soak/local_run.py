@@ -28,7 +28,7 @@ class RunOptions:
     schedule: Iterable[str]
     duration: float
     seed: int
-    # `cut_power` needs it.
+    # DISK_IMAGE_FAULTS need it.
     has_disk_image: bool = False
     # Operations per second of `rowan bench load`, which is not recorded.
     load_rate: int = 0

@@ -20,11 +20,15 @@ NBD_SERVERS = ("nbd-0", "nbd-1", "nbd-2")
 RELEASE_MOUNTS = ("release-0", "release-1", "release-2")
 SOURCE_MOUNTS = ("textures-0", "geometry-1")
 WRITE_BACK_MOUNT = "write-back-2"
+# It also writes the files that other mounts write at the same time.
+SHARED_WRITE_BACK_MOUNT = "write-back-0"
+WRITE_BACK_FILE_MOUNTS = (WRITE_BACK_MOUNT, SHARED_WRITE_BACK_MOUNT)
+WRITE_BACK_MOUNTS = (*WRITE_BACK_FILE_MOUNTS, SOURCE_MOUNTS[1])
 NO_LEASES_MOUNT = "no-leases-0"
 # These two return EIO during faults, and so produce changes with an unknown outcome.
 NO_FAILOVER_MOUNT = "no-failover-1"
 SHORT_TIMEOUT_MOUNT = "short-timeout-2"
-FILE_MOUNTS = (*MOUNTS, NO_LEASES_MOUNT, NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT)
+FILE_MOUNTS = (*MOUNTS, NO_LEASES_MOUNT, NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT, SHARED_WRITE_BACK_MOUNT)
 HOST_COUNT = 3
 
 
@@ -67,8 +71,9 @@ class Machine:
         for name in MOUNTS:
             self.start_mount(name, FILE_VOLUME, *(["--kernel-cache"] if name == KERNEL_CACHE_MOUNT else []))
         for name, volume in zip(SOURCE_MOUNTS, RELEASE_VOLUMES):
-            self.start_mount(name, volume)
-        self.start_mount(WRITE_BACK_MOUNT, FILE_VOLUME, "--write-back")
+            self.start_mount(name, volume, *(["--write-back"] if name in WRITE_BACK_MOUNTS else []))
+        for name in WRITE_BACK_FILE_MOUNTS:
+            self.start_mount(name, FILE_VOLUME, "--write-back")
         self.start_mount(NO_LEASES_MOUNT, FILE_VOLUME, "--no-leases")
         self.start_mount(NO_FAILOVER_MOUNT, FILE_VOLUME, "--no-failover")
         self.start_mount(SHORT_TIMEOUT_MOUNT, FILE_VOLUME, "--io-timeout", 1)

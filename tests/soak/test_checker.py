@@ -8,10 +8,11 @@ from soak.checker import check_calls
 from soak.content import INVALID_VALUE, decode_content, encode_content
 from soak.history import ADMINISTRATOR, FINAL_MACHINE, FINAL_TIME, Call, Window
 from soak.machine import NO_FAILOVER_MOUNT
+from soak.workloads.buffers import APPENDED_VALUE
 
 
-def create_call(action, start, value=None, arguments=None, *, client="mount-0", machine=0, end=None, error=""):
-    return Call(machine, client, "ranges/small-0", action, start, end or start + 1, value, arguments, error)
+def create_call(action, start, value=None, arguments=None, *, client="mount-0", machine=0, end=None, **fields):
+    return Call(machine, client, "ranges/small-0", action, start, end or start + 1, value, arguments, **fields)
 
 
 def create_final_call(action, value, arguments=None):
@@ -70,6 +71,15 @@ def create_histories():
             "write 2": create_call("write", 2, 2, client="short-timeout-2"),
             "read": create_call("read", 4, [1, 2], 0),
             "final": create_final_call("read-all", [1, 2]),
+        },
+        "buffers": {
+            "fsync": create_call("write", 0, 1),
+            "recalled write": create_call("buffer", 2, 2),
+            "lost write": create_call("buffer", 4, 3),
+            "read": create_call("read", 6, [1, 2], 6.5),
+            "append": create_call("write", 8, APPENDED_VALUE, client="mount-1"),
+            "close": create_call("close", 10, error="EIO", may_have_lost_lease=True),
+            "final": create_final_call("read", [1, 2, APPENDED_VALUE]),
         },
         "locks": {
             "increment 1": create_call("write", 0, 1, [1, 2], end=5),
@@ -151,6 +161,12 @@ def test_correct_history_is_accepted(workload):
     ("appends", "final", {"value": [1, 2, 8]}, "exactly once"),
     ("appends", "final", {"value": [1, 2, 9]}, "fencing"),
     ("appends", "final", {"value": [1, 2, INVALID_VALUE]}, "atomicity"),
+    ("buffers", "read", {"value": []}, "durability"),
+    ("buffers", "read", {"value": [1, 0, 3]}, "atomicity"),
+    ("buffers", "close", {"error": ""}, "durability"),
+    ("buffers", "close", {"may_have_lost_lease": False}, "availability"),
+    ("buffers", "final", {"value": [1, 2, 3]}, "durability"),
+    ("buffers", "final", {"value": [1, APPENDED_VALUE]}, "durability"),
     ("locks", "increment 2", {"arguments": [1.5, 4]}, "locks"),
     ("locks", "remote increment", {"value": 2}, "locks"),
     ("locks", "increment 1", {"value": 0}, "atomicity"),
@@ -203,14 +219,28 @@ def test_outage_excuses_only_the_errors_of_its_clients_and_period(client, start,
     assert list_violated_promises("counters", history, windows) == expected_promises
 
 
-@pytest.mark.parametrize("start, end, expected_promises", [
-    (50, 53, set()), (0, 10, {"availability"}), (50, 51, {"availability"}),
-], ids=["outage", "other calls succeed", "immediate failure"])
-def test_export_may_fail_to_start_only_during_an_outage(start, end, expected_promises):
-    history = create_histories()["ranges"]
-    history["export"] = create_call("export", start, None, [0, 200], client="export", end=end,
-                                    error="no gateway answers")
-    assert list_violated_promises("ranges", history, []) == expected_promises
+@pytest.mark.parametrize("error, expected_promises", [("EIO", set()), ("ENOTCONN", {"availability"})])
+def test_crash_of_a_mount_server_excuses_only_eio(error, expected_promises):
+    history = create_histories()["counters"]
+    history["read 1"].error = error
+    assert list_violated_promises("counters", history, [Window(0, "crash", ["mount-0"], 2, 3)]) == expected_promises
+
+
+@pytest.mark.parametrize("save_time, expected_promises", [(5.5, {"minority refusal"}), (6.5, set())])
+def test_isolated_mount_may_buffer_a_write_but_not_save_it(save_time, expected_promises):
+    history = create_histories()["counters"]
+    history["write 2"].save_time = save_time
+    windows = [Window(0, "isolation", ["mount-0"], 3.5, 6)]
+    assert list_violated_promises("counters", history, windows) == expected_promises
+
+
+def test_buffered_write_must_be_visible_during_its_lease():
+    history = create_histories()["buffers"]
+    history["close"].error = ""
+    history["final"].value = [1, 2, 3, APPENDED_VALUE]
+    assert list_violated_promises("buffers", history) == set()
+    history["read"].arguments = 7.5
+    assert list_violated_promises("buffers", history) == {"freshness"}
 
 
 def test_torn_or_short_content_is_invalid():

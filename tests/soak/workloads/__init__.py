@@ -2,6 +2,7 @@
 
 from soak.workloads.appends import AppendWorkload
 from soak.workloads.base import Workload
+from soak.workloads.buffers import BufferWorkload
 from soak.workloads.counters import CounterWorkload
 from soak.workloads.directories import DirectoryWorkload
 from soak.workloads.locks import LockWorkload
@@ -13,6 +14,7 @@ from soak.workloads.takeovers import TakeoverWorkload
 
 WORKLOADS: dict[str, Workload] = {
     "appends": AppendWorkload(),
+    "buffers": BufferWorkload(),
     "counters": CounterWorkload(),
     "directories": DirectoryWorkload(),
     "locks": LockWorkload(),

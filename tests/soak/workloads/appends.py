@@ -4,7 +4,7 @@ import os
 from collections import Counter
 from functools import partial
 
-from soak.content import decode_content, encode_content
+from soak.content import decode_records, encode_content
 from soak.history import Call, Violation
 from soak.machine import FILE_MOUNTS, MOUNTS, NO_FAILOVER_MOUNT, Machine
 from soak.order import Observation, check_version_order
@@ -20,11 +20,6 @@ MAX_READ_RECORD_COUNT = 16
 MIN_TIMEOUT_DURATION = 50
 
 
-def decode_records(data: bytes) -> list[int]:
-    return [decode_content(data[offset:offset + RECORD_SIZE], RECORD_SIZE)
-            for offset in range(0, len(data), RECORD_SIZE)]
-
-
 def run_writer(key: str, client: str, worker: Worker) -> None:
     while worker.sleep(0.01) if key == BUSY_KEY else worker.pace_writes(0.03):
         with worker.record(client, key, "write", worker.create_unique_value()) as call:
@@ -38,7 +33,7 @@ def run_reader(client: str, worker: Worker) -> None:
     while worker.sleep(0.06):
         with worker.record(client, KEY, "read", arguments=record_index) as call:
             data = worker.get_device(call, KEY).read(record_index * RECORD_SIZE, MAX_READ_RECORD_COUNT * RECORD_SIZE)
-            call.value = decode_records(data)
+            call.value = decode_records(data, RECORD_SIZE)
             record_index += len(call.value)
 
 
@@ -80,7 +75,7 @@ class AppendWorkload(Workload):
     def read_final_state(self, worker: Worker, machine_count: int) -> None:
         for key in (KEY, BUSY_KEY):
             with worker.record(MOUNTS[0], key, "read-all") as call:
-                call.value = decode_records((worker.machine.get_path(MOUNTS[0]) / key).read_bytes())
+                call.value = decode_records((worker.machine.get_path(MOUNTS[0]) / key).read_bytes(), RECORD_SIZE)
 
     def check(self, calls: list[Call]) -> list[Violation]:
         """A version is a number of records."""

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from soak.content import decode_content, encode_content, get_header_value
-from soak.devices import FileDevice
+from soak.content import INVALID_VALUE, decode_content, encode_content, get_header_value
+from soak.devices import LIBC, FileDevice
 from soak.history import Call, Violation
 from soak.machine import FILE_MOUNTS, MOUNTS, WRITE_BACK_MOUNT, Machine
 from soak.order import check_version_order, find_unwritten_values, observe_values
@@ -25,6 +25,10 @@ MAPPING_SIZE = 4096
 WRITE_SIZE = 30_000
 # Longer than the 15 s after which the space of a deleted file returns.
 MAX_OPEN_PERIOD = 40
+FIRST_USER_ID = 100_000
+
+# The value that `read_owner` last returned for each path.
+_last_owner_values: dict[Path, int] = {}
 
 
 def get_file_size(value: int) -> int:
@@ -76,6 +80,35 @@ def read_mapping(path: Path) -> int:
                 return get_header_value(os.pread(copy.fileno(), MAPPING_SIZE, 0))
 
 
+def set_owner(path: Path, value: int) -> None:
+    if value == 0:
+        path.chmod(0o700)
+    os.chown(path, FIRST_USER_ID + value, -1)
+
+
+def set_directory_owner(path: Path, value: int) -> None:
+    if value == 0:
+        path.unlink()
+        path.mkdir()
+        (path / "file").touch()
+    set_owner(path, value)
+
+
+def read_owner(entry_name: str, path: Path) -> int:
+    """Opens `path / entry_name` as the last known owner of `path`, which must succeed exactly while it is the owner."""
+    previous_value = _last_owner_values.get(path, 0)
+    # Unlike seteuid, this affects only the calling thread.
+    user_id = LIBC.setfsuid(FIRST_USER_ID + previous_value)
+    try:
+        with contextlib.suppress(PermissionError):
+            FileDevice(path / entry_name, os.O_RDONLY).close()
+            return previous_value
+    finally:
+        LIBC.setfsuid(user_id)
+    value = _last_owner_values[path] = path.stat().st_uid - FIRST_USER_ID
+    return INVALID_VALUE if value == previous_value else value
+
+
 @dataclass
 class Storage:
     write: Callable[[Path, int], None]
@@ -93,6 +126,8 @@ STORAGES = {
     "write-back-sync": Storage(write_and_sync, lambda path: decode_content(path.read_bytes(), MAPPING_SIZE),
                                (WRITE_BACK_MOUNT,)),
     "mapping": Storage(write_and_sync, read_mapping),
+    "file-owner": Storage(set_owner, partial(read_owner, "")),
+    "directory-owner": Storage(set_directory_owner, partial(read_owner, "file")),
 }
 
 

@@ -9,17 +9,20 @@ from functools import partial
 from soak.content import decode_content, encode_content
 from soak.devices import FileDevice
 from soak.history import Call, Violation
-from soak.machine import MOUNTS, NO_LEASES_MOUNT, WRITE_BACK_MOUNT, Machine
+from soak.machine import MOUNTS, NO_LEASES_MOUNT, WRITE_BACK_FILE_MOUNTS, Machine
 from soak.order import Observation, check_version_order, find_unwritten_values
 from soak.worker import Task, Worker
 from soak.workloads.base import Workload, split_calls
 
-KEYS = ("flock", "range-lock")
+CONTENDED_KEYS = ("flock", "range-lock")
+# Their clients lock in bursts, so that a write-back mount often grants the locks itself, and must hand them back.
+DELEGATED_KEYS = ("delegated-flock", "delegated-range-lock")
+KEYS = (*CONTENDED_KEYS, *DELEGATED_KEYS)
 COUNTER_SIZE = 5000
 
 
 def set_lock(key: str, file: FileDevice, is_locked: bool) -> None:
-    if key == "flock":
+    if key.endswith("flock"):
         fcntl.flock(file.descriptor, fcntl.LOCK_EX if is_locked else fcntl.LOCK_UN)
     else:
         lock_type = fcntl.F_WRLCK if is_locked else fcntl.F_UNLCK
@@ -28,7 +31,7 @@ def set_lock(key: str, file: FileDevice, is_locked: bool) -> None:
 
 def run_incrementer(key: str, client: str, worker: Worker) -> None:
     """`arguments` is a period in which the lock was held, if the write succeeded."""
-    while worker.sleep(0.3):
+    while worker.pace_writes(0.02) if key in DELEGATED_KEYS else worker.sleep(0.3):
         with worker.record(client, key, "write") as call:
             with contextlib.closing(FileDevice(worker.machine.get_path(client) / key)) as file:
                 set_lock(key, file, True)
@@ -54,8 +57,10 @@ class LockWorkload(Workload):
             (machine.get_path(MOUNTS[0]) / key).write_bytes(encode_content(0, COUNTER_SIZE))
 
     def list_tasks(self, machine: Machine) -> list[Task]:
-        clients = (*MOUNTS, MOUNTS[0], NO_LEASES_MOUNT, WRITE_BACK_MOUNT)
-        return [partial(run_incrementer, key, client) for key in KEYS for client in clients]
+        clients = (*MOUNTS, MOUNTS[0], NO_LEASES_MOUNT, *WRITE_BACK_FILE_MOUNTS)
+        burst_clients = (MOUNTS[1], *WRITE_BACK_FILE_MOUNTS, WRITE_BACK_FILE_MOUNTS[0])
+        return [*(partial(run_incrementer, key, client) for key in CONTENDED_KEYS for client in clients),
+                *(partial(run_incrementer, key, client) for key in DELEGATED_KEYS for client in burst_clients)]
 
     def read_final_state(self, worker: Worker, machine_count: int) -> None:
         for key in KEYS:

@@ -6,6 +6,7 @@ Write N goes to file N mod 4, so a consistent cut holds four consecutive values,
 import contextlib
 import os
 import re
+import signal
 import subprocess
 from functools import partial
 from pathlib import Path
@@ -28,26 +29,40 @@ RETENTION_COUNT = 2
 MAX_JOB_DURATION = 30
 # The first `cat` waits until its input is closed.
 JOB_SCRIPT = 'readlink "$0/current" && cat && readlink "$0/current" && cd "$0/current" && cat "$@"'
+KILLED_WRITER_SCRIPT = 'exec > "$0"; printf partial; kill -"$1" $$'
 
 
-def write_file(machine: Machine, value: int, open_files: contextlib.ExitStack) -> None:
-    """Rewrites a file in place. It stays open in `open_files`, because a closed file may be released."""
-    path = machine.get_path(SOURCE_MOUNTS[value % 2]) / f"file-{value % FILE_COUNT}"
-    file = FileDevice(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-    open_files.callback(file.close)
+def get_source_path(machine: Machine, value: int) -> Path:
+    return machine.get_path(SOURCE_MOUNTS[value % 2]) / f"file-{value % FILE_COUNT}"
+
+
+def write_file(machine: Machine, value: int) -> None:
+    """Rewrites a file in place. After an error, closing the partial file must not let a release contain it."""
     data = encode_content(value, FILE_SIZE)
-    for offset in range(0, FILE_SIZE, WRITE_SIZE):
-        file.write(offset, data[offset:offset + WRITE_SIZE])
+    with contextlib.closing(FileDevice(get_source_path(machine, value), os.O_WRONLY | os.O_CREAT | os.O_TRUNC)) as file:
+        for offset in range(0, FILE_SIZE, WRITE_SIZE):
+            file.write(offset, data[offset:offset + WRITE_SIZE])
+
+
+def run_killed_writer(worker: Worker, value: int) -> None:
+    """Leaves a partial file, which no release may contain."""
+    signal_number = worker.random.choice([signal.SIGKILL, signal.SIGTERM]).value
+    with worker.record(SOURCE_MOUNTS[value % 2], "killed-writers", "write", value):
+        writer = subprocess.run(["sh", "-c", KILLED_WRITER_SCRIPT, get_source_path(worker.machine, value),
+                                 str(signal_number)], stderr=subprocess.PIPE, text=True)
+        if writer.returncode != -signal_number:
+            raise CommandError(f"the writer exited with {writer.returncode}: {writer.stderr.strip()}")
 
 
 def run_writer(worker: Worker) -> None:
     value = FIRST_VALUES[-1]
     while worker.pace_writes(0.3):
         value += 1
-        # Closing the descriptor of a failed attempt may repeat its error.
-        with contextlib.suppress(OSError), contextlib.ExitStack() as open_files:
-            worker.write_until_acknowledged(SOURCE_MOUNTS[value % 2], CHANNEL, value,
-                                            lambda call: write_file(worker.machine, call.value, open_files))
+        if worker.random.random() < 0.1:
+            run_killed_writer(worker, value)
+            worker.sleep(4)
+        worker.write_until_acknowledged(SOURCE_MOUNTS[value % 2], CHANNEL, value,
+                                        lambda call: write_file(worker.machine, call.value))
 
 
 def run_publisher(worker: Worker) -> None:
@@ -142,8 +157,7 @@ def check_publishes(publishes: list[Call], writes: list[Call], first_reads: dict
 class ReleaseWorkload(Workload):
     def prepare(self, machine: Machine, machine_count: int) -> None:
         for value in FIRST_VALUES:
-            with contextlib.ExitStack() as open_files:
-                write_file(machine, value, open_files)
+            write_file(machine, value)
         machine.run("release", "publish", CHANNEL, *RELEASE_VOLUMES)
         machine.run("release", "retain", CHANNEL, RETENTION_COUNT)
 
