@@ -30,6 +30,7 @@ MAX_FENCED_REPAIR_DURATION = 25
 STALL_COUNT = 15
 FLIPPED_BIT_COUNT = 20
 OVERLAPPING_FAULT_COUNT = 25
+OVERLAPPING_ACTIONS = ("pause node", "pause client", "resume", "restart", "kill mount server", "partition", "heal")
 
 
 class FaultInjector:
@@ -127,6 +128,20 @@ class FaultInjector:
             self._verify_progress()
             self._sleep()
 
+    def misroute_address(self) -> None:
+        """A killed node's address leads to another node of its role, which must not count as both."""
+        name = self._choose_node(self._random.choice(["meta", "store"]))
+        target = self._random.choice([other for other in self._cluster.list_nodes(get_role(name)) if other != name])
+        self._cluster.kill_nodes(name)
+        with self._cluster.forward_address(name, target):
+            self._verify_progress()
+            self._sleep(3)
+            # Whatever only `target` has acknowledged is now lost.
+            self._cluster.kill_nodes(target)
+        self._cluster.wipe_node(target)
+        self._cluster.start_stopped_nodes()
+        self._cluster.wait_until_repaired()
+
     def stall_node_repeatedly(self) -> None:
         """The node runs just often enough to appear alive."""
         name = self._choose_node()
@@ -153,7 +168,7 @@ class FaultInjector:
         for _ in range(OVERLAPPING_FAULT_COUNT):
             name = self._random.choice(self._random.choice([nodes, self._cluster.list_nodes("meta")]))
             client_pid = self._random.choice(list(self._machine.clients.values())).get_pid()
-            action = self._random.choice(["pause node", "pause client", "resume", "restart", "partition", "heal"])
+            action = self._random.choice(OVERLAPPING_ACTIONS)
             log_step(f"chose to {action} ({name})")
             if action.startswith("pause"):
                 pid = client_pid if action == "pause client" else self._cluster.get_pid(name)
@@ -165,6 +180,10 @@ class FaultInjector:
                 paused_pids.discard(self._cluster.get_pid(name))
                 self._cluster.kill_nodes(name)
                 self._cluster.start_node(name)
+            elif action == "kill mount server":
+                mount = self._choose_mount()
+                paused_pids.discard(self._machine.clients[mount].get_pid())
+                self.kill_mount_server(mount)
             else:
                 hosts = [host for host in (*nodes, *CLIENT_HOSTS) if self._random.random() < 0.3]
                 self._cluster.isolate_hosts(hosts if action == "partition" else [])
@@ -279,13 +298,13 @@ class FaultInjector:
         collection.communicate(timeout=300)
 
     def change_redundancy(self) -> None:
-        """A node is killed during the conversion."""
+        """The conversion continues during the following faults."""
         volume = self._random.choice(VOLUMES)
         self._copied_volumes ^= {volume}
         redundancy = "copies" if volume in self._copied_volumes else "auto"
         log_step(f"converting {volume} to {redundancy}")
         self._cluster.run("volume", "set", volume, "--redundancy", redundancy)
-        self.collect_garbage()
+        self.kill_node()
 
     def pause_client(self, names: Sequence[str] = (), duration: float | None = None) -> None:
         name = self._random.choice(names or list(self._machine.clients))
@@ -300,9 +319,9 @@ class FaultInjector:
     def pause_write_lease_holder(self) -> None:
         self.pause_client(WRITE_BACK_MOUNTS, WRITE_LEASE_EXPIRY_DURATION)
 
-    def kill_mount_server(self) -> None:
+    def kill_mount_server(self, name: str = "") -> None:
         """The supervisor restarts it. Only buffered writes may fail."""
-        name = self._choose_mount()
+        name = name or self._choose_mount()
         with self._record_window("crash", [name] if name in WRITE_BACK_MOUNTS else []):
             self._machine.clients[name].kill_server()
 
@@ -414,7 +433,7 @@ FAULT_WEIGHTS = {
     "collect_garbage": 2, "pause_client": 3, "kill_client": 3, "cut_power": 4, "overlap_faults": 4,
     "cut_link": 3, "stall_node_repeatedly": 2, "slow_network": 2, "stall_disks": 1, "wipe_two_stores": 2,
     "change_redundancy": 3, "pause_write_lease_holder": 3, "kill_mount_server": 5, "take_over_mount": 5,
-    "kill_mount_server_during_pause": 4,
+    "kill_mount_server_during_pause": 4, "misroute_address": 2,
 }
 DISK_IMAGE_FAULTS = {"cut_power", "stall_disks"}
 

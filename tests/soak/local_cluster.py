@@ -5,10 +5,11 @@ import json
 import random
 import shutil
 import subprocess
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from harness import Cluster, run_rowan, wait_until
+from harness import Cluster, port_forward, run_rowan, wait_until
 from harness.network import Network
 from harness.disk_image import DiskImage
 from soak.machine import HOST_COUNT, Machine
@@ -23,6 +24,10 @@ ADMINISTRATOR_HOST = "administrator"
 CLIENT_HOSTS = [f"host-{index}" for index in range(HOST_COUNT)]
 # A locally administered address that no interface has.
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:01"
+# Forwards until its input ends.
+FORWARD_SCRIPT = f"""import runpy, sys
+with runpy.run_path(sys.argv[1])["forward_port"]((sys.argv[2], {PORT}), (sys.argv[3], {PORT})):
+    sys.stdin.read()"""
 
 
 class LocalCluster(Cluster):
@@ -119,6 +124,16 @@ class LocalCluster(Cluster):
                         "burst", "128k", "latency", "500ms"], check=True)
         yield
         subprocess.run([*command, "delete", "dev", "eth0", "root"], check=True)
+
+    @contextlib.contextmanager
+    def forward_address(self, name: str, target: str) -> Iterator[None]:
+        """Connects the address of the stopped node `name` to the node `target`."""
+        command = [*self.get_command_prefix(name), sys.executable, "-c", FORWARD_SCRIPT, port_forward.__file__,
+                   self.get_host_address(name), self.get_host_address(target)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as process:
+            yield
+        if process.returncode != 0:
+            raise subprocess.CalledProcessError(process.returncode, command)
 
     def is_repaired(self) -> bool:
         report = self.try_json("fsck")
