@@ -123,7 +123,9 @@ def run_snapshots(target: Target, worker: Worker) -> None:
             with worker.record("export", target.key, "read-snapshot", arguments=arguments) as call:
                 call.value = export_file(worker.machine, f"{FILE_VOLUME}@{name}:{target.key}")
         with worker.record(ADMINISTRATOR, name, "delete-snapshot"):
-            worker.machine.run("snapshot", "delete", FILE_VOLUME, name)
+            # Deleted snapshots keep their space until `gc`, and all of them would fill the stores.
+            options = ["--purge"] if worker.random.random() < 0.8 else []
+            worker.machine.run("snapshot", "delete", FILE_VOLUME, name, *options)
 
 
 def apply_change(content: bytearray, write: Call) -> None:
