@@ -13,8 +13,9 @@ Task<Result<ReadResponse>> FragmentedReader::Read(MapSource& source, ReadRequest
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   const ByteRange range = request.range;
   std::vector<Page> pages;
-  for (uint64_t offset = range.offset / kMapPageBytes * kMapPageBytes; offset < range.offset + range.length;
-       offset += kMapPageBytes) {
+  // Even an empty read needs one page, for its version.
+  for (uint64_t offset = range.offset / kMapPageBytes * kMapPageBytes;
+       pages.empty() || offset < range.offset + range.length; offset += kMapPageBytes) {
     const Page* cached = pages_.Find({request.view, request.inode, offset});
     pages.push_back(cached != nullptr ? *cached : Page{offset});
   }

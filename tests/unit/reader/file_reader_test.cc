@@ -137,6 +137,11 @@ TEST_F(FileReaderTest, FragmentedReadIsClippedAndItsRetryFetchesNothing) {
   }
 }
 
+TEST_F(FileReaderTest, EmptyReadOfAFragmentedSnapshotReturnsNothing) {
+  max_extent_count_ = 1;
+  EXPECT_EQ(*Read(kSnapshotView, {kPageSize, 0}), "");
+}
+
 TEST_F(FileReaderTest, FragmentedReadHasOneVersionDespiteAFasterWriter) {
   max_extent_count_ = 1;
   TaskGroup writer;
