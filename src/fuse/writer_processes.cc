@@ -2,13 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
-#include <fstream>
 #include <string>
 #include <vector>
 
@@ -23,13 +21,6 @@ constexpr size_t kPruningInterval = 64;
 void AddId(std::set<pid_t>& ids, pid_t id) {
   if (!ids.insert(id).second || ids.size() % kPruningInterval != 0) return;
   std::erase_if(ids, [](pid_t other) { return kill(other, 0) != 0 && errno == ESRCH; });
-}
-
-std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{}/{}", thread_id, name));
-  std::string text;
-  std::getline(file, text, '\0');
-  return text;
 }
 
 // do_exit sets the exit code, then drops the address space, and then closes the files.
