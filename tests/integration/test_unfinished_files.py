@@ -78,6 +78,19 @@ def test_files_of_killed_writers_are_not_released(assets_cluster, options):
     assert [(released / name).read_bytes() for name in ("write", "duplicate")] == [b"whole", b"NEWold"]
 
 
+def test_status_names_the_file_that_would_block_the_next_publish(assets_cluster):
+    root = assets_cluster.mount("assets").path
+    assets_cluster.run("release", "publish", "assets")
+    writer = start_writer(root / "texture")
+    assert "/texture" not in assets_cluster.run("status").stdout
+    writer.kill()
+    writer.wait()
+    wait_for_causes(assets_cluster, {"/texture": "writer-killed"})
+    assert "/texture" in assets_cluster.run("status").stdout
+    assets_cluster.run("volume", "unfinished", "assets", "--accept", "texture")
+    assert "/texture" not in assets_cluster.run("status").stdout
+
+
 def test_normal_exits_and_killed_processes_that_did_not_write_finish_a_file(assets_cluster):
     root = assets_cluster.mount("assets").path
     run("sh", "-c", "exec > exit; echo whole; exit 0", cwd=root)
