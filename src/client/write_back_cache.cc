@@ -144,7 +144,12 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
     if (CanBufferWrite(*file, write, data.size())) {
       Lease& lease = BeginBufferedChange(*file);
       const ByteRange range = lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime());
-      co_return MutationResult{.attributes = lease.buffer.attributes(), .range = range};
+      const MutationResult result{.attributes = lease.buffer.attributes(), .range = range};
+      // The write may commit before its request is answered, and a successor would then repeat that request.
+      MutationJournal& journal = backend_.mutation_journal();
+      const uint64_t fingerprint = MutationJournal::ComputeFingerprint(write, range.length);
+      journal.FinishMutation(journal.BeginMutation({.fingerprint = fingerprint, .result = result}), result);
+      co_return result;
     }
   }
   // A file that is opened for a single write, as a shared log is, gains nothing from a lease.

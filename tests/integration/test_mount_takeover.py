@@ -111,6 +111,48 @@ def test_changes_apply_once_across_restarts(create_cluster, fuse, restart_count,
     wait_until(lambda: cluster.try_json("volume", "unfinished", "shots") == [], "all files are finished")
 
 
+@RESTARTS
+def test_buffered_append_that_commits_before_its_reply_applies_once(shots_cluster, restart):
+    # The page fault waits for the other host's mapping, the open for that page, and the append's reply for the open.
+    script = """
+import fcntl, mmap, os, sys, threading, time
+log = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+fcntl.lockf(log, fcntl.LOCK_SH)
+print("locked", flush=True)
+input()
+for _ in range(2):
+    os.write(log, bytes(4096))
+    time.sleep(0.1)
+private_mapping = mmap.mmap(log, 0, mmap.MAP_PRIVATE)
+assert private_mapping[0] == 0
+mapping = mmap.mmap(log, 0)
+os.write(log, bytes(4096))
+os.fsync(log)
+if os.fork() == 0:
+    os._exit(mapping[0])
+time.sleep(0.3)
+threading.Thread(target=os.open, args=(sys.argv[1], os.O_RDONLY)).start()
+time.sleep(0.3)
+print("calling", flush=True)
+os.write(log, b"once")
+os.wait()
+"""
+    client, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
+    (other.path / "log").write_bytes(bytes(4096))
+    appender = start_python(script, client.path / "log")
+    assert appender.stdout.readline() == "locked\n"
+    with open(other.path / "log", "r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[0] == 0
+            print(file=appender.stdin, flush=True)
+            wait_until_blocked(appender)
+            wait_until(lambda: os.pread(file.fileno(), 4, 4 * 4096) == b"once", "the append has committed")
+            restart(client)
+    assert appender.wait(60) == 0
+    assert (other.path / "log").read_bytes()[4 * 4096:] == b"once"
+
+
 def test_kill_during_the_copy_of_a_large_write_does_not_fail_it(shots_cluster):
     client = shots_cluster.mount("shots")
     content = random.Random(1).randbytes(4 * MIB)
