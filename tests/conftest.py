@@ -59,6 +59,20 @@ def destroy_cluster(cluster):
     assert not crashes
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Moves each long_running test to the start of a different worker's first batch."""
+    worker_count = getattr(config, "workerinput", {}).get("workercount")
+    if worker_count is None:
+        return
+    # pytest-xdist first sends each worker this many consecutive tests.
+    batch_size = max(len(items) // worker_count // 4, 2)
+    long_items = [item for item in items if item.get_closest_marker("long_running")]
+    items[:] = [item for item in items if item not in long_items]
+    for index, item in enumerate(long_items):
+        items.insert(index * batch_size, item)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
     """Attaches the end of every log to the report of a failed test."""

@@ -17,15 +17,28 @@ from mount_support import expect_errno, requires_root, run
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 KERNEL_PACKAGE = os.environ.get("ROWAN_KERNEL_PACKAGE", "linux-image-amd64")
+# By file name, the -k keywords whose tests get a guest of their own, so that all guests take about equally long.
+SEPARATE_KEYWORDS = {"test_mount_takeover.py": ["replaced", "killed"], "test_mount_permissions.py": ["userspace"]}
+
+
+def list_guests():
+    """Returns the path and the -k expression of each guest. Together they select every marked test."""
+    guests = []
+    for path in sorted(SOURCE_DIRECTORY.glob("tests/*/test_*.py")):
+        if "mark.old_kernel" in path.read_text():
+            keywords = SEPARATE_KEYWORDS.get(path.name, [])
+            guests.append(pytest.param(path, " and ".join(f"not {keyword}" for keyword in keywords), id=path.stem))
+            guests += [pytest.param(path, keyword, id=f"{path.stem}-{keyword}") for keyword in keywords]
+    return guests
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest is an x86-64 machine")
-@pytest.mark.timeout(3600)
-@pytest.mark.parametrize("path", [str(path.relative_to(SOURCE_DIRECTORY))
-                                  for path in sorted(SOURCE_DIRECTORY.glob("tests/*/test_*.py"))
-                                  if "mark.old_kernel" in path.read_text()])
-def test_marked_tests_pass_in_a_guest(tmp_path, path):
-    command = [sys.executable, "-m", "pytest", "-v", "-p", "no:cacheprovider", "-m", "old_kernel", "--color=no", path]
+@pytest.mark.timeout(3600)  # The only timeout in the host's time: an emulated guest's clock counts instructions.
+@pytest.mark.long_running
+@pytest.mark.parametrize("path, keyword_expression", list_guests())
+def test_marked_tests_pass_in_a_guest(tmp_path, path, keyword_expression):
+    command = [sys.executable, "-m", "pytest", "-v", "-p", "no:cacheprovider", "-m", "old_kernel", "--color=no",
+               "-k", keyword_expression, path]
     exit_status = run_in_guest(KERNEL_PACKAGE, command, SOURCE_DIRECTORY, {"ROWAN_BINARY": ROWAN_BINARY},
                                tmp_path / "console")
     print(console := (tmp_path / "console").read_text(errors="replace"))
@@ -62,14 +75,16 @@ def test_render_wave_is_verified(create_cluster, fuse):
 
 @requires_root
 @pytest.mark.old_kernel
-def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse):
+# By default the first request to fail is the GETATTR of the kernel's permission check, not a lookup.
+@pytest.mark.parametrize("options, expected_errno", [([], errno.EIO), (["--userspace-permissions"], errno.ENOMEM)])
+def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse, options, expected_errno):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
     cluster.run("volume", "create", "shots")
     (cluster.mount("shots").path / "shot 1/scratch").mkdir(parents=True)
-    scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases").path / "shot 1/scratch"
+    scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases", *options).path / "shot 1/scratch"
     run("mount", "-t", "tmpfs", "none", scratch)
     cluster.pause_node("gateway-0")
-    with expect_errno(errno.ENOMEM):
+    with expect_errno(expected_errno):
         scratch.stat()
     cluster.resume_node("gateway-0")
     wait_until(lambda: os.path.isdir(scratch), "the mount answers again")
