@@ -7,9 +7,20 @@ mount cannot tell it from a `stat`, so it must answer with fresh times, and in a
 validation. The kernel holds the directory's lock during several of them. On the reference cluster a rename took 27 ms, about
 three commits.
 
+## Why it is off by default
+
+Without `default_permissions` the kernel grants some accesses with no request, so the mount cannot refuse them: an inotify
+watch without read permission, `.` and `..` without search permission, tracing an execute-only program, and reopening a FIFO.
+The first reveals the names in a private directory. No default may be weaker than ext4, so the checks need
+`--userspace-permissions`.
+
+The leases on names and the validation that one call's requests share do not depend on who checks, and apply to every mount.
+The claim of absence does. The kernel would skip the sticky bit's check of a rename's target, and refuse `O_CREAT` of an existing
+file in a directory that the caller may not write. Claiming only where the directory's mode allows both would race with `chmod`.
+
 ## What each change removes
 
-Validations per call in a directory that another host keeps changing. `test_mount_request_counts.py` counts them at the gateway.
+Validations per call, with the option, in a directory that another host keeps changing. `test_mount_request_counts.py` counts them at the gateway.
 It ran after each of the first three steps, and checks the last two columns only since the fourth; their earlier values are by
 reading, and agree with the wave's time per call on the reference cluster.
 
@@ -55,4 +66,4 @@ The same stack shows a revalidation. If it finds a newer inode, the kernel is ce
   its owner's mounts and broken `getcwd` there. Such names fail with ENOMEM ([old-kernels.md](old-kernels.md)).
 - The rename race detector relied on the GETATTR that began each path walk. It now asks `/proc` whether the thread is in a rename,
   and looks the source up again, which also covers files with several links.
-- Both need the right to trace the caller, so a mount that is not root's leaves the checks to the kernel.
+- Both need the right to trace the caller, so only root may use the option.

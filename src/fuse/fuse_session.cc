@@ -39,7 +39,7 @@ std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) 
   return {{"--read-only", fmt::to_string(options.is_read_only)},
           {"SELinux contexts", FormatSelinuxOptions(options.selinux_contexts)},
           {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
-          {"--kernel-cache", fmt::to_string(options.kernel_checks_permissions)},
+          {"--userspace-permissions", fmt::to_string(!options.kernel_checks_permissions)},
           {"the FUSE capabilities", fmt::to_string(options.capabilities)}};
 }
 

@@ -134,8 +134,10 @@ Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery l
   std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  if (!repeated_answer && target_lookups_.InspectsDirectory(lookup.directory) &&
-      !client_.reader().FindLeasedAttributes(lookup) &&
+  // The kernel's checks need the true answer: it would let a rename replace another user's file in a sticky directory,
+  // and refuse O_CREAT of an existing file in a directory that the caller may not write.
+  if (!repeated_answer && !session().options().kernel_checks_permissions &&
+      target_lookups_.InspectsDirectory(lookup.directory) && !client_.reader().FindLeasedAttributes(lookup) &&
       !client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory}) &&
       co_await target_lookups_.MayClaimAbsence(caller.thread_id(), lookup.name)) {
     recent_lookups_.ForgetName(caller.thread_id(), lookup);

@@ -79,7 +79,14 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
     co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, supervisor);
   }
   // A name that the kernel caches is passed without a request, so only the kernel can check it.
-  fuse_options.kernel_checks_permissions = options.uses_kernel_cache || !CanInspectAllCallers();
+  if (options.checks_permissions && options.uses_kernel_cache) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "--userspace-permissions cannot be combined with --kernel-cache");
+  }
+  if (options.checks_permissions && !CanInspectAllCallers()) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "--userspace-permissions needs root in the host's PID and user namespaces");
+  }
+  fuse_options.kernel_checks_permissions = !options.checks_permissions;
   // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());

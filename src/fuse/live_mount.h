@@ -25,6 +25,11 @@ struct LiveMountOptions {
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
   // programs use deep paths (journal/kernel-cache.md).
   bool uses_kernel_cache = false;
+  // Checks permissions in this process instead of the kernel: `stat a/b/c/f` takes 5 requests instead of 9 to 13, and a
+  // create or rename in a directory that hosts share needs no validation. It is off by default because the kernel then
+  // permits a few accesses without a request, such as an inotify watch on an unreadable directory. Turn it on for a
+  // render host without untrusted local users (journal/permissions.md).
+  bool checks_permissions = false;
   // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
   std::optional<uint64_t> mapping_memory_bytes;
 };

@@ -21,6 +21,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 USER_IDS, GROUP_IDS = [0, 1001, 1002, 1003], [0, 2001, 2002, 2003]
 CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER, CAP_FSETID = range(5)
 CAP_SETUID = 7
+IN_CREATE = 0x100
 CAPABILITY_VERSION, PR_SET_KEEPCAPS, CLONE_NEWUSER = 0x20080522, 8, 0x10000000
 ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = (1 << bit for bit in range(6))
 ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
@@ -31,6 +32,11 @@ STEP_COUNT = 40
 INVALID_RENAME_ERRNOS = [errno.ENOENT, errno.EISDIR, errno.ENOTDIR]
 
 Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
+
+
+@pytest.fixture(params=[[], ["--userspace-permissions"]], ids=["default", "userspace"])
+def mounts(shots_cluster, request):
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", *request.param).path for index in range(2)]
 
 
 def call_as(identity, directory, function):
@@ -179,6 +185,28 @@ def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
     assert 255 not in outcome_counts
 
 
+def test_default_mount_refuses_accesses_that_send_no_request(shots_cluster):
+    def add_watch():
+        if LIBC.inotify_add_watch(LIBC.inotify_init(), b"private", IN_CREATE) < 0:
+            raise OSError(ctypes.get_errno(), "inotify_add_watch")
+
+    root = shots_cluster.mount("shots").path
+    (root / "private").mkdir()
+    calls = [add_watch, lambda: os.stat("private/.."), lambda: os.stat("private/.")]
+    for mode, expected_errnos in ((0o755, [0, 0, 0]), (0o711, [errno.EACCES, 0, 0]), (0o700, [errno.EACCES] * 3)):
+        (root / "private").chmod(mode)
+        assert [call_as(Identity(1001, 2001), root, call) for call in calls] == expected_errnos, oct(mode)
+
+
+def test_userspace_permissions_cannot_change_in_a_takeover_or_use_the_kernel_cache(shots_cluster):
+    client = shots_cluster.mount("shots")
+    for options, expected_text in (([], "--userspace-permissions"), (["--kernel-cache"], "with --kernel-cache")):
+        result = shots_cluster.run(*client.arguments, "--state-directory", client.state_directory,
+                                   "--userspace-permissions", *options, check=False)
+        assert result.returncode != 0 and expected_text in result.stderr
+        assert os.listdir(client.path) == [] and os.path.ismount(client.path)
+
+
 def test_path_walk_of_access_uses_the_real_credentials(mounts):
     def access_as_effective_user():
         os.seteuid(1001)
@@ -212,6 +240,7 @@ def test_change_of_data_removes_privileges(mounts):
             assert (stat.S_IMODE(path.stat().st_mode), os.listxattr(path)) == (expected_mode, []), (identity, index)
 
 
+@pytest.mark.parametrize("mounts", [["--userspace-permissions"]], ids=["userspace"], indirect=True)
 def test_fifos_and_sockets_of_other_users_can_be_listed_and_removed_but_not_used(mounts):
     root, user = mounts[0], Identity(1001, 2001)
     root.chmod(0o777)
@@ -275,7 +304,7 @@ def test_protection_settings_and_new_names_behave_as_on_ext4(mounts, ext4_direct
 
 
 def check_calls_find_new_targets(root, other_host_root):
-    """The lookup of a new name in a shared directory claims that it is absent, and leaves the answer to the commit."""
+    """With --userspace-permissions, the lookup of a new name in a shared directory claims that it is absent."""
     def create_file(path, mode=0o666):
         path.write_text("old")
         path.chmod(mode)

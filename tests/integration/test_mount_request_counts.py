@@ -1,4 +1,4 @@
-"""What calls on a default live mount cost, in FUSE requests and in round trips to the metadata quorum."""
+"""What calls cost with --userspace-permissions, in FUSE requests and in round trips to the metadata quorum."""
 
 import os
 import re
@@ -10,7 +10,6 @@ import pytest
 
 from mount_support import acquire_leases, requires_root, run_as_user
 
-# Only a mount made by root checks permissions itself.
 pytestmark = requires_root
 
 ROUND_COUNT = 15
@@ -24,6 +23,12 @@ def shots_cluster(create_cluster, fuse):
     cluster = create_cluster("--sites", 0, "--set", "http_address=127.0.0.1:0")
     cluster.run("volume", "create", "shots")
     return cluster
+
+
+@pytest.fixture
+def mounts(shots_cluster):
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", "--userspace-permissions").path
+            for index in range(2)]
 
 
 def count_round_trips(metrics_url):
@@ -74,7 +79,7 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
 
 
 def test_path_walk_costs_one_request_per_component(shots_cluster, tmp_path):
-    mount = shots_cluster.mount("shots")
+    mount = shots_cluster.mount("shots", "--userspace-permissions")
     (mount.path / "a/b/c").mkdir(parents=True)
     (mount.path / "a/b/c/f").touch()
     walk_count = 100
