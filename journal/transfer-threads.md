@@ -44,6 +44,23 @@ The guess that deep queues of 4 KiB would gain was wrong: a call to another loop
 system calls that it saves, and the gateways' batches shrink. So requests below 16 KiB stay on the loop. Their cost there is
 spread thinly over coroutine frames and the NBD sockets' system calls; no function has 5%.
 
+## One gateway or several
+
+The table above has every thread on another gateway. That divides what an export has written among several caches, so its
+later small reads miss. On the same machine, with a volume that fits one gateway's cache, one run of 1 s each gave:
+
+| Operations per second | Several gateways | One gateway |
+|---|---|---|
+| 4 KiB read after the fill, depth 1 | 1,904 | 4,932 |
+| 4 KiB read, 8 x 32 | 21k | 38k |
+| 16 KiB mix | 8.3k | 13k |
+| 1 MiB read, depth 16 | 684 | 800 |
+| 1 MiB write, depth 16 | 369 | 162 |
+
+One gateway adds workers only once a worker has used 90% of a core for 0.5 s, which an overloaded machine hardly allows. That
+is the likely cause of the last row. An export now uses several gateways only if round trips take 1 ms or more, as between
+the virtual machines where one pair carries a fifth of what a machine can.
+
 ## What stays on a mount's loop
 
 - A write that returns its host's leases, which only the granting gateway worker can accept. Other writes are spread

@@ -29,6 +29,8 @@ constexpr Duration kAvoidanceDuration = 60s;
 // costs one silence timeout instead of one for each.
 constexpr size_t kMaxProbeCount = 12;
 constexpr Duration kProbeInterval = 50ms;
+// With shorter round trips, the network between one pair of machines does not limit a client.
+constexpr Duration kMaxNearRoundTripTime = 1ms;
 constexpr size_t kMaxNearSiteCount = 4;
 constexpr Duration kMinHealthyDuration = 10s;
 // A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
@@ -179,6 +181,9 @@ Task<Status> ServerPool::RefreshServers(Address address) {
 const Address& ServerPool::SelectAddress(size_t path_index) const {
   const size_t server_offset = path_index % TransferPaths::kThreadCount;
   if (server_offset == 0 || !options_.allows_failover) return current_address_;
+  if (keeps_transfers_on_near_server_ && rpc_client_.GetRoundTripTime(current_address_) < kMaxNearRoundTripTime) {
+    return current_address_;
+  }
   const size_t current_index = std::ranges::find(servers_, current_address_, &Endpoint::address) - servers_.begin();
   const Address& address = servers_[(current_index + server_offset) % servers_.size()].address;
   return IsAvoided(address) ? current_address_ : address;

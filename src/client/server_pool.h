@@ -82,6 +82,10 @@ class ServerPool {
   // Does nothing while the client uses its `preferred_server`, or without failover.
   Task<> StartBalancing(VolumeId volume);
 
+  // Makes all TransferPaths lead to the current server while that is near. Its workers then supply the bandwidth, and
+  // its cache has all that this client has written.
+  void KeepTransfersOnNearServer() { keeps_transfers_on_near_server_ = true; }
+
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
   template <typename Request>
   Task<Result<typename Request::Response>> Call(Request request) {
@@ -121,6 +125,7 @@ class ServerPool {
   RpcClient& rpc_client_;
   ServerPoolOptions options_;
   TransferPaths transfer_paths_{rpc_client_};
+  bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
   FeatureVersion feature_version_ = kFeatureVersion1;
   RetainedRecord record_{options_.retained_memory, RecordKind::kServerPool};

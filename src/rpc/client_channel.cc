@@ -14,6 +14,8 @@ constexpr size_t kMaxRetainedQueueCapacity = 1024;
 // Finding the expired calls scans all calls. With many, a timeout may be this much late, which bounds the scans' cost.
 constexpr size_t kCallsPerScanDelay = 256;
 constexpr Duration kScanDelay = 1ms;
+// After this many calls, only one in as many is timed, which saves clock readings.
+constexpr uint64_t kCallsPerRoundTripSample = 32;
 constexpr Duration kSilenceCheckInterval = 20ms;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
 constexpr Duration kMaxExpectedSilence = 2s;
@@ -331,6 +333,10 @@ Status ClientChannel::HandleFrame(Link& link, Lane /*lane*/, Frame frame) {
       if (const auto call = calls_by_id_.find(header.call_id);
           call != calls_by_id_.end() && call->second->link_ == &link) {
         call->second->needs_cancellation_ = false;
+        if (header.call_id < kCallsPerRoundTripSample || header.call_id % kCallsPerRoundTripSample == 0) {
+          const Duration sample = runtime_.Now() - call->second->start_time_;
+          if (round_trip_time_ == Duration::zero() || sample < round_trip_time_) round_trip_time_ = sample;
+        }
         CompleteCall(*call->second, ConvertToResult(std::move(frame)));
       }
       return {};

@@ -43,6 +43,7 @@ class ClientChannel final : private Link::Owner {
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
   Duration server_queueing_delay() const { return server_queueing_delay_; }
+  Duration round_trip_time() const { return round_trip_time_; }
   bool has_certificate_error() const { return has_certificate_error_; }
 
   // Closes the links whose server the context's PeerDirectory no longer accepts.
@@ -129,6 +130,7 @@ class ClientChannel final : private Link::Owner {
   size_t bulk_byte_count_ = 0;
   WaitQueue bulk_frame_counted_;
 
+  Duration round_trip_time_{};
   ServerClock server_clock_;
   // From the latest frame; see FrameHeader.
   std::optional<uint32_t> unsampled_server_time_;

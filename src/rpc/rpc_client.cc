@@ -103,6 +103,11 @@ bool RpcClient::HasCertificateError(const Address& address) const {
   return channel != state_->channels_by_address.end() && channel->second->has_certificate_error();
 }
 
+Duration RpcClient::GetRoundTripTime(const Address& address) const {
+  const auto channel = state_->channels_by_address.find(address);
+  return channel == state_->channels_by_address.end() ? Duration() : channel->second->round_trip_time();
+}
+
 TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
   const auto channel = state_->channels_by_address.find(address);
   return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->GetLastReceiveTime();

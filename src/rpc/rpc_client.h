@@ -71,6 +71,8 @@ class RpcClient {
 
   // Whether the last handshake with `address` has failed because either end refused the other's certificate.
   bool HasCertificateError(const Address& address) const;
+  // The shortest duration among a sample of the calls to `address`; zero before the first response.
+  Duration GetRoundTripTime(const Address& address) const;
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
   // How long hosts' requests wait for admission at `address`, as that server last announced it.

@@ -96,9 +96,9 @@ def test_only_a_deep_queue_starts_transfer_threads(servers):
     assert ("transfer-1" in list_thread_names(servers[0])) == (len(os.sched_getaffinity(0)) >= 4)
 
 
-def test_deep_queue_survives_failures_of_the_other_gateways(cluster, servers, tmp_path):
+def test_deep_queue_survives_gateway_failures(cluster, servers, tmp_path):
     image = tmp_path / "image"
-    faults = [lambda: None, lambda: cluster.pause_node("gateway-1"), lambda: cluster.kill_nodes("gateway-2")]
+    faults = [lambda: None, lambda: cluster.pause_node("gateway-0"), lambda: cluster.kill_nodes("gateway-2")]
     for seed, inject_fault in enumerate(faults):
         image.write_bytes(random.Random(seed).randbytes(SIZE))
         inject_fault()
