@@ -112,7 +112,9 @@ On the shared machine, runs in sequence differed by 2.5x, so three clusters of 2
 |---|---|---|---|
 | | 10.5, 7.4 | 14.2, 11.1 | 11.7, 9.0 |
 
-So about 60% of the difference is recovered. The last two columns also have fair admission, deadlines and the checks for
+So about 60% of the difference is recovered there. On the quiet machine it is less: 21.1, 23.9 and 21.6 µs against 18.4, 17.1 and
+18.7 for release 0.1, and 14% fewer reads/s. The goal of no more CPU per read is missed.
+The last two columns also have fair admission, deadlines and the checks for
 coded objects, so the rest is not all due to coroutines. A pool of frames was not built: allocation is 1.5% of the profile, and
 the allocator's thread cache already returns the last freed block. What costs is a frame that waits while hundreds of others run.
 

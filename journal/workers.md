@@ -49,6 +49,25 @@ Forwarding a short request is estimated to cost about what that saves, so only b
 **A topology is acknowledged only after every loop has it.** Otherwise the catalog could report a grant as removed while a worker
 still honoured it.
 
+## Measurements
+
+One gateway or site with cached data scales 4.6x to 5.6x for 4 KiB reads with 4 workers, and 3.0x to 4.0x for 1 MiB. More than 4x
+is probably due to each worker having a quarter of the connections and requests in its CPU cache.
+
+The wrong guess was that a gateway at 90% of a core always gains from a second worker. The peak load has 16 nodes and the load
+generator on one 32-core machine. Alternating runs of 3 s:
+
+| | Release 0.1 | One worker | Up to 8 workers; each gateway started a second |
+|---|---|---|---|
+| Reads/s | 381k, 412k, 381k | 337k, 286k, 329k | 292k, 252k |
+| Server CPU per operation, µs | 34.5, 32.5, 35.1 | 39.6, 44.0, 40.4 | 54.8, 59.6 |
+| Of that in gateways | 18.4, 17.1, 18.7 | 21.1, 23.9, 21.6 | 33.0, 35.4 |
+
+Every role's cost per operation rose, the generator's too. That fits smaller batches to the one leader and the stores, and
+threads that share physical cores; the two were not separated. So the default bound is now divided by the number of nodes on the
+machine, which gives one worker here. A gateway that has its own machine and waits for a saturated leader may still add workers
+that gain nothing. Undoing a growth that raised no throughput would cover that, and was not built.
+
 ## Idle nodes
 
 178 nodes on one busy machine, one run each. Memory is the proportional set size. The new build also has all other changes of

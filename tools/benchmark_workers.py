@@ -16,11 +16,13 @@ from harness.processes import ROWAN_BINARY
 FILE_COUNT = 16
 FILE_BYTES = 4 << 20
 CASES = [(role, read_bytes) for role in ("gateway", "site") for read_bytes in (4 << 10, 1 << 20)]
-DEFAULT_WORKERS = "default"
+# The default of a node that has a large machine to itself, which the nodes of a local cluster do not.
+ADAPTIVE_WORKERS = "1-8"
 
 
 def measure_read_rates(workers: str, arguments: argparse.Namespace) -> list[int]:
-    settings = [] if workers == DEFAULT_WORKERS else [f"--set={bound}_workers={workers}" for bound in ("min", "max")]
+    bounds = workers.split("-")
+    settings = [f"--set=min_workers={bounds[0]}", f"--set=max_workers={bounds[-1]}"]
     with start_cluster("--gateways", "1", "--sites", "1", "--set", "cache_size=1G", *settings) as cluster:
         source = cluster.root / "source"
         source.mkdir()
@@ -37,8 +39,8 @@ def measure_read_rates(workers: str, arguments: argparse.Namespace) -> list[int]
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workers", nargs="*", default=["1", "4", DEFAULT_WORKERS],
-                        help=f"fixed numbers of workers, or `{DEFAULT_WORKERS}`; ratios are to the first")
+    parser.add_argument("workers", nargs="*", default=["1", "4", ADAPTIVE_WORKERS],
+                        help="numbers of workers, or ranges MIN-MAX; ratios are to the first")
     parser.add_argument("--threads", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 8),
                         help="client threads, with four hosts each")
     parser.add_argument("--duration", type=int, default=5, help="seconds per measurement")

@@ -18,7 +18,8 @@ constexpr double kMinImbalance = 0.15;
 constexpr double kMinGain = 1e-4;
 
 size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
-  const size_t default_count = std::clamp<size_t>(core_count / 2, 1, kMaxDefaultWorkerCount);
+  const size_t default_count =
+      std::clamp<size_t>(core_count / options.machine_node_count / 2, 1, kMaxDefaultWorkerCount);
   return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
 }
 

@@ -52,8 +52,8 @@ Status ParseLogLevel(const std::string& name, LogLevel& level) {
   return {};
 }
 
-void ReadWorkerSettings(const ConfigTable& table, NodeConfig& node) {
-  WorkerOptions workers;
+void ReadWorkerSettings(const ConfigTable& table, uint32_t machine_node_count, NodeConfig& node) {
+  WorkerOptions workers{.machine_node_count = machine_node_count};
   table.Read("min_workers", workers.min_count);
   table.Read("max_workers", workers.max_count);
   if (workers.min_count == 0 || workers.min_count > kMaxWorkerCount) {
@@ -81,7 +81,6 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
     if (config.has_json_logs || name == "text") return Status();
     return MakeError(ErrorCode::kInvalidArgument, "unknown format {:?}: expected text or json", name);
   });
-  ReadWorkerSettings(table, node);
   table.Read("polling", config.is_polling_enabled);
   table.Read("http_address", config.http_address);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
@@ -117,8 +116,9 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
 
   uint32_t machine_node_count = 1;
   table.Read(kMachineNodeCountKey, machine_node_count);
-  uint64_t cache_bytes =
-      std::max(GetMachineMemoryBytes() / kMemoryToCacheRatio / std::max(machine_node_count, 1U), kMinCacheBytes);
+  machine_node_count = std::max(machine_node_count, 1U);
+  ReadWorkerSettings(table, machine_node_count, node);
+  uint64_t cache_bytes = std::max(GetMachineMemoryBytes() / kMemoryToCacheRatio / machine_node_count, kMinCacheBytes);
   table.ReadSize("cache_size", cache_bytes);
   DivideCache(cache_bytes, node);
 }
