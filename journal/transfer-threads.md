@@ -8,7 +8,7 @@ space and only 6% to AES-GCM. So no single copy was worth a factor of 3. And one
 which needs about as much CPU time per MiB as the export does.
 
 The figures here are CPU time per request from `schedstat`, in single runs of 2.5 s on a 512 MiB volume. The machine was
-overloaded three times, which inflates all of them, so only their ratios count. `docs/performance.md` has the throughput.
+overloaded three times, which inflates all of them, so only their ratios count.
 
 ## Roofline
 
@@ -44,9 +44,28 @@ The guess that deep queues of 4 KiB would gain was wrong: a call to another loop
 system calls that it saves, and the gateways' batches shrink. So requests below 16 KiB stay on the loop. Their cost there is
 spread thinly over coroutine frames and the NBD sockets' system calls; no function has 5%.
 
+## Throughput
+
+`tools/benchmark.py --only block --duration 8` on a quiet 32-core VM, in three alternating rounds, in operations per second.
+`d12f848` always used several gateways, and also has erasure coding, so the gain in writes is not the threads' alone.
+
+| Workload | `7f4a767` | `d12f848` | Ratio of medians |
+|---|---|---|---|
+| 1 MiB fill, depth 16 | 261 / 281 / 268 | 871 / 852 / 804 | 3.2 |
+| 4 KiB read, depth 1 | 7,963 / 8,411 / 7,999 | 4,170 / 4,493 / 2,975 | 0.52 |
+| 4 KiB read, 8 x 32 | 113k / 121k / 111k | 77k / 68k / 71k | 0.63 |
+| 1 MiB read, depth 16 | 1,083 / 1,090 / 1,094 | 1,654 / 1,710 / 1,870 | 1.6 |
+| 4 KiB write, 8 x 32 | 23k / 30k / 35k | 25k / 29k / 33k | 0.96 |
+| 16 KiB mix | 12k / 25k / 40k | 36k / 42k / 39k | 1.6 |
+| 1 MiB write, depth 16 | 136 / 255 / 300 | 478 / 649 / 847 | 2.5 |
+
+The same fio job read 2,865, 2,770 and 2,480 MiB/s from `nbdkit null`, which only sends zeros. That is 2.5 times `7f4a767`, so
+the target of 3 is above what it reached through one socket. Rowan is at 62% of it. By the CPU times above, the next limit is
+the busiest gateway, which had only a third of the data in its cache.
+
 ## One gateway or several
 
-The table above has every thread on another gateway. That divides what an export has written among several caches, so its
+The tables above have every thread on another gateway. That divides what an export has written among several caches, so its
 later small reads miss. On the same machine, with a volume that fits one gateway's cache, one run of 1 s each gave:
 
 | Operations per second | Several gateways | One gateway |
