@@ -45,3 +45,10 @@ point with that component, and answers ENOMEM only then.
 
 `/dev/kvm` existed on the development machine, but a kernel under it printed nothing in 40 s. So the test probes with a real
 boot, and otherwise emulates.
+
+## Callers without a thread id
+
+FUSE gives id 0 to every thread outside the mount's PID namespace. Keying their sequences by offset is unsound when two share
+an open file: one overwrites or consumes the other's record. Never consuming a record is sound (reasoned), but then a reader
+of a file that changes in place fails for as long as it keeps the file open, and only sometimes. So their reads are refused
+from the start, unless the mount has `--allow-split-io`.

@@ -58,7 +58,6 @@ struct MountArguments {
   LiveMountOptions mount;
   bool uses_write_back = false;
   std::optional<ByteSize> mapping_memory;
-  bool allows_split_io = false;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
@@ -77,7 +76,8 @@ struct MountArguments {
         "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
     command.AddFlag("--userspace-permissions", mount.checks_permissions,
                     "Check permissions in the mount: fewer round trips, but not for a host with untrusted users");
-    command.AddFlag("--allow-split-io", allows_split_io, "Has no effect; existing fstab entries may have it");
+    command.AddFlag("--allow-split-io", mount.allows_split_io,
+                    "Before Linux 6.13, let processes outside this PID namespace read; their reads may be torn");
   }
 };
 
@@ -123,7 +123,7 @@ Status RunNbd(const GlobalOptions& options, const NbdArguments& arguments) {
   server.export_name = arguments.volume.ToString();
   VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, server.is_read_only);
   client_options.is_exclusive = arguments.is_exclusive;
-  client_options.spreads_all_transfers = true;
+  client_options.spreads_all_reads = true;
   if (client_options.is_exclusive && !client_options.is_writer) {
     return MakeError(ErrorCode::kInvalidArgument, "--exclusive needs a writable export");
   }

@@ -34,7 +34,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
  public:
   SessionVolumeClient(ServerPool& pool, VolumeClientOptions options, VolumeInfo volume, Version snapshot)
       : pool_(pool), options_(std::move(options)), volume_(std::move(volume)), reader_(pool, {volume_.id, snapshot}) {
-    if (!options_.spreads_all_transfers) return;
+    if (!options_.spreads_all_reads) return;
     reader_.EnableSpreading();
     pool_.KeepTransfersOnNearServer();
   }

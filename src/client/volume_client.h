@@ -31,7 +31,7 @@ struct VolumeClientOptions {
   // Also lets reads without a lease use any of the TransferPaths, which multiplies the throughput of a deep queue. It
   // is off for mounts, which get leases only through their own gateway, and on for block devices
   // (journal/transfer-threads.md).
-  bool spreads_all_transfers = false;
+  bool spreads_all_reads = false;
   // A file on Runtime::disk() for the session id and floor, so that a restarted client closes its predecessor. If
   // empty, nothing is saved.
   std::string state_path;

@@ -1,6 +1,7 @@
 // The handlers of LiveFileSystem that read or change the data of open files.
 #include <linux/falloc.h>
 
+#include "base/log.h"
 #include "fuse/live_file_system.h"
 #include "fuse/masked_write.h"
 #include "fuse/replies.h"
@@ -54,6 +55,14 @@ Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t si
 }
 
 Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
+  if (split_reads_ && part.thread_id == 0 && !allows_split_io_) {
+    if (!std::exchange(has_refused_foreign_read_, true)) {
+      LogWarning(
+          "refusing reads from outside this PID namespace, which this kernel could tear; mount in the host's "
+          "namespace, or with --allow-split-io");
+    }
+    co_return MakeError(ErrorCode::kNotSupported);
+  }
   const auto [offset, length] = part.range;
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), length,

@@ -25,6 +25,7 @@ uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpa
 LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options)
     : FileSystem(session),
       client_(client),
+      allows_split_io_(options.allows_split_io),
       kernel_cache_(session, client.reader(), options.uses_kernel_cache),
       baselines_(
           session.runtime(), session.retained_memory(), getpagesize(),

@@ -107,6 +107,8 @@ class LiveFileSystem final : public FileSystem {
                              int flags);
 
   VolumeClient& client_;
+  const bool allows_split_io_;
+  bool has_refused_foreign_read_ = false;
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;

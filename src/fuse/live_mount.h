@@ -30,6 +30,10 @@ struct LiveMountOptions {
   // permits a few accesses without a request, such as an inotify watch on an unreadable directory. Turn it on for a
   // render host without untrusted local users (journal/permissions.md).
   bool checks_permissions = false;
+  // On a kernel that splits calls, lets processes outside the mount's PID namespace read. It is off by default because
+  // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
+  // a container that cannot join the host's namespace (journal/old-kernels.md).
+  bool allows_split_io = false;
   // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
   std::optional<uint64_t> mapping_memory_bytes;
 };

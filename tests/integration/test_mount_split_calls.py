@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import ROWAN_BINARY, wait_until
 from mount_support import MIB, acquire_leases, requires_root, run_concurrently
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -133,16 +134,42 @@ def test_split_calls_are_atomic_and_fresh(mounts):
     check_appends_do_not_interleave(mounts)
 
 
+def build_page_limit_script(cluster, page_count, command):
+    """For a new mount namespace. A file stands in for the sysctl, which all tests on this machine share."""
+    (limit_path := cluster.root / "limit").write_text(str(page_count))
+    # The namespace drops its copies of other tests' mounts, which would keep their processes alive.
+    return f"""umount --all --lazy --no-canonicalize --types fuse.rowan || true
+        [ ! -e {PAGE_LIMIT_PATH} ] || mount --bind -o ro {limit_path} {PAGE_LIMIT_PATH}
+        {command}"""
+
+
+@requires_root
+@pytest.mark.parametrize("option", ["", "--allow-split-io"])
+def test_caller_outside_the_pid_namespace_reads_only_on_request(shots_cluster, option):
+    (shots_cluster.mount("shots").path / "file").write_text("content")
+    (mount_point := shots_cluster.root / "contained").mkdir()
+    script = build_page_limit_script(
+        shots_cluster, 256, f"exec {ROWAN_BINARY} --config {shots_cluster.config} mount shots {mount_point} {option} "
+        f"--foreground --state-directory {shots_cluster.root / 'contained-state'}")
+    with subprocess.Popen(["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", script]) as namespace:
+        try:
+            path = Path(f"/proc/{namespace.pid}/root{mount_point}/file")
+            wait_until(path.exists, "the mount serves")
+            if option:
+                assert path.read_text() == "content"
+            else:
+                with pytest.raises(OSError) as error:
+                    path.read_text()
+                assert error.value.errno == errno.EOPNOTSUPP
+        finally:
+            namespace.kill()
+
+
 @requires_root
 @pytest.mark.parametrize("page_count", [32, 256])
 def test_calls_are_atomic_and_fresh_with_smaller_requests(shots_cluster, page_count):
-    """A file stands in for the sysctl, which all tests on this machine share. Linux 4.18 has 32 pages."""
-    (limit_path := shots_cluster.root / "limit").write_text(str(page_count))
-    # The namespace drops its copies of other tests' mounts, which would keep their processes alive.
-    script = f"""umount --all --lazy --no-canonicalize --types fuse.rowan || true
-        [ ! -e {PAGE_LIMIT_PATH} ] || mount --bind -o ro {limit_path} {PAGE_LIMIT_PATH}
-        echo ready
-        read line"""
+    """Linux 4.18 has 32 pages."""
+    script = build_page_limit_script(shots_cluster, page_count, "echo ready; read line")
     with subprocess.Popen(["unshare", "--mount", "--propagation=private", "sh", "-ec", script], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as namespace:
         assert namespace.stdout.readline() == b"ready\n"
