@@ -64,8 +64,8 @@ generator on one 32-core machine. Alternating runs of 3 s:
 | Of that in gateways | 18.4, 17.1, 18.7 | 21.1, 23.9, 21.6 | 33.0, 35.4 |
 
 Every role's cost per operation rose, the generator's too. That fits smaller batches to the one leader and the stores, and
-threads that share physical cores; the two were not separated. So the default bound is now divided by the number of nodes on the
-machine, which gives one worker here. A gateway that has its own machine and waits for a saturated leader may still add workers
+threads that share physical cores; the two were not separated. So with under 4 cores per node, only bulk traffic now adds
+workers, which an NBD stream needs. A gateway that has its own machine and waits for a saturated leader may still add workers
 that gain nothing. Undoing a growth that raised no throughput would cover that, and was not built.
 
 ## Idle nodes

@@ -8,6 +8,7 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxDefaultWorkerCount = 8;
+constexpr size_t kMinCoreCountToSpreadShortRequests = 4;
 constexpr size_t kMinSaturatedIntervalCount = 2;
 // These are relative to WorkerOptions::saturated_utilization. Above the first mean utilization, saturation adds
 // workers. Workers are removed as long as the mean stays below the second.
@@ -18,8 +19,7 @@ constexpr double kMinImbalance = 0.15;
 constexpr double kMinGain = 1e-4;
 
 size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
-  const size_t default_count =
-      std::clamp<size_t>(core_count / options.machine_node_count / 2, 1, kMaxDefaultWorkerCount);
+  const size_t default_count = std::clamp<size_t>(core_count / 2, 1, kMaxDefaultWorkerCount);
   return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
 }
 
@@ -79,6 +79,10 @@ class MovePlanner {
 };
 
 }  // namespace
+
+bool ShouldSpreadShortRequests(const WorkerOptions& options, size_t core_count) {
+  return options.max_count > 0 || core_count / options.machine_node_count >= kMinCoreCountToSpreadShortRequests;
+}
 
 WorkerBalancer::WorkerBalancer(const WorkerOptions& options, size_t core_count)
     : options_(options), max_count_(GetMaxCount(options, core_count)), session_counts_(options.min_count) {}

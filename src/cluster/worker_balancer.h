@@ -13,16 +13,19 @@
 namespace rowan {
 
 struct WorkerOptions {
-  // Both include the main loop. A `max_count` of 0 is half of the node's share of the cores, but at most 8.
+  // Both include the main loop. A `max_count` of 0 is half of the cores, but at most 8.
   uint32_t min_count = 1;
   uint32_t max_count = 0;
-  // Nodes that share a machine slow each other down with further threads (journal/workers.md).
   uint32_t machine_node_count = 1;
   // The share of a core at which a worker counts as saturated.
   double saturated_utilization = 0.9;
   // How long the load must be low before fewer workers are used.
   Duration shrink_delay = 10s;
 };
+
+// False by default for a node whose share of its machine is under 4 cores. Only bulk traffic then adds workers, because
+// spreading short requests there lowers the throughput (journal/workers.md).
+bool ShouldSpreadShortRequests(const WorkerOptions& options, size_t core_count);
 
 // Utilizations are shares of one core during the last interval.
 struct SessionLoad {

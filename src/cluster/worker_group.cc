@@ -32,7 +32,8 @@ class WorkerGroup::Member {
   RpcServer& server() const { return context_.rpc_server; }
 
   // Since the previous call. A session's utilization is the share that would move with it, estimated from its traffic.
-  Task<Result<WorkerLoad>> MeasureLoad() {
+  Task<Result<WorkerLoad>> MeasureLoad(bool spreads_short_requests) {
+    const bool counts_only_bulk = !spreads_short_requests || worker_->ForwardsAllRequests();
     const TimePoint start_time = std::exchange(measurement_time_, context_.runtime.Now());
     const Duration initial_busy_time = std::exchange(busy_time_, context_.runtime.GetBusyTime());
     WorkerLoad load{ConvertToSeconds(std::max(busy_time_ - initial_busy_time, Duration::zero())) /
@@ -46,8 +47,7 @@ class WorkerGroup::Member {
       const auto request_work = static_cast<double>(session.request_count - initial.request_count);
       const double byte_work = static_cast<double>(session.byte_count - initial.byte_count) / kBytesPerWorkUnit;
       total_work += byte_work + request_work;
-      const double movable_work =
-          worker_->ForwardsAllRequests() ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
+      const double movable_work = counts_only_bulk ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
       load.sessions.push_back({session.link_id, movable_work});
     }
     for (SessionLoad& session : load.sessions) session.utilization *= load.utilization / total_work;
@@ -81,6 +81,7 @@ WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerF
     : main_(main),
       create_worker_(std::move(create_worker)),
       balancer_(options, main.runtime.GetCoreCount()),
+      spreads_short_requests_(ShouldSpreadShortRequests(options, main.runtime.GetCoreCount())),
       main_member_(std::make_unique<Member>(main, create_worker_)),
       main_receiver_(main.runtime, *main_member_),
       members_{main_receiver_.remote()},
@@ -150,9 +151,10 @@ Task<> WorkerGroup::StartActiveWorkers() {
 
 // No call fails, because the members last as long as the group.
 Task<std::vector<WorkerLoad>> WorkerGroup::MeasureLoads() {
+  const auto measure = [spreads = spreads_short_requests_](Member& member) { return member.MeasureLoad(spreads); };
   std::vector<Task<Result<WorkerLoad>>> calls;
   for (const Remote<Member>& member : members_) {
-    calls.push_back(member.CallOrRun(main_.runtime, std::mem_fn(&Member::MeasureLoad)));
+    calls.push_back(member.CallOrRun(main_.runtime, measure));
   }
   std::vector<WorkerLoad> loads;
   for (Result<WorkerLoad>& load : co_await RunAll(std::move(calls))) loads.push_back(*std::move(load));

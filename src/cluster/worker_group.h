@@ -53,6 +53,7 @@ class WorkerGroup {
   const NodeContext main_;
   const WorkerFactory create_worker_;
   WorkerBalancer balancer_;
+  const bool spreads_short_requests_;
   const std::unique_ptr<Member> main_member_;
   CallReceiver<Member> main_receiver_;
   std::vector<std::unique_ptr<LoopOwner<Member>>> loops_;

@@ -93,10 +93,15 @@ TEST_F(WorkerBalancerTest, StopsAtTheMaximumAndShrinksOnlyAfterTheDelay) {
   EXPECT_THAT(sessions_, Each(testing::Field(&Session::worker_index, 0)));
 }
 
+TEST(WorkerCountTest, ShortRequestsSpreadOnlyWithSeveralCoresPerNode) {
+  EXPECT_TRUE(ShouldSpreadShortRequests({.machine_node_count = 2}, 8));
+  EXPECT_FALSE(ShouldSpreadShortRequests({.machine_node_count = 16}, 32));
+  EXPECT_TRUE(ShouldSpreadShortRequests({.max_count = 4, .machine_node_count = 16}, 32));
+}
+
 TEST(WorkerCountTest, FollowsTheCoresUnlessItIsSet) {
   EXPECT_EQ(WorkerBalancer({}, 2).max_count(), 1);
   EXPECT_EQ(WorkerBalancer({}, 8).max_count(), 4);
-  EXPECT_EQ(WorkerBalancer({.machine_node_count = 16}, 32).max_count(), 1);
   EXPECT_EQ(WorkerBalancer({.max_count = 12}, 8).max_count(), 12);
   WorkerBalancer balancer({.min_count = 3}, 2);
   for (size_t index = 0; index < 6; ++index) EXPECT_EQ(balancer.AssignSession(), index % 3);
