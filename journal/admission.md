@@ -58,3 +58,10 @@ Overload fed itself in five ways, whose remedies were not measured one by one:
 | A handshake was abandoned after at most 3 s, when the server had done its expensive half | Only the TCP connection has a short timeout. |
 | A retried request competed with its abandoned attempt | The client cancels that, and its retries have a budget. |
 | Lease renewals outnumbered reads about five to one | A host whose leases have saved it no request renews less often. That gave about 0.8 per read. |
+
+## Against 0.1
+
+At `d12f848`, the throughput at 2x and 10x of the peak was 74% and 76% in one run and 93% and 75% in another, so the 90%
+above did not repeat. 0.1 completed 381k to 472k operations per second under the same overload, and this build 273k to 351k.
+Each gateway had started a second worker then, which `5f6972c` ended. A lower `gateway.max_requests` buys the light host's
+p99 with throughput: 55 ms at 283k with 4,096, 12 ms at 128k with 64, and 3.8 ms at 64k with 16.

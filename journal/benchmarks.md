@@ -37,6 +37,11 @@ Rejected (*reasoned*): a checksum per file, which cannot check a tile without re
 which would measure whether a peer has cluster-wide `O_APPEND`; an unbounded compositor queue, which would let frames
 fill the disk and count tasks that nobody had verified.
 
+Options vary the number of small files, textures and log lines, the size of the write calls, and which tasks share an output
+directory. On many machines (`tools/farm_wave.py`), each host has a second mount for its compositor, so that no messages
+between the processes are needed. One process replaces the live cache. The others cannot know when that returned, so they
+check only that it is whole and never goes back.
+
 These amounts may differ from those of the program that first measured the peers, so compare only with peers
 measured by this one (`tools/benchmark.py --systems`).
 

@@ -106,3 +106,22 @@ responses, and replays a commit only if each of its mutations had a final result
 that its scenario no longer reached the right order of events. In fact a later change had made a site skip every object
 that no planned snapshot can read, so the attempt no longer failed and the wake-up was dead code. It is deleted, and the
 removal now applies to that check.
+
+## Safeguard removals at `d12f848`
+
+Failed scenarios and failed seeds, of 100. With nothing removed, none failed.
+
+| Removed | Scenarios | Seeds | Removed | Scenarios | Seeds |
+|---|---|---|---|---|---|
+| `abandoned-sequences` | 3 | 3 | `log-fsync` | 5 | 16 |
+| `coded-write-quorum` | 1 | 0 | `object-watermark` | 2 | 42 |
+| `deduplication` | 17 | 65 | `quorum-confirmation` | 3 | 2 |
+| `draining-voter` | 1 | 0 | `release-floor` | 1 | 0 |
+| `epoch-seal` | 0 | 2 | `request-history` | 1 | 22 |
+| `fragment-index` | 1 | 0 | `retired-snapshot-drop` | 2 | 0 |
+| `full-log-detection` | 1 | 0 | `term-poll` | 0 | 0 |
+| `generation-check` | 4 | 3 | `volume-floor` | 1 | 0 |
+| `lease-handover` | 2 | 0 | `witness-propagation` | 1 | 0 |
+| `lease-revocation` | 17 | 100 | `write-lease-recall` | 6 | 59 |
+
+`term-poll` was missed. `95c6922` added the scenario that catches it, and the removal `leases-ended-check`.

@@ -91,3 +91,25 @@ to a disk that has reached twice that, so the bytes are no longer its limit.
 
 k follows the space: the widest layout with a spare failure domain, up to 8. Its price is availability. With a third of
 the stores cut off, 68% of the objects are readable at 4+2, but 29% at 8+2 (calculated for 120 domains).
+
+### With workers and transfer threads
+
+At `d12f848`, alternating on a quiet 32-core machine. Streams are in MiB/s.
+
+| Streams | 7 stores: copies | 4+2 | 11 stores: copies | 8+2 |
+|---|---|---|---|---|
+| 1 MiB, depth 16 | 571, 580, 537 | 829, 799, 821 | 543, 605 | 776, 766 |
+| 256 KiB, depth 16 | 334, 322, 385 | 426, 433, 414 | 319, 347, 364 | 378, 392, 390 |
+| 1 MiB, depth 1 | 104, 105, 105 | 127, 126, 136 | 98, 109 | 122, 135 |
+| 256 KiB, depth 1 | 50, 53, 65 | 62, 55, 72 | 49, 55, 54 | 61, 64, 68 |
+
+So 1 MiB streams reach 1.44x. 8+2 writes a sixth less than 4+2 but is no faster, which suggests that the number of flushed
+fragments limits it rather than their bytes.
+
+| Wave below `releases/N` | Tasks/s | CPU per task, ms | Task p99, ms |
+|---|---|---|---|
+| Three copies | 95, 99 | 115, 110 | 1,242, 1,309 |
+| **Coded on the write path** | 110, 124 | 114, 109 | 1,107, 1,023 |
+| Copies first, coded later | 99, 100 | 115, 109 | 1,107, 1,007 |
+
+The wave deletes each frame at once, so the last row does not even include the cost of recoding.

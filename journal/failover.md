@@ -101,3 +101,45 @@ and writes waited instead of failing with ENOSPC. It now creates the reserve at 
   the descriptor, that waits for FLUSH, and the parent waits for the child's `exec`.
 - `ip netns exec` also makes a mount namespace, which hides a FUSE mount from the test. `nsenter --net` does not.
 - A partition moves a port to another bridge, so that packets vanish without an error.
+
+## Version 0.1.0 at 70% of peak load
+
+The target is no error, a longest stall of 2 s, and a p99 that is back to normal within 5 s. **Only the first part is
+met.** In 18 faults no operation failed and no answer was wrong, but 3 exceeded the stall and 8 the recovery time.
+
+```sh
+rowan cluster up DIRECTORY --gateways=8 --stores=5 --sites=0 --set cache_size=128M
+load="rowan --config DIRECTORY/admin.toml --json bench load --threads=6 --sessions=48"
+$load --depth=4096 --duration=8                           # the peak; RATE is 70% of its reads and writes per second
+$load --rate=RATE --warmup=1 --duration=15 --start-at=T   # once per fault: SIGKILL or SIGSTOP at T + 5 s
+```
+
+Commit `84586b5` ran on an otherwise idle VM with 32 AMD EPYC vCPUs and one disk; the host took 1.2 to 3.7 steal cores.
+The cluster and the 4 KiB mix are those of [Peak load](performance.md#peak-load), without mounts or NBD. Each of three runs
+used a new cluster for the six faults in random order, and then for the load without a fault. The peaks were
+369k / 412k / 394k operations per second, so the rates were 258k / 288k / 276k. The node stayed down for the remaining 11 s
+of the load, and the cluster was healthy again before the next load. Its return was not observed.
+
+Latency counts from an operation's scheduled arrival, so it includes the backlog. A stall is the longest latency. A p99
+is that of the worst second, for reads or writes. Normal means at most twice the p99 of the 4 s before the fault. Cells
+give the three runs in order, and **bold marks a miss**.
+
+| Fault | Longest stall, ms | p99 before the fault, ms | p99 from 5 to 11 s after it, ms |
+|---|---|---|---|
+| None | 95 / 468 / 191 | 38 / 75 / 43 | 62 / **386** / 84 |
+| Store killed | 179 / 123 / 173 | 103 / 80 / 44 | 111 / 99 / 67 |
+| Store paused | 373 / 416 / 241 | 36 / 84 / 73 | **126** / 107 / 80 |
+| Gateway killed | 1,490 / 463 / 598 | 49 / 37 / 57 | **1,376** / **436** / **587** |
+| Gateway paused | **5,523** / 1,108 / 888 | 1,174 / 120 / 53 | **4,814** / 218 / 51 |
+| Meta leader killed | **2,442** / 911 / 921 | 78 / 35 / 43 | **2,215** / 57 / 63 |
+| Meta leader paused | 1,126 / 916 / **3,164** | 1,040 / 38 / 143 | 69 / **772** / **2,953** |
+
+- **The three stalls above 2 s are backlogs, and lower bounds.** In the last 7 s the cluster completed 72 to 94% of the
+  offered rate, and latency was still rising when the load ended. The generator reached its limit of operations in flight,
+  and never sent 185,000 to 587,000 arrivals. Why the throughput stayed low is not known.
+- **After the loss of a meta leader**, reads wait for the election, and writes until 0.8 s after the old leader was last
+  heard. The first second completed 28 to 32% of the rate in all six cases.
+- **A paused store** stayed within 2 s, but in two runs not within the 250 ms that is its target in the table below.
+- **A killed gateway** left the p99 at 90 ms or less for two seconds. It then rose in every run.
+- **The p99 at this rate is unsteady without a fault too.** One fault-free load missed the recovery criterion, and two loads
+  of the first run had a p99 above 1 s before their fault. One miss therefore does not show that the fault caused it.

@@ -79,3 +79,16 @@ A bind mount on the symlink would still revalidate its entry. So `release exec` 
 namespace of the job's own. A user namespace would allow that without root, but breaks setuid programs and shows other
 owners as nobody. On a host whose mounts do not propagate, the job would miss later mounts and keep old ones alive, so it
 stays in the host's namespace there too. A test stops the mount's process, and the job still reads through `current`.
+
+## Against 0.1
+
+Thousands of calls per second with 16 callers, three alternating runs, at `d12f848`.
+
+| Call | 0.1 | Threads |
+|---|---|---|
+| `stat` through `current` | 167, 157, 169 | 320, 341, 318 |
+| The same under `release exec`, in its own namespace | | 6,668, 6,216, 6,461 |
+| `stat` at depth 2 on a live mount, which then checked permissions itself | 35, 36, 37 | 63, 62, 56 |
+| 4 KiB reads on a live mount | 77, 84, 77 | **25, 25, 27** |
+
+The reads cost 33 µs of CPU each in both builds, so the mount used under one core, where 0.1 used 2.6.
