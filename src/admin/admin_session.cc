@@ -57,8 +57,9 @@ Status AdminSession::DescribeCatalogOutage(const Status& error) const {
   std::vector<std::string> silent_servers;
   for (const Endpoint& endpoint : connection_->config.catalog) {
     if (connection_->rpc_client->GetLastReceiveTime(AddRouteKey(endpoint.address, kCatalogGroup.value())) !=
-        TimePoint())
+        TimePoint()) {
       continue;
+    }
     silent_servers.push_back(fmt::format("{} ({})", endpoint.name, endpoint.address));
   }
   if (silent_servers.empty()) return MakeError(ErrorCode::kUnavailable, "the catalog is unavailable: {}", error);

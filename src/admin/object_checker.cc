@@ -101,8 +101,9 @@ Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> sus
     }
   }
   // If it fails, `rowan status` learns of these objects only from the shard's own samples.
-  if (!audit.objects.empty() && session_.topology().HasFeatureVersion(kFeatureVersion2))
+  if (!audit.objects.empty() && session_.topology().HasFeatureVersion(kFeatureVersion2)) {
     std::ignore = session_.CallShard(audit);
+  }
   return {};
 }
 

@@ -40,8 +40,9 @@ class Recorder {
     if (options_.resumes) {
       ROWAN_ASSIGN_OR_RETURN(const History history, LoadHistory(options_.history_path));
       for (const RecordedCall& call : history) {
-        if (call.kind == RecordedCallKind::kWrite)
+        if (call.kind == RecordedCallKind::kWrite) {
           last_write_id_ = std::max(last_write_id_.load(), call.runs[0].write_id);
+        }
       }
     }
     output_.open(options_.history_path, options_.resumes ? std::ios::app : std::ios::trunc);
@@ -103,8 +104,9 @@ class Recorder {
   void ReadRegion(size_t target_index) {
     Client client{target_index, fmt::format("target-{}.final", target_index)};
     for (uint64_t offset = 0; offset < options_.region_bytes; offset += kMaxCallBytes) {
-      if (!RunCall(client, RecordedCallKind::kRead, offset, std::min(kMaxCallBytes, options_.region_bytes - offset)))
+      if (!RunCall(client, RecordedCallKind::kRead, offset, std::min(kMaxCallBytes, options_.region_bytes - offset))) {
         return;
+      }
     }
   }
 

@@ -128,8 +128,9 @@ Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMo
     if (heartbeat != nullptr) observations.checks[id] = {heartbeat->report};
     if (heartbeat == nullptr || !heartbeat->topology_version) observations.nodes_without_topology.insert(id);
     // Waiting for a node that is known to be down would only delay the answer.
-    if (checks_nodes && (node.is_live || heartbeat != nullptr))
+    if (checks_nodes && (node.is_live || heartbeat != nullptr)) {
       checks.Spawn(CheckNode(replica, monitor, node, observations));
+    }
   }
   if (checks_nodes) StartVolumeChecks(replica, observations, checks);
   co_await checks.Join();

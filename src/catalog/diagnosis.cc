@@ -108,8 +108,9 @@ class Diagnosis {
     const bool has_error = error != observations_.check_errors.end();
     const NodeReport* report = observations_.FindReport(node.info.id);
     if (report == nullptr) {
-      if (has_error)
+      if (has_error) {
         return AddProblem(kDegraded, "{} does not answer ({}); {}", name, error->second, GetAdviceForDownNode(name));
+      }
       if (!node.has_reported && node.info.is_live) return AddProblem(kDegraded, "{} has not reported yet", name);
       return AddProblem(kDegraded, "{} has been silent for at least {:.0f} s; {}", name,
                         ConvertToSeconds(node.report_age), GetAdviceForDownNode(name));
@@ -119,10 +120,12 @@ class Diagnosis {
                  "{} sends heartbeats, but does not answer the catalog's leader ({}); check the network between them",
                  name, error->second);
     }
-    if (!node.info.is_live || observations_.nodes_without_topology.contains(node.info.id))
+    if (!node.info.is_live || observations_.nodes_without_topology.contains(node.info.id)) {
       AddProblem(kDegraded, "{} is starting", name);
-    for (const Problem& problem : CombineProblems(report->problems, report->problem_severities))
+    }
+    for (const Problem& problem : CombineProblems(report->problems, report->problem_severities)) {
       AddProblem(problem.severity, "{}: {}", name, problem.description);
+    }
   }
 
   void CheckGroup(const GroupOverview& group) {

@@ -76,8 +76,9 @@ Task<Result<DirectoryCache::Entries>> DirectoryCache::List(std::shared_ptr<ViewR
   ROWAN_CO_ASSIGN_OR_RETURN(const auto listing, co_await GetListing(reader, directory, kPrefetchedDescendantCount));
   const auto& cached = listing->page.entries;
   const auto first = std::ranges::upper_bound(cached, after_cookie, {}, &DirectoryEntry::cookie);
-  if (first != cached.end() || listing->page.is_last)
+  if (first != cached.end() || listing->page.is_last) {
     co_return Entries{{first, cached.end()}, listing, listing->page.is_last};
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page,
                             co_await reader->Ask(ReadDirectoryQuery{directory, after_cookie, max_entry_count}));
   const auto storage = std::make_shared<DirectoryPage>(std::move(page));

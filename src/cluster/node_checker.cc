@@ -63,8 +63,9 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   co_await probes.Join();
   check.report = context_.cluster.CreateReport();
   // Without a topology, a store cannot tell what it lacks.
-  if (!context_.cluster.is_topology_confirmed())
+  if (!context_.cluster.is_topology_confirmed()) {
     check.report.AddProblem(Severity::kDegraded, "has not reached the catalog yet");
+  }
   co_return check;
 }
 

@@ -42,8 +42,10 @@ Task<Result<Empty>> CallRelay::HandleUnreachableReport(const PeerIdentity& peer,
   if (report.member != context_.cluster.self().address) {
     // The cut link affects all groups of that server, also those that the reporter has not called.
     for (const auto& [id, group] : context_.cluster.topology().groups) {
-      if (!report.reporter_name.empty() || std::ranges::count(group.members, report.member, &GroupMember::address) == 0)
+      if (!report.reporter_name.empty() ||
+          std::ranges::count(group.members, report.member, &GroupMember::address) == 0) {
         continue;
+      }
       context_.rpc_client.Send(AddRouteKey(report.member, id.value()), UnreachableReport{id, report.member, peer.name});
     }
     co_return Empty();

@@ -29,8 +29,9 @@ Task<> GarbageCollector::Run() {
 }
 
 Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period) {
-  for (const VolumeId volume : shard_.state().queries().ListVolumes())
+  for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await FreeInodes(volume));
+  }
   GarbageReport report;
   const TimePoint deadline = runtime_.Now() + kMaxRoundDuration;
   do {

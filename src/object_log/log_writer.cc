@@ -106,8 +106,9 @@ size_t LogWriter::GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t 
   const bool has_relocations =
       std::ranges::any_of(batch, [](const PendingRecord& pending) { return pending.source.has_value(); });
   if (has_relocations || IsBulk(batch.front().record) || size * 4 > options_.zero_fill_bytes ||
-      offset + size >= segment_bytes_)
+      offset + size >= segment_bytes_) {
     return 0;
+  }
   return std::min(options_.zero_fill_bytes, segment_bytes_ - (offset + size));
 }
 

@@ -172,8 +172,9 @@ Task<Status> GroupRunner::ConfirmLeadership() {
 std::vector<TermReport> GroupRunner::ListExpectedTermReports() const {
   std::vector<TermReport> reports;
   for (const Replica& replica : core_->log().membership()) {
-    if (replica.is_voter && replica.node != host_.self.node)
+    if (replica.is_voter && replica.node != host_.self.node) {
       reports.push_back({replica.node, replica.disk, core_->term()});
+    }
   }
   return reports;
 }

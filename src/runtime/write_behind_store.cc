@@ -227,8 +227,9 @@ void WriteBehindStore::Scan(std::string_view begin, std::string_view end, const 
     if (!visitor(stored.key(), stored.value())) return;
     if (state_->misses != nullptr) last_key = stored.key();
   }
-  if (Status error = stored.status(); !error.ok())
+  if (Status error = stored.status(); !error.ok()) {
     return state_->RecordFailure({std::move(last_key), std::string(end)}, error);
+  }
   updated.VisitUntil(end, visitor);
 }
 

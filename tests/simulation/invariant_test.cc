@@ -202,8 +202,9 @@ TEST_F(InvariantTest, I5TermPollRejectsTheAnswerOfADeposedLeader) {
 
   // The gateway still reaches all members, but the old leader hears nothing of the new one.
   const std::string leader = cluster_->FindLeader(volume_.group);
-  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta))
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
     cluster_->SetLinkCut(leader, name, name != leader);
+  }
   GetHost(leader).Pause(/*freezes_clock=*/true);
   // With a frozen clock, the followers would refuse its poll as expired.
   GetHost("gateway-1").Pause(/*freezes_clock=*/false);

@@ -121,8 +121,9 @@ TEST(RaftCoreTest, SuccessorOfAStalledLeaderCountsTheVoteOfAMemberWhosePreVoteIs
 // Ticks all three nodes, those of `unfit_numbers` with a nearly full disk.
 void TickWithFullDisks(CoreCluster& cluster, const std::set<size_t>& unfit_numbers, Duration duration) {
   for (Duration elapsed{}; elapsed < duration; elapsed += GetTickInterval({})) {
-    for (const size_t number : {1, 2, 3})
+    for (const size_t number : {1, 2, 3}) {
       cluster.GetCore(number).Tick({.is_space_low = unfit_numbers.contains(number)});
+    }
     cluster.Deliver();
   }
 }
