@@ -76,7 +76,7 @@ def create_histories():
             "fsync": create_call("write", 0, 1),
             "recalled write": create_call("buffer", 2, 2),
             "lost write": create_call("buffer", 4, 3),
-            "read": create_call("read", 6, [1, 2], 6.5),
+            "read": create_call("read", 6, [1, 2], 6.5, client="mount-1"),
             "append": create_call("write", 8, APPENDED_VALUE, client="mount-1"),
             "close": create_call("close", 10, error="EIO", may_have_lost_lease=True),
             "final": create_final_call("read", [1, 2, APPENDED_VALUE]),
@@ -241,6 +241,14 @@ def test_buffered_write_must_be_visible_during_its_lease():
     assert list_violated_promises("buffers", history) == set()
     history["read"].arguments = 7.5
     assert list_violated_promises("buffers", history) == {"freshness"}
+
+
+def test_holder_may_read_a_record_whose_loss_its_close_reports():
+    history = create_histories()["buffers"]
+    history["read"].value = [1, 2, 3]
+    assert list_violated_promises("buffers", history) == {"durability"}
+    history["read"].client = history["close"].client
+    assert list_violated_promises("buffers", history) == set()
 
 
 def test_torn_or_short_content_is_invalid():

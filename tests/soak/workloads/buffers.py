@@ -97,8 +97,10 @@ def check_read(read: Call, earlier_calls: list[Call], has_holder_error: bool) ->
     missing_writes = [write for write in writes[count:] if not write.error]
     if any(is_closed or write.is_write for write in missing_writes):
         return Violation("durability", "a record is missing after a successful fsync or close", calls)
-    if any(call.action == "read" and not call.error and call.value != read.value[:len(call.value)]
-           for call in earlier_calls):
+    # Only the holder reads unsaved records, and its close reports their loss.
+    saved_reads = [call for call in earlier_calls if call.action == "read" and not call.error
+                   and not (has_holder_error and call.client == earlier_calls[0].client)]
+    if any(call.value != read.value[:len(call.value)] for call in saved_reads):
         return Violation("durability" if read.machine == FINAL_MACHINE else "monotonicity",
                          "a record that was read earlier is missing", calls)
     if missing_writes and not has_holder_error and read.end < read.arguments:
