@@ -15,7 +15,7 @@ RELEASE_VOLUMES = ("soak-textures", "soak-geometry")
 
 # Clients with default failover and --io-timeout. The suffix is the index of their host and of their first server.
 MOUNTS = ("mount-0", "mount-1", "mount-2")
-KERNEL_CACHE_MOUNT = MOUNTS[2]
+MOUNT_OPTIONS = {MOUNTS[1]: ["--userspace-permissions"], MOUNTS[2]: ["--kernel-cache"]}
 NBD_SERVERS = ("nbd-0", "nbd-1", "nbd-2")
 RELEASE_MOUNTS = ("release-0", "release-1", "release-2")
 SOURCE_MOUNTS = ("textures-0", "geometry-1")
@@ -69,7 +69,7 @@ class Machine:
 
     def start_live_clients(self) -> None:
         for name in MOUNTS:
-            self.start_mount(name, FILE_VOLUME, *(["--kernel-cache"] if name == KERNEL_CACHE_MOUNT else []))
+            self.start_mount(name, FILE_VOLUME, *MOUNT_OPTIONS.get(name, []))
         for name, volume in zip(SOURCE_MOUNTS, RELEASE_VOLUMES):
             self.start_mount(name, volume, *(["--write-back"] if name in WRITE_BACK_MOUNTS else []))
         for name in WRITE_BACK_FILE_MOUNTS:
