@@ -118,6 +118,12 @@ The last two columns also have fair admission, deadlines and the checks for
 coded objects, so the rest is not all due to coroutines. A pool of frames was not built: allocation is 1.5% of the profile, and
 the allocator's thread cache already returns the last freed block. What costs is a frame that waits while hundreds of others run.
 
+With all of release 0.2, three more alternating runs gave 332k, 325k and 340k reads/s against 394k, 402k and 423k, at 21.3, 21.7
+and 20.8 µs per operation in the gateways against 17.8, 17.5 and 16.6. `FileReader::Read` fell from 2.9% of the profile to 0.8%,
+but the scheduler with its prefetching rose to 2.3%, so part of the misses only moved. The trees of fair admission and
+their dequeuing are about 2%. Next to try: the prefetch alone, on and off; one frame for dispatch and metering; and
+fewer copies around OpenSSL, which are the largest single item at 9%.
+
 ## Outdated maps and fragmented ranges
 
 **A cached map was dropped only if every store said that an object is missing.** Compaction revokes no lease, and a dead store
