@@ -9,6 +9,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kNormalLatency = 500us;
+constexpr Duration kLongestFaultDuration = 12s;
 constexpr uint64_t kNormalDiskCapacity = 1024 * kGiB;
 
 }  // namespace
@@ -19,7 +20,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, ClusterLoad& load, Reque
       load_(load),
       recorder_(recorder),
       random_(random),
-      max_fault_duration_(random_.DrawDuration(1s, 12s)) {
+      max_fault_duration_(random_.DrawDuration(1s, kLongestFaultDuration)) {
   using Self = FaultInjector;
   const double enabled_fraction = random_.DrawReal(0.2, 0.8);
   for (const auto& [fault, weight] :
@@ -151,7 +152,9 @@ Task<> FaultInjector::PauseHost() {
   LogInfo("fault: pause {}, freezes_clock={}", name, freezes_clock);
   paused_hosts_.insert(name);
   cluster_.GetHost(name).Pause(freezes_clock);
-  co_await WaitForFaultDuration();
+  // A duration that is drawn as for other faults almost never outlasts the client's session.
+  const bool is_longest = IsClient(name) && random_.DrawBoolean();
+  co_await (is_longest ? cluster_.runtime().Sleep(kLongestFaultDuration) : WaitForFaultDuration());
   LogInfo("fault: resume {}", name);
   cluster_.GetHost(name).Resume();
   paused_hosts_.erase(name);
