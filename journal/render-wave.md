@@ -75,3 +75,78 @@ about:
 
 Deep paths and `ls -l` stay far behind the peers for a related reason: those answer from the kernel's cache for a second,
 whether or not another host has changed the name. A release mount has that speed without the staleness.
+
+## Release 0.1 beside all peers
+
+One machine, alternating runs of 20 s at `cf645d4`.
+
+| System | Tasks/s | Cold start p99, ms | Machine CPU per task, ms | Steal cores |
+|---|---|---|---|---|
+| Rowan | 61.3 / 64.8 / 60.0 | 155 / 96 / 166 | 150 / 141 / 147 | 1.9 / 0.4 / 1.2 |
+| `baseline` | 38.9 / 25.4 / 51.4 | 894 / 569 / 419 | 219 / 274 / 183 | 1.6 / 3.3 / 0.1 |
+| MooseFS | 52.0 / 53.3 / 26.6 | 570 / 1,056 / 693 | 289 / 277 / 454 | 3.1 / 3.0 / 8.8 |
+| MooseFS with hour-long asset caches | 57.4 / 52.5 / 50.9 | 422 / 443 / 191 | 233 / 240 / 245 | 5.3 / 6.8 / 7.4 |
+| CephFS | 20.3 / 19.0 / 15.6 | 836 / 820 / 1,093 | 565 / 619 / 725 | 2.0 / 3.8 / 5.1 |
+| GlusterFS | 9.4 / 8.3 / 13.8 | 1,134 / 730 / 880 | 1,212 / 1,294 / 958 | 4.8 / 6.8 / 0.7 |
+
+GlusterFS gave 198 / 167 / 292 wrong answers and 29 / 30 / 36 errors; the others gave none. With hour-long caches no task
+ever saw the second release. The peers lost more cores to steal than Rowan, so the ratios probably favour Rowan.
+
+| Rowan relative to | Tasks/s (target) | Cold start p99 (target) | CPU per task (target) |
+|---|---|---|---|
+| `baseline` | 1.58 | 0.27 | 0.67 |
+| MooseFS, the best peer on default mounts | **1.18** (3) | 0.22 (0.5) | **0.51** (0.5) |
+| MooseFS with hour-long caches | **1.17** (1.5) | 0.37 | 0.61 |
+| CephFS, which waits for three copies where Rowan waits for two | 3.2 | 0.19 | 0.24 |
+
+A task writes 12 MiB to the one disk, so the roofline is 121 tasks/s, or 203 from huge pages. Rowan reaches **51% and 30%**
+of those; the alternative target is 80%.
+
+The disk is the bottleneck nevertheless. On a second VM of this type, with at most 0.3 steal cores and no peers, Rowan ran
+75.1 / 78.5 / 93.9 tasks/s on about 11 cores. The disk was over 90% busy, mostly at 1,100 to 1,400 MiB/s, with about 15,000
+writes and 3,500 flushes per second. Four `fio` writers with a flush per MiB reached 1,966 / 1,800 / 1,507 MiB/s there. Rowan's
+writes are smaller, 80 KiB on average with the logs and inodes, and the device serves them in order. The two slower runs
+ended with the disk still busy at only 450 MiB/s, for a cause that is not known.
+
+## On 23 machines: following the bottleneck
+
+Tasks per second, in single runs of 10 or 15 s. Each group of rows ran on one set of machines. The mounts checked permissions
+themselves from the second row on, which is now `--userspace-permissions`.
+
+| Build | 1 task per host | 8 | 32 | What held it with 32 |
+|---|---|---|---|---|
+| 0.1 | 6.2 | 45 | 52 | The directory lock: create and rename took 2,250 of 4,070 ms |
+| Coding, bulk connections, prefetching | 9.4 | 59 | 59 | Still the lock, 1,630 ms. A directory per task gave 76 with 16 tasks. |
+| | | | | |
+| Create and rename without a validation, sites' advice | 16.9 | 63 | 61 | Some hosts' compositors took 4 to 5 s per frame |
+| Gateways chosen by the cluster | | | 71 | The same |
+| At least 32 MiB of bulk requests admitted, and Reno | | 55 | 57 | The same |
+| Read-ahead spread over gateways from offset 0 | | | 98 | |
+| Writes spread too | | 78 | 116 | The gateways' network, at 80% of what plain TCP reached |
+
+Two guesses were wrong: that the admission limit had stuck at its minimum of 8 MiB, and that BBR kept too little in flight. An
+accident showed the cause. One host ran alone, and its compositor still got only 30 MB/s. Plain TCP between that pair of
+machines gave 29 MB/s, and 33 to 184 between others, although each gateway machine could send 250 to 440 in all. So a host
+must use several gateways even for files of a few MiB. The transfer paths choose by bytes in flight, which also gives a slow
+machine a smaller share.
+
+With the kernel's permission checks, which are the default (`permissions.md`), the directory lock is the limit again.
+
+A task moves its frame through the gateways four times: 4 MiB in, 5.6 out, 4 in and 4 out. Twice MooseFS's rate with 32 tasks
+would need 4,100 MB/s there, and they carry 2,860. Only a path between hosts and stores could remove that.
+
+## On one machine: two limits
+
+Single runs of 6 s at `0dd59f2`.
+
+| Variant | Tasks/s | Disk |
+|---|---|---|
+| 0.1 | 83 | 16,200 writes and 1,260 MiB per second, 96% busy |
+| Default | 101 | 22,600 writes and 800 MiB, 98% busy |
+| Write calls of 1 MiB | 115 | 13,900 writes and 880 MiB, 90% busy |
+| `--userspace-permissions`; 4 gateways; 64 tasks | 100; 101; 111 | |
+| In memory: 0.1; default | 98; 125 | |
+
+Coding halves the bytes but makes more, smaller writes. Seven fio jobs with a flush per write reach 1,032 MiB/s with 256 KiB and
+523 with 64 KiB, the size of a fragment here. Without any disk the wave gains only a quarter, so a second limit stands close
+behind. Five event loops show 87 to 99% of a core, but that includes polling, and they have not been profiled.

@@ -85,3 +85,19 @@ the virtual machines where one pair carries a fifth of what a machine can.
 - A write that returns its host's leases, which only the granting gateway worker can accept. Other writes are spread
   (`render-wave.md`).
 - A release's blocks. They are already spread over near sites, and each further link would add handshakes to a cold start.
+
+## Release 0.1 beside Ceph
+
+Alternating runs at `cf645d4`.
+
+| Workload | Rowan | `baseline` | Ceph RBD | Ceph RBD, two copies | Ratio to `baseline` | Ratio to Ceph (target) | Ratio to two copies |
+|---|---|---|---|---|---|---|---|
+| 1 MiB fill, depth 16 | 202 / 225 / 281 | 154 / 182 / 184 | 425 / 407 / 421 | 336 / 659 / 531 | 1.24 | **0.53** (1) | 0.42 |
+| 4 KiB read, depth 1 | 4,787 / 5,228 / 6,285 | 1,498 / 1,379 / 1,707 | 1,408 / 1,509 / 1,534 | 1,445 / 2,124 / 2,310 | 3.49 | 3.46 (3) | 2.46 |
+| 4 KiB read, 8 x 32 | 96k / 93k / 121k | 64k / 55k / 74k | 23k / 24k / 21k | 29k / 48k / 57k | 1.50 | 4.20 (3) | 1.98 |
+| 1 MiB read, depth 16 | 850 / 871 / 908 | 848 / 656 / 848 | 1,989 / 2,245 / 1,867 | 1,844 / 2,210 / 2,256 | 1.03 | **0.44** (1) | 0.39 |
+| 4 KiB write, depth 1 | 655 / 350 / 579 | 424 / 331 / 529 | 424 / 464 / 304 | 520 / 522 / 560 | 1.37 | **1.37** (3) | 1.11 |
+| 4 KiB write, 8 x 32 | 31k / 23k / 25k | 24k / 24k / 32k | 13k / 13k / 7k | 19k / 19k / 16k | 1.04 | **2.01** (5) | 1.34 |
+| 16 KiB, 91% reads, Zipf, 8 x 16 | 34k / 27k / 30k | 26k / 21k / 30k | 26k / 28k / 30k | 46k / 34k / 42k | 1.15 | **1.08** (3) | 0.71 |
+| 1 MiB write, depth 16 | 254 / 260 / 269 | 230 / 196 / 242 | 363 / 363 / 442 | 630 / 519 / 635 | 1.13 | **0.72** (1) | 0.41 |
+| 1 MiB write, depth 1 | 136 / 127 / 100 | 111 / 112 / 103 | 139 / 147 / 165 | 201 / 186 / 211 | 1.14 | **0.86** (1) | 0.63 |
