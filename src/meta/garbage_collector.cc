@@ -11,6 +11,7 @@ constexpr size_t kMaxObjectsPerRound = 4096;
 constexpr size_t kMaxListedInodes = 64 * 1024;
 constexpr size_t kInodesPerYield = 256;
 constexpr Duration kMaxRoundDuration = 3s;
+constexpr Duration kWatermarkPollInterval = 100ms;
 
 }  // namespace
 
@@ -28,20 +29,25 @@ Task<> GarbageCollector::Run() {
   }
 }
 
-Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period) {
+Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, bool waits_for_watermarks) {
   for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await FreeInodes(volume));
   }
   GarbageReport report;
   const TimePoint deadline = runtime_.Now() + kMaxRoundDuration;
+  bool is_waiting = false;
   do {
+    if (is_waiting) co_await runtime_.Sleep(kWatermarkPollInterval);
     report.has_more_work = false;
     if (shard_.state().garbage().HasReclaimableRecords()) {
       ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(ReclaimRecords{}));
       report.has_more_work = true;
     }
+    // Tested before the deletion, during which a watermark may arrive.
+    const bool has_recent_objects = shard_.state().garbage().HasObjectsAboveWatermark();
     ROWAN_CO_RETURN_IF_ERROR(co_await DeleteDeadObjects(grace_period, report));
-  } while (report.has_more_work && runtime_.Now() < deadline);
+    is_waiting = waits_for_watermarks && has_recent_objects && !report.has_more_work;
+  } while ((report.has_more_work || is_waiting) && runtime_.Now() < deadline);
   co_return report;
 }
 

@@ -13,8 +13,8 @@ class GarbageCollector {
   GarbageCollector(Runtime& runtime, Shard& shard, ExpiryMonitor& expiry_monitor, PayloadClient& payload,
                    ShardOptions options);
 
-  // One bounded round.
-  Task<Result<GarbageReport>> Collect(Duration grace_period);
+  // One bounded round. With `waits_for_watermarks`, it also deletes objects that were written within the last second.
+  Task<Result<GarbageReport>> Collect(Duration grace_period, bool waits_for_watermarks = false);
   bool HasDeletedSince(TimePoint time) const { return last_deletion_time_ >= time; }
 
  private:

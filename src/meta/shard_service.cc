@@ -131,7 +131,8 @@ Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Com
   const bool is_compacting = compaction.has_more_work || compaction.relocated_bytes > 0;
   GarbageReport recoding;
   if (!is_compacting) recoding = co_await recoder.RecodeNow();
-  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await collector.Collect(Duration::zero()));
+  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report,
+                            co_await collector.Collect(Duration::zero(), /*waits_for_watermarks=*/!is_compacting));
   report.relocated_bytes = compaction.relocated_bytes + recoding.relocated_bytes;
   report.has_more_work |= is_compacting || recoding.has_more_work;
   co_return report;

@@ -26,6 +26,13 @@ std::vector<InodeId> ShardGarbage::ListUnlinkedInodes(VolumeId id, size_t max_co
   return found.ok() ? volume::ListUnlinkedInodes(**found, max_count) : std::vector<InodeId>();
 }
 
+bool ShardGarbage::HasObjectsAboveWatermark() {
+  for (const auto& [generation, attachment] : shard_.header.lifecycle.attachments) {
+    if (!attachment.unreferenced_objects.empty()) return true;
+  }
+  return false;
+}
+
 bool ShardGarbage::HasReclaimableRecords() {
   return !shard_.header.deletion_cursors.empty() || shard_.FindReclaimableVolume();
 }

@@ -60,6 +60,8 @@ class ShardGarbage {
   std::vector<InodeId> ListUnlinkedInodes(VolumeId id, size_t max_count);
   // Returns true while a ReclaimRecords command would have work.
   bool HasReclaimableRecords();
+  // Returns true while an unreferenced object waits for its gateway's watermark (I13).
+  bool HasObjectsAboveWatermark();
   ObjectState GetObjectState(const ObjectId& object);
   Result<std::vector<ObjectUsage>> ListObjects(const ListVolumeObjectsRequest& request, size_t max_count = 4096);
   // Nothing unless `object` is referenced.
