@@ -169,8 +169,9 @@ def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, br
     cluster.kill_nodes("site-1")
     wait_until(lambda: "site-1" in get_text(browser, "problems"))
     assert get_text(browser, "verdict") == "Needs attention"
-    cluster.run("snapshot", "create", "assets", "approved")
-    cluster.run("release", "publish", "nightly", "assets@approved")
+    # "assets" cannot be published while `import_load` leaves a file in it unfinished (I17).
+    cluster.run("volume", "create", "models")
+    cluster.run("release", "publish", "nightly", "models")
     expected_pattern = r"nightly #1\s+current\s+on 1 of 2 sites.*site-1\s+down"
     wait_until(lambda: re.search(expected_pattern, get_text(browser, "releases"), re.S))
     assert browser.get_log("browser") == []
