@@ -32,6 +32,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
           options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
           [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
       page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      directory_checks_(session.runtime(), client.reader()),
       recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
       repeated_lookups_(session.runtime(), client.reader()),
       target_lookups_(session.runtime()),
@@ -131,16 +132,29 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
   co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
 }
 
+// The kernel checks other permissions for an absent name than for one that exists, so both must have the same outcome.
+Task<bool> LiveFileSystem::MayClaimAbsence(Caller& caller, const LookupQuery& lookup) {
+  const pid_t thread_id = caller.thread_id();
+  if (!target_lookups_.InspectsDirectory(lookup.directory) || client_.reader().FindLeasedAttributes(lookup) ||
+      client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory})) {
+    co_return false;
+  }
+  bool allows_rename = true;
+  if (session().options().kernel_checks_permissions) {
+    const std::optional<Attributes> directory = directory_checks_.FindCheckedPermissions(thread_id, lookup.directory);
+    if (!directory || !co_await permissions_.MayChangeEntries(caller, *directory)) co_return false;
+    // The sticky bit protects a target. So may a security module, unless it lets the source leave the same directory.
+    allows_rename = ((directory->mode & S_ISVTX) == 0 || directory->user_id == caller.user_id()) &&
+                    recent_lookups_.IsLastLookupIn(thread_id, lookup.directory);
+  }
+  co_return co_await target_lookups_.MayClaimAbsence(thread_id, lookup.name, allows_rename);
+}
+
 Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
   std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  // The kernel's checks need the true answer: it would let a rename replace another user's file in a sticky directory,
-  // and refuse O_CREAT of an existing file in a directory that the caller may not write.
-  if (!repeated_answer && !session().options().kernel_checks_permissions &&
-      target_lookups_.InspectsDirectory(lookup.directory) && !client_.reader().FindLeasedAttributes(lookup) &&
-      !client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory}) &&
-      co_await target_lookups_.MayClaimAbsence(caller.thread_id(), lookup.name)) {
+  if (!repeated_answer && co_await MayClaimAbsence(caller, lookup)) {
     recent_lookups_.ForgetName(caller.thread_id(), lookup);
     co_return MakeError(ErrorCode::kNotFound);
   }
@@ -220,18 +234,32 @@ Task<Status> LiveFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
 Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
+  // The kernel asks for the ACL when a user other than the owner opens a file.
+  if (name == kAccessAclName &&
+      !client_.reader().FindLeasedAttributes(GetAttributesQuery{InodeId(node), /*is_for_traversal=*/true})) {
+    const auto file = co_await recent_lookups_.FindFileOfCall(caller.thread_id(), InodeId(node));
+    if (file && !file->has_xattrs) co_return MakeError(ErrorCode::kNoAttribute);
+  }
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
 }
 
 Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   kernel_cache_.RecordRequest(request);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (co_await directory_checks_.IsUnleasedCheck(thread_id, InodeId(node))) {
+    recent_lookups_.ForgetThread(thread_id);
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions,
+                              co_await directory_checks_.AnswerCheck(thread_id, InodeId(node)));
+    co_return ReplyAttributes(request, permissions, node, 0);
+  }
+  recent_lookups_.ForgetEarlierCall(thread_id);
   std::optional<Attributes> found = co_await recent_lookups_.FindFileOfCall(thread_id, InodeId(node));
-  recent_lookups_.ForgetThread(thread_id);
   if (!found) {
     ROWAN_CO_ASSIGN_OR_RETURN(found, co_await FetchAttributes(InodeId(node)));
   }
   Attributes& attributes = *found;
+  recent_lookups_.RecordAttributes(thread_id, attributes);
+  if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);
   // The request has a handle if it is for SEEK_END.
   co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};

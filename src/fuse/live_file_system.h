@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fuse/directory_checks.h"
 #include "fuse/file_system.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
@@ -52,6 +53,7 @@ class LiveFileSystem final : public FileSystem {
 
   // Names and attributes: live_file_system.cc.
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<bool> MayClaimAbsence(Caller& caller, const LookupQuery& lookup);
   Task<Result<Attributes>> FindEntry(Caller& caller, LookupQuery lookup);
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
   Task<Status> CheckAccess(fuse_req_t request, fuse_ino_t node, int mask);
@@ -112,6 +114,7 @@ class LiveFileSystem final : public FileSystem {
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
+  DirectoryChecks directory_checks_;
   RecentLookups recent_lookups_;
   RepeatedLookups repeated_lookups_;
   TargetLookups target_lookups_;

@@ -131,6 +131,11 @@ Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint3
   co_return co_await CheckBits(caller, attributes, bits);
 }
 
+Task<bool> PermissionChecker::MayChangeEntries(Caller& caller, Attributes directory) {
+  const Result<bool> is_granted = co_await IsGranted(caller, directory, kChangeEntryBits);
+  co_return is_granted.ok() && (*is_granted || IsGrantedByCapability(caller, directory, kChangeEntryBits));
+}
+
 Task<Status> PermissionChecker::CheckFoundEntry(Caller& caller, InodeId directory, Attributes child) {
   if (kernel_checks_permissions_ || S_ISDIR(child.mode)) co_return Status{};
   bool is_protected = false;

@@ -20,6 +20,8 @@ class PermissionChecker {
 
   // `bits` combines S_IROTH, S_IWOTH and S_IXOTH.
   Task<Status> CheckAccess(Caller& caller, InodeId inode, uint32_t bits);
+  // Whether `caller` may add and remove entries of `directory`, apart from the sticky bit. False if that is unknown.
+  Task<bool> MayChangeEntries(Caller& caller, Attributes directory);
   // Call it after a lookup has found `child`, and the search permission of `directory` has been checked.
   Task<Status> CheckFoundEntry(Caller& caller, InodeId directory, Attributes child);
   Task<Status> CheckOpen(Caller& caller, Attributes file, int flags);

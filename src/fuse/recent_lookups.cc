@@ -26,7 +26,7 @@ RecentLookups::RecentLookups(PosixRuntime& runtime, ViewReader& reader, bool ker
 bool RecentLookups::RecordLookup(pid_t thread_id, const LookupQuery& lookup, const Result<Attributes>& result) {
   if (thread_id == 0) return false;  // Any thread outside this process's namespace.
   ThreadLookups* lookups = threads_.Find(thread_id);
-  if (lookups == nullptr) lookups = &threads_.Insert(thread_id, {});
+  if (lookups == nullptr || lookups->has_sent_getattr) lookups = &threads_.Insert(thread_id, {});
   if (!HasSameName(lookups->last.query, lookup)) {
     lookups->previous = lookups->is_last_refused ? Lookup{} : std::move(lookups->last);
     lookups->refusal_count = 0;
@@ -55,6 +55,27 @@ const RecentLookups::Lookup* RecentLookups::FindLastLookup(pid_t thread_id, Inod
                                                                                                  : nullptr;
 }
 
+void RecentLookups::ForgetEarlierCall(pid_t thread_id) {
+  if (const ThreadLookups* lookups = threads_.Find(thread_id); lookups != nullptr && lookups->has_sent_getattr) {
+    ForgetThread(thread_id);
+  }
+}
+
+void RecentLookups::RecordAttributes(pid_t thread_id, const Attributes& attributes) {
+  ThreadLookups* lookups = threads_.Find(thread_id);
+  if (S_ISREG(attributes.mode) && FindLastLookup(thread_id, attributes.inode) != nullptr) {
+    lookups->has_sent_getattr = true;
+    lookups->last.result = attributes;
+  } else {
+    ForgetThread(thread_id);
+  }
+}
+
+bool RecentLookups::IsLastLookupIn(pid_t thread_id, InodeId directory) {
+  const ThreadLookups* lookups = threads_.Find(thread_id);
+  return lookups != nullptr && lookups->last.query.directory == directory;
+}
+
 bool RecentLookups::HasPartialResult(pid_t thread_id, InodeId inode) {
   const Lookup* last = FindLastLookup(thread_id, inode);
   return last != nullptr && IsPartial(*last->result);
@@ -64,7 +85,9 @@ bool RecentLookups::HasPartialResult(pid_t thread_id, InodeId inode) {
 Task<std::optional<Attributes>> RecentLookups::FindFileOfCall(pid_t thread_id, InodeId inode) {
   const Lookup* last = FindLastLookup(thread_id, inode);
   if (last == nullptr || !S_ISREG(last->result->mode) || IsPartial(*last->result)) co_return std::nullopt;
-  if (reader_.FindLeasedAttributes(GetAttributesQuery{inode})) co_return std::nullopt;  // Asking is cheaper.
+  if (last->result->write_lease_holder || reader_.FindLeasedAttributes(GetAttributesQuery{inode})) {
+    co_return std::nullopt;  // Asking is cheaper.
+  }
   const Lookup lookup = *last;
   const std::string& name = lookup.query.name;
   if (name == "exe" || name.starts_with("std") || name.find_first_not_of("0123456789") == std::string::npos) {

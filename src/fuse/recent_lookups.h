@@ -24,13 +24,19 @@ class RecentLookups {
   Task<bool> IsRenameRace(pid_t thread_id);
   // For a request that cannot come between the two lookups of one rename.
   void ForgetThread(pid_t thread_id) { threads_.Erase(thread_id); }
+  // Call it first for a GETATTR. A call sends only one for its file, so a second one belongs to another call.
+  void ForgetEarlierCall(pid_t thread_id);
+  // For a GETATTR. It ends the thread's lookups, but the permission check of an open leaves `attributes` for
+  // FindFileOfCall.
+  void RecordAttributes(pid_t thread_id, const Attributes& attributes);
   // For a lookup that is answered without a result, so that Find returns no older one.
   void ForgetName(pid_t thread_id, const LookupQuery& lookup);
   // The result of `lookup`, if it is one of the thread's last two. It is valid until the next suspension.
   const Result<Attributes>* Find(pid_t thread_id, const LookupQuery& lookup);
+  bool IsLastLookupIn(pid_t thread_id, InodeId directory);
   // Whether the thread's last lookup has given the kernel partial attributes of `inode`.
   bool HasPartialResult(pid_t thread_id, InodeId inode);
-  // The whole attributes of the file `inode`, if a lookup has found them during the open or stat in which the thread
+  // The whole attributes of the file `inode`, if they have been fetched during the open or stat in which the thread
   // now waits.
   Task<std::optional<Attributes>> FindFileOfCall(pid_t thread_id, InodeId inode);
 
@@ -44,6 +50,7 @@ class RecentLookups {
     Lookup last;
     int refusal_count = 0;  // Of `last`.
     bool is_last_refused = false;
+    bool has_sent_getattr = false;  // Since `last`.
   };
 
   // Null unless it has found `inode`.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fuse/system_call.h"
+#include "fuse/kernel_stack.h"
 
 namespace rowan {
 namespace {
@@ -36,8 +36,7 @@ Task<Result<Attributes>> RepeatedLookups::RunLookup(pid_t thread_id, LookupQuery
   if (!max_inode || thread_id == 0) co_return answer;
   // So that the later lookups of an absent name cost no inspection.
   if (!answer.ok()) max_inodes_.Erase(name);
-  if (co_await InspectCaller(runtime_,
-                             [thread_id] { return ReadKernelFrames(thread_id).contains("fuse_dentry_revalidate"); })) {
+  if ((co_await FindStackOfDirectoryRequest(runtime_, thread_id)).Contains("fuse_dentry_revalidate")) {
     answers_.Insert(thread_id, {std::move(name), answer, runtime_.Now() + kAnswerLifetime});
   }
   co_return answer;

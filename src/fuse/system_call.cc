@@ -18,7 +18,6 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kInspectionTimeout = 1s;
 // The kernel shows the registers only of a sleeping thread, and the caller may have been preempted before it slept.
 constexpr Duration kFirstRetryDelay = std::chrono::microseconds(10);
 
@@ -192,19 +191,8 @@ std::string ReadLastComponent(pid_t thread_id, uint64_t address) {
   return path.substr(path.rfind('/') + 1);
 }
 
-// Each line is "[<ADDRESS>] NAME+OFFSET/SIZE".
-std::set<std::string, std::less<>> ReadKernelFrames(pid_t thread_id) {
-  const std::string stack = ReadProcessFile(thread_id, "stack");
-  std::set<std::string, std::less<>> names;
-  for (size_t index = stack.find(">] "); index != std::string::npos; index = stack.find(">] ", index)) {
-    index += 3;
-    names.insert(stack.substr(index, stack.find('+', index) - index));
-  }
-  return names;
-}
-
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function) {
-  co_return (co_await RunWithTimeout(runtime, kInspectionTimeout, RunOnWorker(runtime, std::move(function)))).ok();
+Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout) {
+  co_return (co_await RunWithTimeout(runtime, timeout, RunOnWorker(runtime, std::move(function)))).ok();
 }
 
 Task<SystemCall> FindSystemCall(PosixRuntime& runtime, pid_t thread_id) {

@@ -11,7 +11,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,24 +51,24 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These five take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These four take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
 SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
 // The last component of the path at `address`. Empty if it cannot be read.
 std::string ReadLastComponent(pid_t thread_id, uint64_t address);
-// The names of the kernel functions on the thread's stack. Only root can read them.
-std::set<std::string, std::less<>> ReadKernelFrames(pid_t thread_id);
 
-// Runs `function` on a worker thread. Returns false after a timeout, while it may still be running.
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function);
+inline constexpr Duration kInspectionTimeout = 1s;
 
-// Returns the result of `inspect`, which owns what it uses, or T() after a timeout.
+// Runs `function` on a worker thread. Returns false after `timeout`, while it may still be running.
+Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout);
+
+// Returns the result of `inspect`, which owns what it uses, or T() after `timeout`.
 template <typename Function, typename T = std::invoke_result_t<Function>>
-Task<T> InspectCaller(PosixRuntime& runtime, Function inspect) {
+Task<T> InspectCaller(PosixRuntime& runtime, Function inspect, Duration timeout = kInspectionTimeout) {
   const auto result = std::make_shared<T>();
-  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); });
+  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); }, timeout);
   co_return is_complete ? std::move(*result) : T();
 }
 

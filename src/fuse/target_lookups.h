@@ -19,8 +19,9 @@ class TargetLookups {
  public:
   explicit TargetLookups(PosixRuntime& runtime);
 
-  // True if the kernel has no entry for `name`, and answers ENOENT with a CREATE or RENAME of that name.
-  Task<bool> MayClaimAbsence(pid_t thread_id, std::string name);
+  // True if the kernel has no entry for `name`, and answers ENOENT with a CREATE of that name or, if
+  // `allows_rename`, a RENAME to it.
+  Task<bool> MayClaimAbsence(pid_t thread_id, std::string name, bool allows_rename);
   // Only directories to which this host has added a name are worth the inspection.
   bool InspectsDirectory(InodeId directory);
   void RecordNewName(InodeId directory);

@@ -1,4 +1,4 @@
-"""What calls cost with --userspace-permissions, in FUSE requests and in round trips to the metadata quorum."""
+"""What calls cost, in FUSE requests and in round trips to the metadata quorum."""
 
 import os
 import re
@@ -27,8 +27,7 @@ def shots_cluster(create_cluster, fuse):
 
 @pytest.fixture
 def mounts(shots_cluster):
-    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", "--userspace-permissions").path
-            for index in range(2)]
+    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2)]
 
 
 def count_round_trips(metrics_url):
