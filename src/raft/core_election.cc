@@ -1,4 +1,4 @@
-// Elections: pre-vote, leader stickiness and votes.
+// Elections: votes (Raft §5.2), pre-vote (thesis §9.6) and leader stickiness (thesis §4.2.3).
 #include <algorithm>
 
 #include "raft/raft_core.h"
@@ -75,6 +75,7 @@ void RaftCore::CountVotes() {
   SendVoteRequests();
 }
 
+// The election restriction (Raft §5.4.1), extended to entries that this member may have lost.
 bool RaftCore::IsEligible(LogPosition candidate_last) const {
   if (candidate_last < log_.last()) return false;
   return !recovery_ || (recovery_->floor() && candidate_last >= *recovery_->floor());

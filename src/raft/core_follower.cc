@@ -1,4 +1,4 @@
-// The follower's side of replication.
+// The follower's side of replication (Raft §5.3).
 #include <algorithm>
 
 #include "raft/raft_core.h"

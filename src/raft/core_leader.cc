@@ -1,4 +1,4 @@
-// The leader's decisions: commitment, membership changes and leadership transfer.
+// The leader's decisions: commitment (Raft §5.3), membership changes (thesis §4.1) and transfer (thesis §3.10).
 #include "base/log.h"
 #include "raft/raft_core.h"
 
@@ -18,7 +18,7 @@ void RaftCore::BecomeLeader() {
   leader_ = config_.self;
   failed_election_count_ = 0;
   time_since_transfer_ = config_.options.leadership_return_delay;
-  log_.Append({state_.term, Empty{}});
+  log_.Append({state_.term, Empty{}});  // Its commit tells the leader which earlier entries are committed (Raft §8).
   CountEvent("raft_elections_won_total");
   LogInfo("group {}: leader of term {} from index {}", config_.group, state_.term, log_.last_index());
 }
@@ -50,7 +50,7 @@ void RaftCore::Handle(const RaftMessage& message, const AppendResponse& response
 
 void RaftCore::AdvanceCommitIndex() {
   const LogIndex index = replicator_->GetQuorumIndex();
-  // An entry of an earlier term may still be overwritten, however many members have it.
+  // An entry of an earlier term may still be overwritten, however many members have it (Raft §5.4.2).
   if (index > commit_index_ && log_.GetPosition(index).term == state_.term) commit_index_ = index;
 }
 

@@ -82,29 +82,29 @@ void GroupRunner::RunStep() {
   const bool is_preparing = core_->is_transferring() && prepare_transfer_ && !prepare_transfer_();
   core_->SetTransferDelayed(is_preparing);
   if (is_preparing && transfer_preparation_.size() == 0) transfer_preparation_.Spawn(PrepareTransfer());
-  for (const OutgoingMessage& outgoing : core_->TakeMessages()) {
+  RaftOutput output = core_->TakeOutput();
+  for (const OutgoingMessage& outgoing : output.messages) {
     host_.rpc_client.Send(AddRouteKey(outgoing.address, config_.id.value()), outgoing.message);
   }
-  if (core_->NeedsWrite()) write_needed_.NotifyAll();
-  if (witness_query_.size() == 0 && core_->NeedsWitnesses()) witness_query_.Spawn(QueryWitnesses());
-  ApplyCommitted();
+  if (output.needs_write) write_needed_.NotifyAll();
+  if (witness_query_.size() == 0 && output.needs_witnesses) witness_query_.Spawn(QueryWitnesses());
+  ApplyCommitted(output.commit_index);
   if (!state_->cache.status().ok()) return Fail(state_->cache.status());
   PublishLeadership();
   if (!core_->is_leader()) return snapshot_senders_.Cancel();
 
-  Replicator& replicator = core_->replicator();
-  if (std::exchange(confirmed_round_, replicator.GetConfirmedRound()) != replicator.GetConfirmedRound()) {
+  if (std::exchange(confirmed_round_, output.confirmed_round) != output.confirmed_round) {
     read_progressed_.NotifyAll();
   }
-  for (GroupMember& receiver : replicator.TakeSnapshotReceivers()) {
+  for (GroupMember& receiver : output.snapshot_receivers) {
     snapshot_senders_.Spawn(SendSnapshotTo(std::move(receiver)));
   }
 }
 
-void GroupRunner::ApplyCommitted() {
+void GroupRunner::ApplyCommitted(LogIndex commit_index) {
   LogPosition& applied = state_->applied;
-  if (!has_store() || is_installing_snapshot_ || applied.index >= core_->commit_index()) return;
-  const LogIndex last_index = PreloadEntries(std::min(core_->commit_index(), applied.index + kMaxEntriesPerStep));
+  if (!has_store() || is_installing_snapshot_ || applied.index >= commit_index) return;
+  const LogIndex last_index = PreloadEntries(std::min(commit_index, applied.index + kMaxEntriesPerStep));
   if (last_index == applied.index) return;
   while (applied.index < last_index) {
     const LogIndex index = applied.index + 1;
@@ -119,7 +119,7 @@ void GroupRunner::ApplyCommitted() {
       proposals_.pop_front();
     }
   }
-  if (applied.index < core_->commit_index()) ScheduleStep();
+  if (applied.index < commit_index) ScheduleStep();
   read_progressed_.NotifyAll();
   if (IsCheckpointDue()) checkpoint_needed_.NotifyAll();
 }

@@ -87,7 +87,7 @@ class GroupRunner : public RaftGroup {
   void ScheduleStep();
   Task<> RunSteps();
   void RunStep();
-  void ApplyCommitted();
+  void ApplyCommitted(LogIndex commit_index);
   void PublishLeadership();
   Task<> PrepareTransfer();
   Task<> QueryWitnesses();

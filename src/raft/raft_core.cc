@@ -68,16 +68,22 @@ void RaftCore::Receive(RaftMessage message) {
   const bool keeps_term =
       std::holds_alternative<RecoveryRequest>(message.body) || (vote_request && vote_request->is_pre_vote);
   if (std::holds_alternative<AppendRequest>(message.body)) leaderless_tick_count_ = 0;
+  // A later term makes any member a follower (Raft §5.1).
   if (message.term > state_.term && !keeps_term) AdoptTerm(message.term);
   std::visit([&](auto& body) { Handle(message, body); }, message.body);
 }
 
-std::vector<OutgoingMessage> RaftCore::TakeMessages() {
+RaftOutput RaftCore::TakeOutput() {
+  RaftOutput output{.needs_write = NeedsWrite(),
+                    .needs_witnesses = recovery_ && recovery_->NeedsWitnesses(),
+                    .commit_index = commit_index_};
   if (is_leader()) {
     replicator_->SendRequests(commit_index_, [this](const GroupMember& receiver, AppendRequest request) {
       Send(receiver, std::move(request));
     });
     ContinueTransfer();
+    output.confirmed_round = replicator_->GetConfirmedRound();
+    output.snapshot_receivers = replicator_->TakeSnapshotReceivers();
   } else if (leader_.node && !follower_.is_diverged) {
     const AppendResponse response = MakeAppendResponse();
     if (std::exchange(follower_.is_response_due, false) || response.durable_index > follower_.reported_durable_index) {
@@ -85,7 +91,8 @@ std::vector<OutgoingMessage> RaftCore::TakeMessages() {
       Send(leader_, response);
     }
   }
-  return std::exchange(ready_messages_, {});
+  output.messages = std::exchange(ready_messages_, {});
+  return output;
 }
 
 void RaftCore::Send(const GroupMember& receiver, RaftMessage::Body body) {

@@ -1,9 +1,12 @@
-// The Raft protocol of one member, without I/O: messages, ticks and completed writes go in; messages, log writes and
-// the commit index come out. raft_core.cc has the inputs, the outputs and restart recovery, and core_election.cc,
+// The Raft protocol of one member, without I/O: messages, ticks and completed writes go in, and a RaftOutput comes
+// out. raft_core.cc has the inputs, the outputs and restart recovery, and core_election.cc,
 // core_follower.cc and core_leader.cc have the roles.
 //
 // Time is the sum of the ticks, so a stall of this member's own event loop counts as one tick. Votes leave only after
 // the hard state and the log that they rest on are durable. A leader sends entries while it writes them.
+//
+// "Raft §N" cites Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm" (extended version), and
+// "thesis §N" cites Ongaro, "Consensus: Bridging Theory and Practice". Restart recovery is in neither.
 #pragma once
 
 #include <map>
@@ -40,6 +43,23 @@ struct OutgoingMessage {
   RaftMessage message;
 };
 
+// What the owner of a RaftCore must do after a batch of inputs.
+struct RaftOutput {
+  // To be sent now. A message that must wait for a write is in the output that follows CompleteWrite (Raft §5, Figure
+  // 2). A leader's entries do not wait (thesis §10.2.1).
+  std::vector<OutgoingMessage> messages;
+  // BeginWrite has a batch. It stays set until that is called.
+  bool needs_write = false;
+  // Restart recovery waits for RecordWitnesses.
+  bool needs_witnesses = false;
+  // The entries up to here may be applied (Raft §5.3).
+  LogIndex commit_index;
+  // Of a leader: the last read round that a quorum has acknowledged (Raft §8).
+  uint64_t confirmed_round = 0;
+  // Of a leader: the followers to which a snapshot is to be sent (Raft §7). Each is listed once per transfer.
+  std::vector<GroupMember> snapshot_receivers;
+};
+
 class RaftCore {
  public:
   // `recovered` comes from MergeBatches.
@@ -50,7 +70,7 @@ class RaftCore {
   // Call it every GetTickInterval.
   void Tick(HostCondition host_condition = {});
   void Receive(RaftMessage message);
-  std::vector<OutgoingMessage> TakeMessages();
+  RaftOutput TakeOutput();
 
   // One write is in progress at a time. After a failed one, the core must be replaced.
   bool NeedsWrite() const;
@@ -65,7 +85,6 @@ class RaftCore {
   // A member without a usable store still votes and replicates. It leads only to hand its log to another member.
   void SetNeedsSnapshot(bool needs_snapshot) { needs_snapshot_ = needs_snapshot; }
 
-  bool NeedsWitnesses() const { return recovery_ && recovery_->NeedsWitnesses(); }
   bool is_founding() const { return recovery_ && recovery_->is_founding(); }
   void RecordWitnesses(const WitnessReport& report);
   void SetDesiredMembers(std::vector<GroupMember> members);

@@ -61,7 +61,7 @@ class CoreCluster {
     for (bool has_progressed = true; std::exchange(has_progressed, false);) {
       for (Node& node : nodes_) {
         has_progressed |= AdvanceWrite(node);
-        for (OutgoingMessage& outgoing : node.core->TakeMessages()) {
+        for (OutgoingMessage& outgoing : node.core->TakeOutput().messages) {
           has_progressed = true;
           RaftMessage& message = outgoing.message;
           should_deliver_(message) ? GetCore(message.receiver.value()).Receive(message)

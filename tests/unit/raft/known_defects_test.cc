@@ -48,14 +48,14 @@ TEST(KnownDefectsTest, Pr336CommitAdvancesWhileFollowersAlwaysLag) {
   RaftCore& leader = cluster.GetCore(1);
   for (int count = 0; count < 10; ++count) {
     const LogIndex index = *leader.Propose(Buffer::Copy("sent"));
-    for (OutgoingMessage& outgoing : leader.TakeMessages()) {
+    for (OutgoingMessage& outgoing : leader.TakeOutput().messages) {
       cluster.GetCore(outgoing.message.receiver.value()).Receive(outgoing.message);
     }
     ASSERT_TRUE(leader.Propose(Buffer::Copy("not sent yet")).ok());
     for (const size_t number : {2, 3}) {
       cluster.GetCore(number).BeginWrite();
       cluster.GetCore(number).CompleteWrite();
-      for (OutgoingMessage& outgoing : cluster.GetCore(number).TakeMessages()) leader.Receive(outgoing.message);
+      for (OutgoingMessage& outgoing : cluster.GetCore(number).TakeOutput().messages) leader.Receive(outgoing.message);
     }
     EXPECT_EQ(leader.commit_index(), index);
   }

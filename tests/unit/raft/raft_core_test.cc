@@ -46,16 +46,16 @@ TEST(RaftCoreTest, ReadsShareTheRoundAfterTheOneInFlight) {
   CoreCluster cluster(3);
   Replicator& replicator = cluster.GetCore(1).replicator();
   const uint64_t first_round = replicator.RequestRound();
-  const std::vector<OutgoingMessage> first_requests = cluster.GetCore(1).TakeMessages();
+  const std::vector<OutgoingMessage> first_requests = cluster.GetCore(1).TakeOutput().messages;
   ASSERT_EQ(first_requests.size(), 2);
 
   const uint64_t second_round = replicator.RequestRound();
   EXPECT_GT(second_round, first_round);
   EXPECT_EQ(replicator.RequestRound(), second_round);
-  EXPECT_TRUE(cluster.GetCore(1).TakeMessages().empty());
+  EXPECT_TRUE(cluster.GetCore(1).TakeOutput().messages.empty());
 
   cluster.GetCore(2).Receive(first_requests[0].message);
-  cluster.GetCore(1).Receive(cluster.GetCore(2).TakeMessages().at(0).message);
+  cluster.GetCore(1).Receive(cluster.GetCore(2).TakeOutput().messages.at(0).message);
   EXPECT_EQ(replicator.GetConfirmedRound(), first_round);
   cluster.Deliver();
   EXPECT_EQ(replicator.GetConfirmedRound(), second_round);
@@ -198,7 +198,7 @@ TEST(RaftCoreTest, FollowerKeepsCommittedEntriesThatALeaderContradicts) {
                               AppendRequest{.previous = kBootstrapPosition, .entries = {{Term(9), Empty{}}}}});
   EXPECT_EQ(cluster.GetCore(2).log().last(), last);
   EXPECT_NE(cluster.GetCore(2).GetBlockedReason().find("contradicts"), std::string::npos);
-  EXPECT_TRUE(cluster.GetCore(2).TakeMessages().empty());
+  EXPECT_TRUE(cluster.GetCore(2).TakeOutput().messages.empty());
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ TEST(RestartRecoveryTest, RolledBackAndLaggingMembersWaitForTheThird) {
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
   EXPECT_THAT(cluster.GetCore(2).GetBlockedReason(), HasSubstr("1 of the 2 required peers"));
 
-  ASSERT_TRUE(cluster.GetCore(2).NeedsWitnesses());
+  ASSERT_TRUE(cluster.GetCore(2).TakeOutput().needs_witnesses);
   cluster.GetCore(2).RecordWitnesses({3, 2, {position.term, position.index}});
   cluster.Tick({2, 3}, 5s);
   EXPECT_FALSE(HasLeader(cluster, {2, 3}));
