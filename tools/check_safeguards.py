@@ -33,7 +33,7 @@ def return_early(path: str, function_head: str, statement: str) -> Edit:
 
 SAFEGUARDS = {
     "generation-check": [
-        Edit("src/volume/shard_execution.cc", "request, attachment_status)", "request, Status())"),
+        Edit("src/volume/shard_execution.cc", "command, attachment_status)", "command, Status())"),
         return_early("src/volume/object_lifecycle.cc",
                      "CheckCommittable(Generation generation, const ObjectId& object) const {",
                      "return generation && object.generation == generation ? Status() : MakeError(ErrorCode::kFenced)"),

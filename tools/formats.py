@@ -5,7 +5,8 @@
     tools/formats.py check     fails if a log entry or stored record differs from that file, or if any type is not an
                                extension of what an earlier file records
 
-The three kinds share structs. So a change that is meant for the wire fails the check if it also reaches a disk.
+The compiler keeps the three kinds apart (src/base/formats.h). This tool sees what it cannot: the order of fields and
+enumerators, and a change of a frozen value that was meant only for the wire.
 """
 
 import argparse
@@ -26,6 +27,8 @@ IDENTIFIER_PATTERN = re.compile(r"[\w:]+")
 # Classes with a Codec of their own, and the encoding that it writes.
 CUSTOM_ENCODINGS = {"Placement": "uint64_t", "BufferList": "std::string", "Buffer": "std::string"}
 OPAQUE_TYPES = {"Status", "volume::Chunk", *CUSTOM_ENCODINGS}
+# Each has replaced a list that was always empty, which has the encoding of the integer 0.
+EMPTY_LIST_FIELDS = {"RecordedResult::leased_answer_count"}
 
 
 @dataclass
@@ -178,7 +181,8 @@ class CompatibilityCheck:
             yield f"{name}: kBaseFieldCount must be {old.get_base_field_count()}"
         yield from self._compare_order(name, list(old.members), list(new.members))
         for index, (old_member, (key, member)) in enumerate(zip(old.members.values(), new.members.items())):
-            yield from self._compare_types(f"{name}::{key}", get_type(old_member), get_type(member))
+            if f"{name}::{key}" not in EMPTY_LIST_FIELDS:
+                yield from self._compare_types(f"{name}::{key}", get_type(old_member), get_type(member))
             has_encoded_default = old.kind == "enum" or index >= old.get_base_field_count()
             if has_encoded_default and old_member.partition(" = ")[2] != member.partition(" = ")[2]:
                 yield f"{name}::{key}: its value has changed"

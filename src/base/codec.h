@@ -26,6 +26,7 @@
 
 #include "base/buffer.h"
 #include "base/fields.h"
+#include "base/formats.h"
 #include "base/ids.h"
 #include "base/status.h"
 
@@ -33,6 +34,7 @@ namespace rowan {
 
 // The encodable type with no content, for responses that carry only success.
 struct Empty {
+  using Format = FrozenValueFormat;
   bool operator==(const Empty&) const = default;
 };
 
@@ -140,7 +142,7 @@ class Decoder {
   bool failed_ = false;
 };
 
-// Specialize for a type that is not an aggregate.
+// Specialize for a type that is not an aggregate. One that encodes other types lists them as `Parts`.
 template <typename T>
 struct Codec;
 
@@ -176,6 +178,7 @@ bool HaveEqualEncodings(const T& left, const T& right) {
 template <typename T>
 struct Codec {
   static_assert(std::is_aggregate_v<T>);
+  using Struct = T;
 
   static void Encode(Encoder& encoder, const T& value) {
     encoder.WriteVarint(kFieldCount<T>);
@@ -197,6 +200,7 @@ concept HasAddedFields = requires { T::kBaseFieldCount; };
 template <HasAddedFields T>
 struct Codec<T> {
   static_assert(T::kBaseFieldCount <= kFieldCount<T>);
+  using Struct = T;
 
   static void Encode(Encoder& encoder, const T& value) {
     const size_t field_count = encoder.dialect() == Dialect::kLatest ? CountUsedFields(value) : T::kBaseFieldCount;
@@ -324,6 +328,7 @@ struct Codec<BufferList> {
 
 template <typename T>
 struct Codec<std::optional<T>> {
+  using Parts = TypeList<T>;
   static void Encode(Encoder& encoder, const std::optional<T>& value) {
     EncodeValue(encoder, value.has_value());
     if (value) EncodeValue(encoder, *value);
@@ -345,6 +350,7 @@ ErrorCode ConvertErrorCode(ErrorCode code, Dialect dialect);
 
 template <typename T>
 struct Codec<Result<T>> {
+  using Parts = TypeList<T>;
   static void Encode(Encoder& encoder, const Result<T>& result) {
     EncodeValue(encoder, result.ok() ? ErrorCode::kOk : ConvertErrorCode(result.code(), encoder.dialect()));
     result.ok() ? EncodeValue(encoder, *result) : EncodeValue(encoder, result.status().message);
@@ -359,6 +365,7 @@ struct Codec<Result<T>> {
 
 template <typename First, typename Second>
 struct Codec<std::pair<First, Second>> {
+  using Parts = TypeList<First, Second>;
   static void Encode(Encoder& encoder, const std::pair<First, Second>& pair) {
     EncodeValue(encoder, pair.first);
     EncodeValue(encoder, pair.second);
@@ -371,6 +378,7 @@ struct Codec<std::pair<First, Second>> {
 
 template <typename... Alternatives>
 struct Codec<std::variant<Alternatives...>> {
+  using Parts = TypeList<Alternatives...>;
   static void Encode(Encoder& encoder, const std::variant<Alternatives...>& variant) {
     encoder.WriteVarint(variant.index());
     std::visit([&](const auto& alternative) { EncodeValue(encoder, alternative); }, variant);
@@ -386,6 +394,7 @@ struct Codec<std::variant<Alternatives...>> {
 // `Element` is the container's value type without const.
 template <typename Container, typename Element>
 struct ContainerCodec {
+  using Parts = TypeList<Element>;
   static void Encode(Encoder& encoder, const Container& container) {
     encoder.WriteVarint(container.size());
     for (const auto& element : container) EncodeValue(encoder, element);
@@ -423,15 +432,42 @@ Buffer EncodeToBuffer(const T& value) {
 
 Status MakeMalformedEncodingError(size_t size);
 
-// Returns kCorrupt unless `input` is exactly one T. `owner` is as for Decoder.
+// Returns kCorrupt unless `input` is exactly one T. `owner` is as for Decoder. It accepts every format, so bytes from a
+// disk go through Decode or DecodeLogEntry instead.
 template <typename T>
-Result<T> Decode(std::string_view input, const Buffer* owner = nullptr,
-                 UnknownFields unknown_fields = UnknownFields::kReject) {
+Result<T> DecodeAnyFormat(std::string_view input, const Buffer* owner = nullptr,
+                          UnknownFields unknown_fields = UnknownFields::kReject) {
   Decoder decoder(input, owner, unknown_fields);
   T value{};
   DecodeValue(decoder, value);
   if (decoder.failed() || !decoder.remaining().empty()) return MakeMalformedEncodingError(input.size());
   return value;
+}
+
+// Does not compile unless every struct in T declares `Format` or is a frozen value.
+template <typename Format, typename T>
+constexpr bool CheckFormat() {
+  [[maybe_unused]] const auto check_all = []<typename... Parts>(TypeList<Parts...>) {
+    return (CheckFormat<Format, Parts>() && ...);
+  };
+  if constexpr (requires { typename Codec<T>::Struct; }) {
+    static_assert(
+        requires {
+          requires std::same_as<typename T::Format, Format> || std::same_as<typename T::Format, FrozenValueFormat>;
+        }, "T may not be part of this log entry or stored record: see base/formats.h");
+    return check_all(FieldTypes<T>());
+  } else if constexpr (requires { typename Codec<T>::Parts; }) {
+    return check_all(typename Codec<T>::Parts());
+  } else {
+    return true;
+  }
+}
+
+// For a stored record.
+template <typename T>
+Result<T> Decode(std::string_view input, const Buffer* owner = nullptr) {
+  static_assert(CheckFormat<StoredRecordFormat, T>());
+  return DecodeAnyFormat<T>(input, owner);
 }
 
 template <typename T>
@@ -442,7 +478,7 @@ Result<T> Decode(const Buffer& input) {
 // For a request or a response, which a later version may have extended.
 template <typename T>
 Result<T> DecodeMessage(const Buffer& input) {
-  return Decode<T>(input.view(), &input, UnknownFields::kSkip);
+  return DecodeAnyFormat<T>(input.view(), &input, UnknownFields::kSkip);
 }
 
 }  // namespace rowan

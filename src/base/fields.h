@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <type_traits>
+#include <utility>
 
 namespace rowan {
 namespace internal {
@@ -67,6 +68,31 @@ template <typename T, typename Visitor>
   ROWAN_INTERNAL_VISIT(23, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w)
   ROWAN_INTERNAL_VISIT(24, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x)
 #undef ROWAN_INTERNAL_VISIT
+}
+
+template <typename... Types>
+struct TypeList {};
+
+namespace internal {
+
+struct FieldTypeLister {
+  template <typename... Fields>
+  TypeList<Fields...> operator()(const Fields&...) const {
+    return {};
+  }
+};
+
+}  // namespace internal
+
+template <typename T>
+using FieldTypes = decltype(VisitFields(std::declval<const T&>(), internal::FieldTypeLister()));
+
+// Converts between two formats of the same content, by position. Once their fields differ it does not compile, and the
+// caller must name the fields instead.
+template <typename Target, typename Source>
+Target ConvertFields(Source source) {
+  static_assert(std::is_same_v<FieldTypes<Target>, FieldTypes<Source>>);
+  return VisitFields(source, [](auto&... fields) { return Target{std::move(fields)...}; });
 }
 
 }  // namespace rowan

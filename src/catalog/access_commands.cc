@@ -13,8 +13,8 @@ constexpr size_t kMaxSerialBytes = 128;
 
 }  // namespace
 
-Status ApplyCommand(ApplyContext& context, const SetGrantRequest& request) {
-  const Grant& grant = request.grant;
+Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
+  const Grant& grant = command.grant;
   ROWAN_RETURN_IF_ERROR(ValidateName("client", grant.client_name));
   if (grant.scope > GrantScope::kChannel) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown grant scope {}", static_cast<int>(grant.scope));
@@ -35,31 +35,31 @@ Status ApplyCommand(ApplyContext& context, const SetGrantRequest& request) {
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const RemoveGrantRequest& request) {
+Status ApplyCommand(ApplyContext& context, const RemoveGrantCommand& command) {
   std::vector<Grant> grants = context.state.topology.grants;
   const size_t removed_count = std::erase_if(grants, [&](const Grant& grant) {
-    return grant.client_name == request.client_name &&
-           (request.target_name.empty() || (grant.scope == request.scope && grant.target_name == request.target_name));
+    return grant.client_name == command.client_name &&
+           (command.target_name.empty() || (grant.scope == command.scope && grant.target_name == command.target_name));
   });
   if (removed_count == 0) {
-    return MakeError(ErrorCode::kNotFound, "client {:?} has no grant{}", request.client_name,
-                     request.target_name.empty() ? "" : fmt::format(" for {:?}", request.target_name));
+    return MakeError(ErrorCode::kNotFound, "client {:?} has no grant{}", command.client_name,
+                     command.target_name.empty() ? "" : fmt::format(" for {:?}", command.target_name));
   }
   context.topology_change = {.grants = std::move(grants)};
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const RevokeCertificateRequest& request) {
-  if (request.serial.empty() || request.serial.size() > kMaxSerialBytes) {
+Status ApplyCommand(ApplyContext& context, const RevokeCertificateCommand& command) {
+  if (command.serial.empty() || command.serial.size() > kMaxSerialBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "a certificate serial has 1 to {} bytes, not {}", kMaxSerialBytes,
-                     request.serial.size());
+                     command.serial.size());
   }
   const std::vector<std::string>& serials = context.state.topology.revoked_certificate_serials;
-  if (std::ranges::count(serials, request.serial) > 0) return {};
+  if (std::ranges::count(serials, command.serial) > 0) return {};
   if (serials.size() >= kMaxRevokedCertificates) {
     return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} revoked certificates", kMaxRevokedCertificates);
   }
-  context.topology_change = {.added_revoked_serials = {request.serial}};
+  context.topology_change = {.added_revoked_serials = {command.serial}};
   return {};
 }
 

@@ -14,6 +14,28 @@ namespace {
 
 constexpr Duration kVolumeCreationTimeout = 5s;
 
+// The log entry for each request.
+auto MakeCommand(const AddNodesRequest& request) { return ConvertFields<AddNodesCommand>(request); }
+auto MakeCommand(const DrainNodeRequest& request) { return ConvertFields<DrainNodeCommand>(request); }
+auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<RemoveNodeCommand>(request); }
+auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
+auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
+auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
+auto MakeCommand(const CreateVolumeRequest& request) { return ConvertFields<CreateVolumeCommand>(request); }
+auto MakeCommand(const SetRedundancyRequest& request) { return ConvertFields<SetRedundancyCommand>(request); }
+auto MakeCommand(const DeleteVolumeRequest& request) { return ConvertFields<DeleteVolumeCommand>(request); }
+auto MakeCommand(const RestoreVolumeRequest& request) { return ConvertFields<RestoreVolumeCommand>(request); }
+auto MakeCommand(const MoveVolumeRequest& request) { return ConvertFields<MoveVolumeCommand>(request); }
+auto MakeCommand(const RollBackReleaseRequest& request) { return ConvertFields<RollBackReleaseCommand>(request); }
+auto MakeCommand(const SetReleaseHoldRequest& request) { return ConvertFields<SetReleaseHoldCommand>(request); }
+auto MakeCommand(const SetRetentionRequest& request) { return ConvertFields<SetRetentionCommand>(request); }
+auto MakeCommand(const DeleteChannelRequest& request) { return ConvertFields<DeleteChannelCommand>(request); }
+auto MakeCommand(const CancelPublishRequest& request) { return ConvertFields<CancelPublishCommand>(request); }
+auto MakeCommand(const PublishReleaseRequest& request) {
+  return PublishReleaseCommand{request.request_id, request.channel, request.sources, request.unfinished_file_timeout,
+                               request.allows_unfinished_snapshots};
+}
+
 }  // namespace
 
 template <typename Request>
@@ -21,7 +43,7 @@ Task<Result<Outcome>> AdminHandlers::ExecuteMutation(const PeerIdentity& peer, R
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
   if (!request.request_id) co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
   const LogIndex topology_version = replica_.state().topology.version;
-  const Result<Outcome> outcome = co_await replica_.Propose(request, peer.name);
+  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(request), peer.name);
   LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), outcome.status());
   if (outcome.ok() && replica_.state().topology.version != topology_version) {
     co_await monitor_.WaitForTopologyPropagation();
@@ -61,7 +83,7 @@ Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Reque
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
   // A request without a channel fails when it applies. It records the id, so that no delayed duplicate can succeed
   // after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
-  const Result<Outcome> outcome = co_await replica_.Propose(Request{request.request_id}, peer.name);
+  const Result<Outcome> outcome = co_await replica_.Propose(MakeCommand(Request{request.request_id}), peer.name);
   if (outcome.ok()) co_return Empty();
   LogInfo("audit: {:?} requested: {}; result: {}", peer.name, DescribeRequest(request), refusal);
   co_return IsRetryable(outcome.code()) ? outcome.status() : refusal;

@@ -14,7 +14,7 @@ LeaseKey GetChangedKey(const CatalogCommand& command) {
   if (const auto* activation = std::get_if<ActivateReleaseCommand>(&command)) {
     return GetChannelKey(activation->release.channel);
   }
-  if (const auto* deletion = std::get_if<DeleteChannelRequest>(&command)) return GetChannelKey(deletion->channel);
+  if (const auto* deletion = std::get_if<DeleteChannelCommand>(&command)) return GetChannelKey(deletion->channel);
   return {};
 }
 

@@ -18,10 +18,25 @@ enum class VolumePhase : uint8_t {
   kPurging,
 };
 
+// The parameters of a CreateVolumeCommand.
+struct VolumeCreation {
+  using Format = StoredRecordFormat;
+  RequestId request_id;
+  std::string name;
+  uint64_t block_size_bytes = 0;
+  uint64_t quota_bytes = 0;
+  uint32_t root_user_id = 0;
+  uint32_t root_group_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  std::optional<Redundancy> redundancy;
+};
+
 struct VolumeRecord {
+  using Format = StoredRecordFormat;
   VolumeInfo info;
   VolumePhase phase = VolumePhase::kCreating;
-  CreateVolumeRequest creation;
+  VolumeCreation creation;
   WallTime creation_time{};
   WallTime deletion_time{};
   LogIndex deletion_index;
@@ -35,6 +50,7 @@ struct VolumeRecord {
 using AttemptId = LogIndex;
 
 struct ReleaseRecord {
+  using Format = StoredRecordFormat;
   Release release;
   AttemptId attempt;
   ReleaseState state = ReleaseState::kStaging;
@@ -47,6 +63,7 @@ struct ReleaseRecord {
 
 // Never erased, so that release numbers never repeat (I10).
 struct ChannelRecord {
+  using Format = StoredRecordFormat;
   LogIndex version;
   ReleaseNumber last_number;
   ReleaseNumber last_activated_number;
@@ -61,6 +78,7 @@ struct ChannelRecord {
 
 // The live volume, unless `snapshot_name` or `snapshot` is set.
 struct SnapshotSource {
+  using Format = StoredRecordFormat;
   VolumeInfo volume;
   std::string snapshot_name;
   Version snapshot;
@@ -70,6 +88,7 @@ struct SnapshotSource {
 
 // A publish that does not have its snapshots, or its number, yet.
 struct PendingPublish {
+  using Format = StoredRecordFormat;
   RequestId request_id;
   std::string channel;
   std::string publisher;
@@ -84,12 +103,14 @@ struct PendingPublish {
 
 // The snapshots of one attempt, which are to be deleted.
 struct SnapshotCleanup {
+  using Format = StoredRecordFormat;
   std::string channel;
   std::vector<VolumeId> volumes;
 };
 
 // The result of a command. For an administrative request it is kept, to answer retries.
 struct Outcome {
+  using Format = StoredRecordFormat;
   Status status;
   std::vector<NodeId> added_nodes;
   VolumeId volume;
@@ -97,6 +118,7 @@ struct Outcome {
 };
 
 struct CatalogState {
+  using Format = StoredRecordFormat;
   Topology topology;
   std::map<VolumeId, VolumeRecord> volumes;
   std::map<std::string, VolumeId> volume_names;  // Of those in kCreating or kActive.

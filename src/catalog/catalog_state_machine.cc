@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/topology_change.h"
+#include "raft/entry_encoding.h"
 
 namespace rowan {
 namespace {
@@ -63,7 +64,7 @@ Status CatalogStateMachine::LoadState() {
 }
 
 std::any CatalogStateMachine::Apply(LogIndex index, const Buffer& command) {
-  const Result<CatalogEntry> entry = Decode<CatalogEntry>(command);
+  const Result<CatalogEntry> entry = DecodeLogEntry<CatalogEntry>(command);
   if (!entry.ok()) {
     store_.SetError(MakeError(ErrorCode::kNotSupported, "catalog log entry {} has an unknown format", index));
     return Outcome{store_.status()};

@@ -138,10 +138,10 @@ Status ApplyCommand(ApplyContext& context, const ChangeTopologyCommand& command)
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const AddNodesRequest& request) {
+Status ApplyCommand(ApplyContext& context, const AddNodesCommand& command) {
   const Topology& topology = context.state.topology;
-  if (request.nodes.empty()) return MakeError(ErrorCode::kInvalidArgument, "the list of nodes to add is empty");
-  TopologyChange change{.nodes = request.nodes};
+  if (command.nodes.empty()) return MakeError(ErrorCode::kInvalidArgument, "the list of nodes to add is empty");
+  TopologyChange change{.nodes = command.nodes};
   NodeId last_id = topology.nodes.rbegin()->first;
   for (NodeInfo& node : change.nodes) {
     node.id = ++last_id;
@@ -165,12 +165,12 @@ Status ApplyCommand(ApplyContext& context, const AddNodesRequest& request) {
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const DrainNodeRequest& request) {
-  return ChangeNodeState(context, request.name, NodeState::kDraining);
+Status ApplyCommand(ApplyContext& context, const DrainNodeCommand& command) {
+  return ChangeNodeState(context, command.name, NodeState::kDraining);
 }
 
-Status ApplyCommand(ApplyContext& context, const RemoveNodeRequest& request) {
-  return ChangeNodeState(context, request.name, NodeState::kRemoved);
+Status ApplyCommand(ApplyContext& context, const RemoveNodeCommand& command) {
+  return ChangeNodeState(context, command.name, NodeState::kRemoved);
 }
 
 }  // namespace rowan

@@ -131,37 +131,37 @@ auto FindAttempt(CatalogState& state, AttemptId attempt) {
 
 }  // namespace
 
-Status ApplyCommand(ApplyContext& context, const PublishReleaseRequest& request) {
-  ROWAN_RETURN_IF_ERROR(ValidateName("channel", request.channel));
-  if (request.unfinished_file_timeout < Duration() || request.unfinished_file_timeout > kMaxUnfinishedFileTimeout) {
+Status ApplyCommand(ApplyContext& context, const PublishReleaseCommand& command) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("channel", command.channel));
+  if (command.unfinished_file_timeout < Duration() || command.unfinished_file_timeout > kMaxUnfinishedFileTimeout) {
     return MakeError(ErrorCode::kInvalidArgument, "the timeout for unfinished files must be 0 to {:g} s, not {:g} s",
-                     ConvertToSeconds(kMaxUnfinishedFileTimeout), ConvertToSeconds(request.unfinished_file_timeout));
+                     ConvertToSeconds(kMaxUnfinishedFileTimeout), ConvertToSeconds(command.unfinished_file_timeout));
   }
   Result<std::vector<SnapshotSource>> sources = ResolveSources(
-      context.state, request.sources.empty() ? GetDefaultSources(context.state, request.channel) : request.sources);
-  if (!sources.ok() && request.sources.empty()) {
-    return MakeError(sources.code(), "{}; name the volumes of channel {:?}", sources.status(), request.channel);
+      context.state, command.sources.empty() ? GetDefaultSources(context.state, command.channel) : command.sources);
+  if (!sources.ok() && command.sources.empty()) {
+    return MakeError(sources.code(), "{}; name the volumes of channel {:?}", sources.status(), command.channel);
   }
   ROWAN_RETURN_IF_ERROR(sources);
-  return EnqueuePublish(context, {.request_id = request.request_id,
-                                  .channel = request.channel,
+  return EnqueuePublish(context, {.request_id = command.request_id,
+                                  .channel = command.channel,
                                   .sources = *std::move(sources),
-                                  .unfinished_file_timeout = request.unfinished_file_timeout,
-                                  .allows_unfinished_snapshots = request.allows_unfinished_snapshots});
+                                  .unfinished_file_timeout = command.unfinished_file_timeout,
+                                  .allows_unfinished_snapshots = command.allows_unfinished_snapshots});
 }
 
-Status ApplyCommand(ApplyContext& context, const RollBackReleaseRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, request.channel));
-  ReleaseNumber number = request.number;
+Status ApplyCommand(ApplyContext& context, const RollBackReleaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, command.channel));
+  ReleaseNumber number = command.number;
   if (!number) {
     const auto current = channel->releases.find(channel->GetCurrentNumber());
     if (current == channel->releases.end() || current == channel->releases.begin()) {
-      return MakeError(ErrorCode::kNotFound, "channel {:?} has no release before the current one", request.channel);
+      return MakeError(ErrorCode::kNotFound, "channel {:?} has no release before the current one", command.channel);
     }
     number = std::prev(current)->first;
   }
-  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* source, FindRelease(context.state, {request.channel, number}));
-  PendingPublish publish{.request_id = request.request_id, .channel = request.channel, .rollback_source = number};
+  ROWAN_ASSIGN_OR_RETURN(const ReleaseRecord* source, FindRelease(context.state, {command.channel, number}));
+  PendingPublish publish{.request_id = command.request_id, .channel = command.channel, .rollback_source = number};
   for (const ReleasedVolume& volume : source->release.volumes) {
     publish.sources.push_back(
         {.volume = context.state.volumes.at(volume.view.volume).info, .snapshot = volume.view.snapshot});
@@ -229,47 +229,47 @@ Status ApplyCommand(ApplyContext& context, const FinishCleanupCommand& command) 
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const SetReleaseHoldRequest& request) {
-  ROWAN_RETURN_IF_ERROR(ValidateName("hold", request.hold_name));
-  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {request.channel, request.number}));
-  if (request.is_held) {
+Status ApplyCommand(ApplyContext& context, const SetReleaseHoldCommand& command) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("hold", command.hold_name));
+  ROWAN_ASSIGN_OR_RETURN(ReleaseRecord* const record, FindRelease(context.state, {command.channel, command.number}));
+  if (command.is_held) {
     if (record->holds.size() >= kMaxHoldsPerRelease) {
       return MakeError(ErrorCode::kTooLarge, "a release has at most {} holds", kMaxHoldsPerRelease);
     }
-    record->holds.insert(request.hold_name);
-  } else if (record->holds.erase(request.hold_name) == 0) {
-    return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has no hold {:?}", request.number,
-                     request.channel, request.hold_name);
+    record->holds.insert(command.hold_name);
+  } else if (record->holds.erase(command.hold_name) == 0) {
+    return MakeError(ErrorCode::kNotFound, "release {} of channel {:?} has no hold {:?}", command.number,
+                     command.channel, command.hold_name);
   }
-  UpdateChannel(context, request.channel);
+  UpdateChannel(context, command.channel);
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const SetRetentionRequest& request) {
-  if (request.retention_count == 0 || request.retention_count > kMaxRetentionCount) {
+Status ApplyCommand(ApplyContext& context, const SetRetentionCommand& command) {
+  if (command.retention_count == 0 || command.retention_count > kMaxRetentionCount) {
     return MakeError(ErrorCode::kInvalidArgument, "the retention count must be 1 to {}, not {}", kMaxRetentionCount,
-                     request.retention_count);
+                     command.retention_count);
   }
-  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, request.channel));
-  channel->retention_count = request.retention_count;
-  UpdateChannel(context, request.channel);
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, command.channel));
+  channel->retention_count = command.retention_count;
+  UpdateChannel(context, command.channel);
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, request.channel));
-  if (!HasUnfinishedPublish(context.state, request.channel)) {
-    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish", request.channel);
+Status ApplyCommand(ApplyContext& context, const CancelPublishCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const ChannelRecord* channel, FindChannel(context.state, command.channel));
+  if (!HasUnfinishedPublish(context.state, command.channel)) {
+    return MakeError(ErrorCode::kNotFound, "channel {:?} has no unfinished publish", command.channel);
   }
   const Status error = MakeError(ErrorCode::kConflict, "{:?} cancelled the publish of channel {:?}",
-                                 context.entry.caller_name, request.channel);
+                                 context.entry.caller_name, command.channel);
   for (const auto& [index, publish] : std::map(context.state.pending_publishes)) {
-    if (publish.channel == request.channel) {
+    if (publish.channel == command.channel) {
       std::ignore = ApplyCommand(context, AbandonAttemptCommand{publish.attempt, error});
     }
   }
-  while (HasUnfinishedPublish(context.state, request.channel)) {
-    const ReleaseKey key{request.channel, channel->releases.rbegin()->first};
+  while (HasUnfinishedPublish(context.state, command.channel)) {
+    const ReleaseKey key{command.channel, channel->releases.rbegin()->first};
     for (auto& [request_id, outcome] : context.state.requests.outcomes) {
       if (outcome.release == key) outcome = {error};
     }
@@ -278,19 +278,19 @@ Status ApplyCommand(ApplyContext& context, const CancelPublishRequest& request) 
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const DeleteChannelRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, request.channel));
-  if (HasUnfinishedPublish(context.state, request.channel)) {
+Status ApplyCommand(ApplyContext& context, const DeleteChannelCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(ChannelRecord* const channel, FindChannel(context.state, command.channel));
+  if (HasUnfinishedPublish(context.state, command.channel)) {
     return MakeError(ErrorCode::kBusy, "channel {:?} has an unfinished publish; see `rowan release cancel`",
-                     request.channel);
+                     command.channel);
   }
   for (const auto& [number, record] : channel->releases) {
     if (record.holds.empty()) continue;
-    return MakeError(ErrorCode::kBusy, "release {} of channel {:?} has the hold {:?}", number, request.channel,
+    return MakeError(ErrorCode::kBusy, "release {} of channel {:?} has the hold {:?}", number, command.channel,
                      *record.holds.begin());
   }
   channel->last_deleted_number = channel->last_number;
-  UpdateChannel(context, request.channel);
+  UpdateChannel(context, command.channel);
   return {};
 }
 

@@ -41,7 +41,7 @@ Task<> DeleteUntilAbsent(CatalogReplica& replica, Request request) {
 }
 
 Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
-  const CreateVolumeRequest& creation = record.creation;
+  const VolumeCreation& creation = record.creation;
   const Status status = co_await CallUntilAnswered(
       replica, CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes,
                                         creation.quota_bytes, creation.root_user_id, creation.root_group_id});

@@ -79,18 +79,19 @@ Result<VolumeInfo> FindActiveVolume(const CatalogState& state, const std::string
   return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
 }
 
-Status ApplyCommand(ApplyContext& context, const CreateVolumeRequest& request) {
+Status ApplyCommand(ApplyContext& context, const CreateVolumeCommand& command) {
   CatalogState& state = context.state;
-  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(state, request.name));
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(state, command.name));
   if (state.volumes.size() >= kMaxVolumes) {
     return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} volumes, including deleted ones", kMaxVolumes);
   }
   VolumeId id(context.entry.random_value);
   while (!id || state.volumes.contains(id)) ++id;
-  VolumeInfo info{id, request.name, SelectShard(state), request.block_size_bytes != 0};
-  info.redundancy = request.redundancy.value_or(Redundancy::kCopies);
-  state.volumes[id] = {.info = info, .creation = request, .creation_time = context.entry.time};
-  state.volume_names[request.name] = id;
+  VolumeInfo info{id, command.name, SelectShard(state), command.block_size_bytes != 0};
+  info.redundancy = command.redundancy.value_or(Redundancy::kCopies);
+  state.volumes[id] = {
+      .info = info, .creation = ConvertFields<VolumeCreation>(command), .creation_time = context.entry.time};
+  state.volume_names[command.name] = id;
   context.outcome.volume = id;
   return {};
 }
@@ -106,25 +107,25 @@ Status ApplyCommand(ApplyContext& context, const FinishVolumeCreationCommand& co
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const SetRedundancyRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(context.state, request.name));
-  context.state.volumes.at(volume.id).info.redundancy = request.redundancy;
+Status ApplyCommand(ApplyContext& context, const SetRedundancyCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(context.state, command.name));
+  context.state.volumes.at(volume.id).info.redundancy = command.redundancy;
   context.outcome.volume = volume.id;
   // As after a move, every node must look the volume up again.
   context.topology_change = {.moved_volumes = {volume.id}};
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request) {
+Status ApplyCommand(ApplyContext& context, const DeleteVolumeCommand& command) {
   CatalogState& state = context.state;
-  const Result<VolumeInfo> volume = FindActiveVolume(state, request.name);
-  if (request.is_permanent) {
-    const Result<std::vector<VolumeRecord*>> deleted = FindDeletedVolumes(state, request.name);
+  const Result<VolumeInfo> volume = FindActiveVolume(state, command.name);
+  if (command.is_permanent) {
+    const Result<std::vector<VolumeRecord*>> deleted = FindDeletedVolumes(state, command.name);
     if (deleted.ok() && volume.ok()) {
       return MakeError(ErrorCode::kConflict,
                        "{0:?} names both a live and a deleted volume; to purge the deleted one, rename it first with "
                        "`rowan volume restore {0} NEW_NAME`",
-                       request.name);
+                       command.name);
     }
     if (deleted.ok()) {
       for (VolumeRecord* record : *deleted) record->phase = VolumePhase::kPurging;
@@ -135,17 +136,17 @@ Status ApplyCommand(ApplyContext& context, const DeleteVolumeRequest& request) {
   ROWAN_RETURN_IF_ERROR(CheckNotReleased(state, *volume));
   ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume->id));
   VolumeRecord& record = state.volumes.at(volume->id);
-  record.phase = request.is_permanent ? VolumePhase::kPurging : VolumePhase::kDeleted;
+  record.phase = command.is_permanent ? VolumePhase::kPurging : VolumePhase::kDeleted;
   record.deletion_time = context.entry.time;
   record.deletion_index = context.index;
-  state.volume_names.erase(request.name);
+  state.volume_names.erase(command.name);
   context.topology_change = {.added_deleted_volumes = {volume->id}};
   return {};
 }
 
-Status ApplyCommand(ApplyContext& context, const RestoreVolumeRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeRecord*> deleted, FindDeletedVolumes(context.state, request.name));
-  const std::string& name = request.new_name.empty() ? request.name : request.new_name;
+Status ApplyCommand(ApplyContext& context, const RestoreVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeRecord*> deleted, FindDeletedVolumes(context.state, command.name));
+  const std::string& name = command.new_name.empty() ? command.name : command.new_name;
   ROWAN_RETURN_IF_ERROR(CheckNameIsFree(context.state, name));
   VolumeRecord& record = *deleted.back();
   record.info.name = name;
@@ -163,18 +164,18 @@ Status CheckNotMoving(const CatalogState& state, VolumeId volume) {
   return MakeError(ErrorCode::kBusy, "volume {:?} is moving to shard-{}", record.info.name, record.move_target);
 }
 
-Status ApplyCommand(ApplyContext& context, const MoveVolumeRequest& request) {
+Status ApplyCommand(ApplyContext& context, const MoveVolumeCommand& command) {
   CatalogState& state = context.state;
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(state, request.name));
-  const auto target = state.topology.groups.find(request.target);
-  if (request.target == kCatalogGroup || target == state.topology.groups.end() || !target->second.has_started) {
-    return MakeError(ErrorCode::kNotFound, "shard-{} does not exist or has not started", request.target);
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, FindActiveVolume(state, command.name));
+  const auto target = state.topology.groups.find(command.target);
+  if (command.target == kCatalogGroup || target == state.topology.groups.end() || !target->second.has_started) {
+    return MakeError(ErrorCode::kNotFound, "shard-{} does not exist or has not started", command.target);
   }
   VolumeRecord& record = state.volumes.at(volume.id);
-  if (request.target == (record.move_target ? record.move_target : volume.group)) return {};
+  if (command.target == (record.move_target ? record.move_target : volume.group)) return {};
   ROWAN_RETURN_IF_ERROR(CheckNotMoving(state, volume.id));
   ROWAN_RETURN_IF_ERROR(CheckNotBeingPublished(state, volume));
-  record.move_target = request.target;
+  record.move_target = command.target;
   record.move_id = context.index;
   return {};
 }

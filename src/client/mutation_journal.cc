@@ -72,8 +72,7 @@ void MutationJournal::FinishMutation(Handle handle, const Result<MutationResult>
   }
   StoredEntry& stored = handle->second;
   stored.is_running = false;
-  Result<MutationResult>& stored_result = stored.entry.result.emplace(result);
-  if (stored_result.ok()) stored_result->leased_answers.clear();
+  stored.entry.result = ConvertResult<RecordedResult>(result);
   stored.record.Store(stored.entry);
 }
 

@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "client/retained_memory.h"
-#include "rpc/schema/mutation.h"
+#include "rpc/schema/recorded_result.h"
 
 namespace rowan {
 
@@ -23,7 +23,7 @@ class MutationJournal {
     SessionId session;
     uint64_t sequence = 0;
     bool opens_file = false;
-    std::optional<Result<MutationResult>> result;
+    std::optional<Result<RecordedResult>> result;
   };
 
  private:

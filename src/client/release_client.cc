@@ -17,6 +17,7 @@ constexpr Duration kCloseTimeout = 2s;
 constexpr Duration kUnboundedTimeout = std::chrono::hours(24 * 365);
 
 struct FloorKey {
+  using Format = StoredRecordFormat;
   ClusterId cluster_id;
   std::string channel;
 
@@ -24,6 +25,7 @@ struct FloorKey {
 };
 
 struct FloorRecord {
+  using Format = StoredRecordFormat;
   std::map<FloorKey, ReleaseNumber> floors;
 };
 

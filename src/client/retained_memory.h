@@ -103,7 +103,7 @@ class RetainedRecord {
   // The record must have a value.
   template <typename T>
   T Load() const {
-    Result<T> value = Decode<T>(GetBytes());
+    Result<T> value = DecodeAnyFormat<T>(GetBytes());
     ROWAN_CHECK(value.ok());
     return *std::move(value);
   }

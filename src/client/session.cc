@@ -66,7 +66,8 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
   const MutationJournal::Entry& entry = MutationJournal::GetEntry(handle);
   const uint64_t sequence = entry.sequence;
   const bool needs_attempt = !entry.result && entry.session == id();
-  Result<MutationResult> result = entry.result.value_or(MakeError(ErrorCode::kOutcomeUnknown));
+  Result<MutationResult> result =
+      ConvertResult<MutationResult>(entry.result.value_or(MakeError(ErrorCode::kOutcomeUnknown)));
   const absl::Cleanup finish = [&] {
     if (needs_attempt) {
       unfinished_sequences_.erase(sequence);

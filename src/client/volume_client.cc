@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kCloseTimeout = 3s;
 
 struct SavedState {
+  using Format = StoredRecordFormat;
   VolumeId volume;
   SessionId session;
   Version floor;

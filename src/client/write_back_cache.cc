@@ -148,7 +148,9 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
       // The write may commit before its request is answered, and a successor would then repeat that request.
       MutationJournal& journal = backend_.mutation_journal();
       const uint64_t fingerprint = MutationJournal::ComputeFingerprint(write, range.length);
-      journal.FinishMutation(journal.BeginMutation({.fingerprint = fingerprint, .result = result}), result);
+      journal.FinishMutation(journal.BeginMutation({.fingerprint = fingerprint,
+                                                    .result = ConvertResult<RecordedResult, MutationResult>(result)}),
+                             result);
       co_return result;
     }
   }

@@ -39,14 +39,16 @@ std::optional<Result<Answer>> WriteBackCache::AnswerLocally(const Query& query) 
 
 Task<Result<Answer>> WriteBackCache::AnswerQuery(Query query) {
   if (std::optional<Result<Answer>> answer = AnswerLocally(query)) co_return *std::move(answer);
-  if (std::holds_alternative<GetAttributesQuery>(query) || std::holds_alternative<LookupQuery>(query)) {
+  const QueryProperties properties = GetProperties(query);
+  if (properties.buffered_writes == BufferedWrites::kMerged) {
     co_return co_await FetchAttributes(std::move(query));
   }
   if (const auto* test = std::get_if<TestLockQuery>(&query)) {
     if (const auto conflict = co_await locks_.TestLock(test->inode, test->lock)) co_return Answer(*conflict);
   }
-  if (const auto* get = std::get_if<GetExtentsQuery>(&query)) std::ignore = co_await Flush(get->inode);
-  if (const auto* find = std::get_if<FindDataQuery>(&query)) std::ignore = co_await Flush(find->inode);
+  if (properties.buffered_writes == BufferedWrites::kFlushed) {
+    std::ignore = co_await Flush(properties.inode);
+  }
   co_return co_await reader_.AskCommitted(std::move(query));
 }
 

@@ -6,6 +6,7 @@ namespace rowan {
 namespace {
 
 struct NumberedValue {
+  using Format = StoredRecordFormat;
   uint64_t sequence = 0;
   std::string bytes;
 };

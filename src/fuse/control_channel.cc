@@ -99,7 +99,7 @@ std::optional<ControlMessage> ControlChannel::Receive(std::vector<FileDescriptor
     std::memcpy(numbers.data(), CMSG_DATA(rights), numbers.size() * sizeof(int));
     for (const int number : numbers) descriptors->emplace_back(number);
   }
-  Result<ControlMessage> message = Decode<ControlMessage>(std::string_view(bytes).substr(0, size));
+  Result<ControlMessage> message = DecodeAnyFormat<ControlMessage>(std::string_view(bytes).substr(0, size));
   return message.ok() ? std::optional(*std::move(message)) : std::nullopt;
 }
 

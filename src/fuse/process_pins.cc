@@ -17,6 +17,7 @@ constexpr int kMaxSearchStepCount = 4096;
 constexpr char kStatePath[] = "pins";
 
 struct SavedPin {
+  using Format = StoredRecordFormat;
   uint32_t root_id = 0;
   std::string identity;
   ReleaseNumber release;

@@ -1,6 +1,5 @@
 #include "gateway/validator.h"
 
-#include "base/overloaded.h"
 #include "gateway/term_poll.h"
 
 namespace rowan {
@@ -8,20 +7,8 @@ namespace {
 
 // After a poll has failed, because the followers are unreachable or the leader has changed.
 constexpr Duration kTermPollRetryDelay = 5s;
-constexpr size_t kLargeAnswerCost = 256;
 
-size_t EstimateAnswerCost(const Query& query) {
-  return std::visit(Overloaded{
-                        [](const GetExtentsQuery& extents) -> size_t {
-                          return 1 + std::min<uint64_t>(extents.range.length, kMaxIoBytes) / kChecksumBlockBytes;
-                        },
-                        [](const ReadDirectoryQuery& listing) -> size_t { return 1 + size_t{listing.max_entry_count}; },
-                        [](const GetAttributesQuery&) -> size_t { return 1; },
-                        [](const LookupQuery&) -> size_t { return 1; },
-                        [](const auto&) { return kLargeAnswerCost; },
-                    },
-                    query);
-}
+size_t EstimateAnswerCost(const Query& query) { return GetProperties(query).answer_cost; }
 
 }  // namespace
 

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "base/checksum.h"
-#include "base/overloaded.h"
 
 namespace rowan {
 namespace {
@@ -16,11 +15,32 @@ LeaseKey MakeKey(VolumeId volume, InodeId inode, std::string_view name) {
   return LeaseKey(ComputeChecksum(name, volume.value() + inode.value() * 0x9e3779b97f4a7c15) | 1);
 }
 
-LeaseKey GetAttributesKey(VolumeId volume, const Result<Answer>& answer, bool is_partial) {
-  const Attributes& attributes = std::get<Attributes>(*answer);
-  // An unlinked inode is reclaimed without a mutation, and the holder of a write lease changes the file without one.
-  if (attributes.link_count == 0 || attributes.write_lease_holder) return {};
-  return MakeKey(volume, attributes.inode, is_partial ? kPermissions : kContent);
+// An unlinked inode is reclaimed without a mutation, and the holder of a write lease changes the file without one.
+bool IsLeasable(const Result<Answer>& answer) {
+  if (!answer.ok()) {
+    return answer.code() == ErrorCode::kNoAttribute;
+  }
+  if (const Attributes* attributes = GetAttributes(answer)) {
+    return attributes->link_count > 0 && !attributes->write_lease_holder;
+  }
+  const auto* map = std::get_if<ExtentMap>(&*answer);
+  return map == nullptr || !map->write_lease_holder;
+}
+
+LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result<Answer>& answer,
+                        bool is_file_changing) {
+  // A directory's parent changes when the directory is renamed, which does not name "..".
+  if (lookup.name == "." || lookup.name == "..") {
+    return {};
+  }
+  if (!answer.ok()) {
+    return {answer.code() == ErrorCode::kNotFound ? MakeKey(volume, lookup.directory, kContent) : LeaseKey()};
+  }
+  const Attributes& child = std::get<Attributes>(*answer);
+  const bool is_partial =
+      S_ISDIR(child.mode) ? lookup.is_for_traversal : is_file_changing && lookup.accepts_partial_file;
+  return {IsLeasable(answer) ? MakeKey(volume, child.inode, is_partial ? kPermissions : kContent) : LeaseKey(),
+          MakeKey(volume, lookup.directory, lookup.name)};
 }
 
 }  // namespace
@@ -30,35 +50,14 @@ LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, 
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing) {
   const VolumeId volume = query.view.volume;
   if (query.view.snapshot) return {};
-  const auto get_keys_if = [&](bool is_leasable, InodeId inode, std::string_view name) {
-    return is_leasable ? LeaseKeys{MakeKey(volume, inode, name)} : LeaseKeys{};
-  };
-  return std::visit(
-      Overloaded{
-          [&](const GetAttributesQuery& get) {
-            return answer.ok() ? LeaseKeys{GetAttributesKey(volume, answer, get.is_for_traversal)} : LeaseKeys{};
-          },
-          [&](const LookupQuery& lookup) {
-            // A directory's parent changes when the directory is renamed, which does not name "..".
-            if (lookup.name == "." || lookup.name == "..") return LeaseKeys{};
-            if (!answer.ok()) return get_keys_if(answer.code() == ErrorCode::kNotFound, lookup.directory, kContent);
-            const bool is_partial = S_ISDIR(GetAttributes(answer)->mode)
-                                        ? lookup.is_for_traversal
-                                        : is_file_changing && lookup.accepts_partial_file;
-            return LeaseKeys{GetAttributesKey(volume, answer, is_partial),
-                             MakeKey(volume, lookup.directory, lookup.name)};
-          },
-          [&](const GetXattrQuery& get) {
-            return get_keys_if(answer.ok() || answer.code() == ErrorCode::kNoAttribute, get.inode, kPermissions);
-          },
-          [&](const ListXattrsQuery& list) { return get_keys_if(answer.ok(), list.inode, kPermissions); },
-          [&](const ReadSymlinkQuery& read) { return get_keys_if(answer.ok(), read.inode, kContent); },
-          [&](const GetExtentsQuery& get) {
-            return get_keys_if(answer.ok() && !std::get<ExtentMap>(*answer).write_lease_holder, get.inode, kContent);
-          },
-          [](const auto&) { return LeaseKeys{}; },
-      },
-      query.query);
+  const QueryProperties properties = GetProperties(query.query);
+  if (properties.lease == AnswerLease::kEntry) {
+    return GetLookupKeys(volume, std::get<LookupQuery>(query.query), answer, is_file_changing);
+  }
+  if (properties.lease == AnswerLease::kNone || !IsLeasable(answer)) {
+    return {};
+  }
+  return {MakeKey(volume, properties.inode, properties.lease == AnswerLease::kPermissions ? kPermissions : kContent)};
 }
 
 void AppendChangedKeys(const Mutation& mutation, ChildFinder find_child, std::vector<LeaseKey>& keys) {

@@ -135,7 +135,7 @@ Task<> ExpiryMonitor::ExpireHold(VolumeId volume, Duration tick) {
   age = std::exchange(hold_id, hold->hold_id) == hold->hold_id ? age + tick : Duration::zero();
   if (age < hold->timeout) co_return;
   ++runtime_.metrics().GetValue("shard_expired_holds_total");
-  std::ignore = co_await shard_.Propose(ResumeVolumeRequest{shard_.group().id(), volume, hold->hold_id});
+  std::ignore = co_await shard_.Propose(ResumeVolumeCommand{shard_.group().id(), volume, hold->hold_id});
 }
 
 }  // namespace rowan

@@ -11,7 +11,7 @@ class ShardStateMachine final : public StateMachine {
       : store_(store), state_(ShardState::Create(group, store, options)) {}
 
   std::any Apply(LogIndex index, const Buffer& encoded_command) override {
-    const Result<ShardCommand> command = Decode<ShardCommand>(encoded_command);
+    const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
     if (command.ok()) return state_->Apply(*command);
     // Skipping an entry that other members apply would make this one diverge.
     store_.SetError(MakeError(ErrorCode::kNotSupported, "log entry {} is of an unknown format", index));
@@ -19,8 +19,8 @@ class ShardStateMachine final : public StateMachine {
   }
 
   void TouchRecords(const Buffer& encoded_command) override {
-    const Result<ShardCommand> command = Decode<ShardCommand>(encoded_command);
-    const auto* commit = command.ok() ? std::get_if<CommitRequest>(&command->operation) : nullptr;
+    const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
+    const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
     if (commit == nullptr) return;
     for (const Mutation& mutation : commit->mutations) state_->queries().TouchRecords(mutation);
   }

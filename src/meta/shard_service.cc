@@ -184,24 +184,24 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleWatchRecalls);
   server.Register(this, &ShardService::HandleRecall);
   server.Register(this, &ShardService::HandleMove);
-  server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest>);
+  server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest, ReceiveVolumeCommand>);
   server.Register(this, &ShardService::HandleReadDifference);
   server.Register(this, &ShardService::HandleCheckObjects);
   server.Register(this, &ShardService::HandleListObjects);
   server.Register(this, &ShardService::HandleFindForwards);
   server.Register(this, &ShardService::HandleCollectGarbage);
   server.Register(this, &ShardService::HandleReclaimSpace);
-  server.Register(this, &ShardService::HandleProposal<AttachRequest>);
-  server.Register(this, &ShardService::HandleProposal<SetFenceRequest>);
-  server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest>);
-  server.Register(this, &ShardService::HandleProposal<DeleteShardVolumeRequest>);
-  server.Register(this, &ShardService::HandleProposal<ResizeShardVolumeRequest>);
-  server.Register(this, &ShardService::HandleProposal<HoldVolumeRequest>);
-  server.Register(this, &ShardService::HandleProposal<ResumeVolumeRequest>);
-  server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest>);
-  server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest>);
-  server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest>);
-  server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest>);
+  server.Register(this, &ShardService::HandleProposal<AttachRequest, AttachCommand>);
+  server.Register(this, &ShardService::HandleProposal<SetFenceRequest, SetFenceCommand>);
+  server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest, CreateShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<DeleteShardVolumeRequest, DeleteShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<ResizeShardVolumeRequest, ResizeShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<HoldVolumeRequest, HoldVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<ResumeVolumeRequest, ResumeVolumeCommand>);
+  server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest, CreateSnapshotCommand>);
+  server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest, DeleteSnapshotCommand>);
+  server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest, SetSnapshotDeletedCommand>);
+  server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest, AcceptUnfinishedCommand>);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -224,14 +224,15 @@ Status ShardService::CheckLeadership(GroupId group) {
   return IsLeading() ? Status() : shard_.group().MakeNotLeaderError();
 }
 
-template <typename Request>
-Task<Result<typename Request::Response>> ShardService::ProposeChange(const Request& request,
+template <typename Command>
+Task<Result<typename Command::Response>> ShardService::ProposeChange(Command command,
                                                                      LeaseAuthority::KeyLister list_keys) {
   const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
-  co_return co_await leases->RunChange(std::move(list_keys), shard_.ProposeInTerm(leadership_->term, request));
+  co_return co_await leases->RunChange(std::move(list_keys),
+                                       shard_.ProposeInTerm(leadership_->term, std::move(command)));
 }
 
-template <typename Request>
+template <typename Request, typename Command>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   if constexpr (requires { request.request_id; }) {
@@ -244,7 +245,7 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if (peer.role == Role::kAdmin) LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
   if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
                 std::is_same_v<Request, DeleteShardVolumeRequest>) {
-    co_return co_await ProposeChange(request, [] { return std::vector{kAllLeaseKeys}; });
+    co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
     // A hold begins only when no file is open for writing.
@@ -255,7 +256,7 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if constexpr (std::is_same_v<Request, AcceptUnfinishedRequest>) {
     ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, request.inode));
   }
-  co_return co_await shard_.Propose(std::move(request));
+  co_return co_await shard_.Propose(ConvertFields<Command>(std::move(request)));
 }
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {
@@ -273,7 +274,8 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   request.is_space_low = shard_.group().IsSpaceLow();
   const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await ProposeChange(request, list_keys));
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
+                            co_await ProposeChange(ConvertFields<CommitCommand>(request), list_keys));
   if (CheckLeadership(group).ok()) {
     AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {

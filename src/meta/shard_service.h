@@ -48,9 +48,9 @@ class ShardService {
   Status CheckLeadership(GroupId group);
 
   // Proposes `request` once the leases on its keys have ended.
-  template <typename Request>
-  Task<Result<typename Request::Response>> ProposeChange(const Request& request, LeaseAuthority::KeyLister list_keys);
-  template <typename Request>
+  template <typename Command>
+  Task<Result<typename Command::Response>> ProposeChange(Command command, LeaseAuthority::KeyLister list_keys);
+  template <typename Request, typename Command>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);

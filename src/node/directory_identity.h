@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/feature_version.h"
+#include "base/formats.h"
 #include "runtime/disk.h"
 
 namespace rowan {
@@ -12,6 +13,7 @@ namespace rowan {
 inline constexpr std::array kDirectoryIdentityPaths = {"identity", "identity.copy"};
 
 struct DirectoryIdentity {
+  using Format = StoredRecordFormat;
   // The highest feature version that the node has seen. It keeps an older build from using the directory.
   uint32_t format_version = 1;
   ClusterId cluster_id;

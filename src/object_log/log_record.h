@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/formats.h"
 #include "object_log/segment_set.h"
 #include "payload/block_checksums.h"
 
@@ -12,6 +13,7 @@ namespace rowan {
 inline constexpr size_t kRecordHeaderBytes = 48;
 
 struct ObjectLocation {
+  using Format = StoredRecordFormat;
   SegmentNumber segment = 0;
   uint32_t offset = 0;  // Of the header.
   uint32_t size = 0;    // Of the object, without checksums.
@@ -22,6 +24,7 @@ struct ObjectLocation {
 };
 
 struct LogRecord {
+  using Format = StoredRecordFormat;
   ObjectId object;
   ObjectLocation location;
 };

@@ -16,12 +16,14 @@
 namespace rowan {
 
 struct SegmentPosition {
+  using Format = StoredRecordFormat;
   SegmentNumber segment = 0;
   uint64_t offset = 0;
 };
 
 // Where the records begin that the index may lack.
 struct ReplayStart {
+  using Format = StoredRecordFormat;
   // This segment and all later ones.
   SegmentNumber first_new_segment = 0;
   // The rest of each earlier segment that was active.
@@ -71,6 +73,7 @@ class ObjectIndex {
   static constexpr uint32_t kFormatVersion = 1;
 
   struct Summary {
+    using Format = StoredRecordFormat;
     uint32_t format_version = kFormatVersion;
     uint64_t id = 0;
     ReplayStart replay_start;

@@ -6,8 +6,8 @@
 
 namespace rowan {
 
-// A command often contains a request as it arrived. Fails with kNotSupported if that uses a field which was added after
-// `feature_version`, because some member might be unable to apply the entry.
+// Fails with kNotSupported if `command` uses a field which was added after `feature_version`, because some member might
+// be unable to apply the entry.
 template <typename Command>
 Result<Buffer> EncodeLogEntry(const Command& command, FeatureVersion feature_version) {
   Encoder encoder;
@@ -16,6 +16,12 @@ Result<Buffer> EncodeLogEntry(const Command& command, FeatureVersion feature_ver
   return MakeError(ErrorCode::kNotSupported,
                    "the request needs feature version {}, but the cluster has {}; run `rowan cluster upgrade`",
                    kFeatureVersion2, feature_version);
+}
+
+template <typename Command>
+Result<Command> DecodeLogEntry(const Buffer& entry) {
+  static_assert(CheckFormat<LogEntryFormat, Command>());
+  return DecodeAnyFormat<Command>(entry.view(), &entry);
 }
 
 }  // namespace rowan

@@ -9,6 +9,7 @@
 namespace rowan {
 
 struct HardState {
+  using Format = StoredRecordFormat;
   DiskId disk;
   Term term;
   NodeId vote;
@@ -21,6 +22,7 @@ struct HardState {
 // Replaces everything after `previous` with `entries`. Each batch repeats the hard state and the base, so that no
 // older batch is needed for them. A recovered log is one LogBatch whose `previous` is its base.
 struct LogBatch {
+  using Format = StoredRecordFormat;
   HardState state;
   LogBase base;
   LogPosition previous;

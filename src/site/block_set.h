@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/formats.h"
 #include "payload/block_checksums.h"
 
 namespace rowan {
@@ -14,6 +15,7 @@ struct BlockRun {
 };
 
 struct BlockSet {
+  using Format = StoredRecordFormat;
   static constexpr size_t kMaxBitmapBytes = kMaxObjectBlocks / 8;
 
   void Add(BlockRun run);

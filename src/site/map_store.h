@@ -24,6 +24,7 @@ namespace rowan {
 
 // Names the server at which a difference cursor is valid: a shard, or one incarnation of a peer's maps.
 struct CursorSource {
+  using Format = StoredRecordFormat;
   GroupId shard;
   uint64_t replica_id = 0;
 
@@ -31,6 +32,7 @@ struct CursorSource {
 };
 
 struct PendingObject {
+  using Format = StoredRecordFormat;
   ObjectId object;
   BlockSet blocks;
   std::set<ChunkId> chunks;  // Those that named the blocks.
@@ -77,6 +79,7 @@ class MapStore {
 
  private:
   struct Header {
+    using Format = StoredRecordFormat;
     uint32_t format_version = 0;
     uint64_t payload_index_id = 0;
   };

@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "base/formats.h"
 #include "cluster/record_saver.h"
 #include "store/store_context.h"
 
@@ -30,6 +31,7 @@ class CatchUpTracker {
 
  private:
   struct Record {
+    using Format = StoredRecordFormat;
     uint64_t index_id = 0;
     std::set<PlacementGroupId> lost_groups;
   };

@@ -10,6 +10,7 @@
 namespace rowan::volume {
 
 struct ShardHeader {
+  using Format = StoredRecordFormat;
   LifecycleState lifecycle;
   uint64_t session_counter = 0;
   // The deleted volumes that still have records, each with the key at which their deletion continues.

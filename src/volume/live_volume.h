@@ -10,6 +10,7 @@ namespace rowan::volume {
 
 // A FreeUnlinkedInodes command that ReclaimRecords is working through.
 struct InodeSweep {
+  using Format = StoredRecordFormat;
   Version next_version;
   Version as_of_version;
   std::set<InodeId> held_inodes;
@@ -17,6 +18,7 @@ struct InodeSweep {
 };
 
 struct VolumeHeader {
+  using Format = StoredRecordFormat;
   Version version{1};
   bool is_block = false;
   Usage usage;

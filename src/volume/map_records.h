@@ -17,6 +17,7 @@ namespace rowan::volume {
 // Chunks in [first_index, end_index) that were last changed at or before `version` read as holes. This makes a large
 // truncation take effect at once, while their records are deleted later.
 struct ChunkRemoval {
+  using Format = StoredRecordFormat;
   uint64_t first_index = 0;
   uint64_t end_index = 0;
   Version version;
@@ -28,6 +29,7 @@ struct ChunkRemoval {
 
 // See write_leases.h.
 struct WriteLease {
+  using Format = StoredRecordFormat;
   Version epoch;  // Version() if there is no lease.
   uint64_t next_index = 0;
   uint64_t queued_mask = 0;  // Has the bit `index % kBufferedChangeWindow` for each queued change.
@@ -36,6 +38,7 @@ struct WriteLease {
 };
 
 struct Inode {
+  using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kInode;
 
   InodeId id() const { return attributes.inode; }
@@ -71,6 +74,7 @@ struct Inode {
 
 // Its key's index is the cookie, so that one record serves both lookups and listings.
 struct Entry {
+  using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kEntry;
 
   size_t EstimateHeapBytes() const { return name.size(); }
@@ -87,6 +91,7 @@ inline uint64_t ComputeCookie(InodeId directory, std::string_view name) {
 }
 
 struct Xattrs {
+  using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kXattrs;
 
   size_t EstimateHeapBytes() const {
@@ -101,6 +106,7 @@ struct Xattrs {
 
 // Written when a snapshot is taken. The live totals are in the volume's header.
 struct Usage {
+  using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kUsage;
 
   uint64_t used_bytes = 0;
@@ -112,6 +118,7 @@ struct Usage {
 
 // Written when a snapshot is taken, if a file or import is unfinished. The live marks are in unfinished_files.h.
 struct UnfinishedList {
+  using Format = StoredRecordFormat;
   static constexpr RecordKind kKind = RecordKind::kUnfinishedList;
 
   size_t EstimateHeapBytes() const {

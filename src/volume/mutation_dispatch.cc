@@ -86,8 +86,10 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
   }
   FinishAbandonedCreations(context, session.value, mutation);
-  ROWAN_ASSIGN_OR_RETURN(const OperationResult* earlier_result, BeginSequence(volume, session, mutation));
-  if (earlier_result != nullptr) return *earlier_result;
+  ROWAN_ASSIGN_OR_RETURN(const Result<RecordedResult>* earlier_result, BeginSequence(volume, session, mutation));
+  if (earlier_result != nullptr) {
+    return ConvertResult<MutationResult>(*earlier_result);
+  }
   ROWAN_RETURN_IF_ERROR(admission);
   ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
   if (properties.effect != FileEffect::kNone) {

@@ -194,12 +194,12 @@ Status ValidateRename(LiveVolume& volume, const Link& source, const Link& target
 
 }  // namespace
 
-void CreateRootInode(const OperationContext& context, const CreateShardVolumeRequest& request) {
+void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command) {
   const bool is_block = context.volume.header.is_block;
   Cached<Inode>& root = InitializeInode(context, kRootInode, is_block ? S_IFREG | 0644 : S_IFDIR | 0755,
-                                        request.root_user_id, request.root_group_id);
+                                        command.root_user_id, command.root_group_id);
   root->parent = kRootInode;
-  if (is_block) root->attributes.size = request.block_size_bytes;
+  if (is_block) root->attributes.size = command.block_size_bytes;
   context.SaveChanged(root);
 }
 

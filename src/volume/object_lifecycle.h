@@ -13,12 +13,14 @@ namespace rowan::volume {
 inline constexpr int kShardCounterBits = 40;
 
 struct Attachment {
+  using Format = StoredRecordFormat;
   uint64_t object_watermark = 0;
   // The sizes of the objects, by sequence, that have lost their references but that a later commit may name again.
   std::map<std::pair<uint64_t, ObjectId>, uint32_t> unreferenced_objects;
 };
 
 struct LifecycleState {
+  using Format = StoredRecordFormat;
   Generation last_generation;
   std::map<NodeId, Generation> generations;
   std::map<Generation, Attachment> attachments;

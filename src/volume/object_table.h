@@ -14,6 +14,7 @@ namespace rowan::volume {
 enum class ObjectRole : uint8_t { kPlain, kForwarded, kForwardTarget };
 
 struct ObjectRecord {
+  using Format = StoredRecordFormat;
   uint32_t size = 0;  // 0 in a replica.
   uint64_t referenced_bytes = 0;
 
@@ -22,6 +23,7 @@ struct ObjectRecord {
 };
 
 struct ObjectTotals {
+  using Format = StoredRecordFormat;
   uint64_t stored_bytes = 0;  // The sizes of the objects that chunks reference.
   uint64_t referenced_bytes = 0;
 

@@ -23,7 +23,7 @@ struct OperationContext {
   LiveVolume& volume;
   SessionId session;
   WallTime time;
-  bool is_space_low = false;                          // As in CommitRequest.
+  bool is_space_low = false;                          // As in CommitCommand.
   FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
 };
 
@@ -38,7 +38,7 @@ inline void ClearPrivilegeBits(Attributes& attributes) {
 }
 
 // namespace_operations.cc
-void CreateRootInode(const OperationContext& context, const CreateShardVolumeRequest& request);
+void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command);
 OperationResult ApplyOperation(const OperationContext& context, const CreateInode& operation);
 OperationResult ApplyOperation(const OperationContext& context, const CreateLink& operation);
 OperationResult ApplyOperation(const OperationContext& context, const RemoveEntry& operation);

@@ -19,11 +19,13 @@ namespace rowan::volume {
 
 // A range of the kReplacements index that may list records which no snapshot covers any more.
 struct HistorySweep {
+  using Format = StoredRecordFormat;
   std::string begin_key;
   Version last_end_stamp;
 };
 
 struct HistoryState {
+  using Format = StoredRecordFormat;
   Version stamp{1};
   std::map<Version, uint64_t> snapshots;   // To the number of names and pins.
   std::map<Version, HistorySweep> sweeps;  // By deleted snapshot.

@@ -12,12 +12,14 @@ namespace rowan::volume {
 
 // Turns the live records into those of `target`. It holds a reference to each of its two local snapshots.
 struct Rewind {
+  using Format = StoredRecordFormat;
   Version source;
   Version target;
   std::string cursor;
 };
 
 struct ReplicaHeader {
+  using Format = StoredRecordFormat;
   MapState map;
   std::map<Version, Version> local_snapshots;  // By the source's version.
   // The local snapshot that the live records equal: Version() if there are no records, nullopt if they equal none.

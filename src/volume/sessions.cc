@@ -64,19 +64,20 @@ void EndSession(LiveVolume& volume, SessionId id) {
   volume.map.cache().Delete(session);
 }
 
-Result<const OperationResult*> BeginSequence(LiveVolume& volume, Cached<Session>& session, const Mutation& mutation) {
+Result<const Result<RecordedResult>*> BeginSequence(LiveVolume& volume, Cached<Session>& session,
+                                                    const Mutation& mutation) {
   ForgetFinishedResults(volume, session, mutation.lowest_unfinished_sequence);
   ROWAN_RETURN_IF_ERROR(RefuseAbandonedSequences(volume, session, mutation.abandoned_sequences));
   if (const auto found = session->results.find(mutation.sequence); found != session->results.end()) {
     return &found->second;
   }
   ROWAN_RETURN_IF_ERROR(CheckSequence(session.value, mutation));
-  return static_cast<const OperationResult*>(nullptr);
+  return static_cast<const Result<RecordedResult>*>(nullptr);
 }
 
 void RecordResult(LiveVolume& volume, Cached<Session>& session, uint64_t sequence, const OperationResult& result) {
   if (session.exists() && !IsRetryable(result.code())) {
-    session->results.emplace_hint(session->results.end(), sequence, result);
+    session->results.emplace_hint(session->results.end(), sequence, ConvertResult<RecordedResult>(result));
     volume.map.cache().MarkDirty(session);
   }
 }

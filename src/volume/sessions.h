@@ -3,25 +3,27 @@
 
 #include <algorithm>
 
+#include "rpc/schema/recorded_result.h"
 #include "volume/operations.h"
 
 namespace rowan::volume {
 
 struct Session {
+  using Format = StoredRecordFormat;
   size_t EstimateHeapBytes() const {
     constexpr size_t kNodeBytes = 48;
     // After a stall, every busy session keeps thousands of results until its client has caught up. If those could evict
     // the session, each of its mutations would decode them all, and the shard would never catch up.
     constexpr size_t kMaxChargedResultCount = 8;
     return host_name.size() +
-           std::min(results.size(), kMaxChargedResultCount) * (sizeof(OperationResult) + kNodeBytes) +
+           std::min(results.size(), kMaxChargedResultCount) * (sizeof(Result<RecordedResult>) + kNodeBytes) +
            pins.size() * kNodeBytes;
   }
 
   std::string host_name;
   bool is_writer = false;
   uint64_t lowest_unfinished_sequence = 1;
-  std::map<uint64_t, OperationResult> results;  // By sequence, from `lowest_unfinished_sequence`.
+  std::map<uint64_t, Result<RecordedResult>> results;  // By sequence, from `lowest_unfinished_sequence`.
   std::set<Version> pins;
   PrincipalId principal;
 
@@ -48,7 +50,8 @@ void EndSession(LiveVolume& volume, SessionId id);
 
 // Records which sequences `mutation` reports as finished or abandoned. Returns the result of an earlier attempt of
 // `mutation`, or null if it may apply now, or the error with which its sequence is refused.
-Result<const OperationResult*> BeginSequence(LiveVolume& volume, Cached<Session>& session, const Mutation& mutation);
+Result<const Result<RecordedResult>*> BeginSequence(LiveVolume& volume, Cached<Session>& session,
+                                                    const Mutation& mutation);
 // Keeps `result` for retries of `sequence`, unless a retry could succeed or the operation has closed `session`.
 void RecordResult(LiveVolume& volume, Cached<Session>& session, uint64_t sequence, const OperationResult& result);
 

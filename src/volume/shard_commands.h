@@ -11,14 +11,149 @@
 
 namespace rowan {
 
+// The leader derives each of these from the request of the same name, which documents its fields. No command's `group`
+// is read, and `lease_return` is empty; format 1 has both.
+
+struct CommitCommand {
+  using Format = LogEntryFormat;
+  using Response = CommitResponse;
+  GroupId group;
+  NodeId node;
+  Generation generation;
+  uint64_t object_watermark = 0;
+  std::vector<Mutation> mutations;
+  std::vector<Relocation> relocations;
+  LeaseReturn lease_return;
+  bool is_space_low = false;
+};
+
+struct AttachCommand {
+  using Format = LogEntryFormat;
+  using Response = AttachResponse;
+  GroupId group;
+  NodeId node;
+  Generation replaced_generation;
+};
+
+struct SetFenceCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  NodeId node;
+  bool is_fenced = false;
+  RequestId request_id;
+};
+
+struct CreateShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t block_size_bytes = 0;
+  uint64_t quota_bytes = 0;
+  uint32_t root_user_id = 0;
+  uint32_t root_group_id = 0;
+};
+
+struct DeleteShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+};
+
+struct ResizeShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::optional<uint64_t> block_size_bytes;
+  std::optional<uint64_t> quota_bytes;
+  RequestId request_id;
+};
+
+struct HoldVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+  Duration timeout{};
+};
+
+struct ResumeVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+};
+
+struct CreateSnapshotCommand {
+  using Format = LogEntryFormat;
+  using Response = SnapshotInfo;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  uint64_t hold_id = 0;
+  Version source_snapshot;
+  LogIndex attempt;
+};
+
+struct DeleteSnapshotCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  LogIndex attempt;
+};
+
+struct SetSnapshotDeletedCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  bool is_deleted = false;
+};
+
+struct AcceptUnfinishedCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  InodeId inode;
+  std::string import_path;
+  RequestId request_id;
+};
+
+struct ReceiveVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = ArrivalState;
+  GroupId group;
+  VolumeId volume;
+  MoveAttempt attempt;
+  uint64_t page_number = 0;
+  std::vector<RecordChange> changes;
+  bool is_last = false;
+};
+
+// The leader proposes the others by itself.
+
 // Fences a silent attachment, if `generation` is still the node's current one.
 struct ExpireAttachment {
+  using Format = LogEntryFormat;
   using Response = Empty;
   NodeId node;
   Generation generation;
 };
 
 struct ExpireSessions {
+  using Format = LogEntryFormat;
   using Response = Empty;
   VolumeId volume;
   std::vector<SessionId> sessions;
@@ -26,6 +161,7 @@ struct ExpireSessions {
 
 // Lets others go on without the buffered changes of a silent holder, if the file's lease still has `epoch` (I18).
 struct BreakWriteLeaseCommand {
+  using Format = LogEntryFormat;
   using Response = Empty;
   VolumeId volume;
   InodeId inode;
@@ -33,6 +169,7 @@ struct BreakWriteLeaseCommand {
 };
 
 struct PurgeDeletedSnapshots {
+  using Format = LogEntryFormat;
   using Response = Empty;
   VolumeId volume;
   Duration min_age{};
@@ -40,6 +177,7 @@ struct PurgeDeletedSnapshots {
 
 // Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
 struct FreeUnlinkedInodes {
+  using Format = LogEntryFormat;
   using Response = Empty;
   VolumeId volume;
   Version as_of_version;
@@ -48,12 +186,14 @@ struct FreeUnlinkedInodes {
 
 // Does a bounded amount of deferred work: freed inodes, truncated ranges, deleted snapshots and deleted volumes.
 struct ReclaimRecords {
+  using Format = LogEntryFormat;
   using Response = Empty;
 };
 
 // Forwards those of `objects` that are still referenced to `target`, a fresh object of the attachment of `node` that is
 // their concatenation. The response is the number of bytes forwarded.
 struct ForwardObjects {
+  using Format = LogEntryFormat;
   using Response = uint64_t;
   NodeId node;
   ObjectId target;
@@ -62,6 +202,7 @@ struct ForwardObjects {
 
 // Drops dead objects that have been deleted from the stores.
 struct ForgetObjects {
+  using Format = LogEntryFormat;
   using Response = Empty;
   std::vector<ObjectId> objects;
 };
@@ -73,19 +214,21 @@ enum class MigrationStep : uint8_t {
 };
 
 struct AdvanceMigration {
+  using Format = LogEntryFormat;
   using Response = Empty;
   VolumeId volume;
   MigrationStep step = MigrationStep::kFreeze;
 };
 
 using ShardOperation =
-    std::variant<CommitRequest, AttachRequest, SetFenceRequest, CreateShardVolumeRequest, DeleteShardVolumeRequest,
-                 ResizeShardVolumeRequest, HoldVolumeRequest, ResumeVolumeRequest, CreateSnapshotRequest,
-                 DeleteSnapshotRequest, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
-                 ForgetObjects, AdvanceMigration, ReceiveVolumeRequest, SetSnapshotDeletedRequest,
-                 PurgeDeletedSnapshots, AcceptUnfinishedRequest, BreakWriteLeaseCommand, ForwardObjects>;
+    std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
+                 ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
+                 DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
+                 ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
+                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects>;
 
 struct ShardCommand {
+  using Format = LogEntryFormat;
   // The leader's wall clock, for timestamps.
   WallTime time{};
   ShardOperation operation;

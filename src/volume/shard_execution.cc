@@ -26,22 +26,22 @@ class CommandExecutor {
   Result<typename T::Response> ExecuteOnce(const T& operation);
 
  private:
-  Result<CommitResponse> Execute(const CommitRequest& request);
-  OperationResult ExecuteMutation(const Mutation& mutation, const CommitRequest& request, Status admission);
+  Result<CommitResponse> Execute(const CommitCommand& command);
+  OperationResult ExecuteMutation(const Mutation& mutation, const CommitCommand& command, Status admission);
   Status ExecuteRelocation(const Relocation& relocation, Generation generation);
-  Result<AttachResponse> Execute(const AttachRequest& request);
-  Empty Execute(const SetFenceRequest& request);
+  Result<AttachResponse> Execute(const AttachCommand& command);
+  Empty Execute(const SetFenceCommand& command);
   Empty Execute(const ExpireAttachment& command);
-  Result<Empty> Execute(const CreateShardVolumeRequest& request);
-  Empty Execute(const DeleteShardVolumeRequest& request);
-  Result<Empty> Execute(const ResizeShardVolumeRequest& request);
-  Result<Empty> Execute(const HoldVolumeRequest& request);
-  Result<Empty> Execute(const ResumeVolumeRequest& request);
-  Result<SnapshotInfo> Execute(const CreateSnapshotRequest& request);
-  Result<Empty> Execute(const DeleteSnapshotRequest& request);
-  Result<Empty> Execute(const SetSnapshotDeletedRequest& request);
+  Result<Empty> Execute(const CreateShardVolumeCommand& command);
+  Empty Execute(const DeleteShardVolumeCommand& command);
+  Result<Empty> Execute(const ResizeShardVolumeCommand& command);
+  Result<Empty> Execute(const HoldVolumeCommand& command);
+  Result<Empty> Execute(const ResumeVolumeCommand& command);
+  Result<SnapshotInfo> Execute(const CreateSnapshotCommand& command);
+  Result<Empty> Execute(const DeleteSnapshotCommand& command);
+  Result<Empty> Execute(const SetSnapshotDeletedCommand& command);
   Result<Empty> Execute(const PurgeDeletedSnapshots& command);
-  Result<Empty> Execute(const AcceptUnfinishedRequest& request);
+  Result<Empty> Execute(const AcceptUnfinishedCommand& command);
   Result<Empty> Execute(const BreakWriteLeaseCommand& command);
   Result<Empty> Execute(const ExpireSessions& command);
   Result<Empty> Execute(const FreeUnlinkedInodes& command);
@@ -49,7 +49,7 @@ class CommandExecutor {
   Empty Execute(const ForgetObjects& command);
   Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
-  Result<ArrivalState> Execute(const ReceiveVolumeRequest& request) { return ShardMigrations(shard_).Execute(request); }
+  Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
 
   LiveShard& shard_;
   const WallTime time_;
@@ -74,40 +74,40 @@ Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
   return Execute(operation);
 }
 
-Result<CommitResponse> CommandExecutor::Execute(const CommitRequest& request) {
-  const Status attachment_status = shard_.lifecycle.CheckGeneration(request.node, request.generation);
+Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
+  const Status attachment_status = shard_.lifecycle.CheckGeneration(command.node, command.generation);
   CommitResponse response;
-  response.mutation_results.reserve(request.mutations.size());
-  for (const Mutation& mutation : request.mutations) {
+  response.mutation_results.reserve(command.mutations.size());
+  for (const Mutation& mutation : command.mutations) {
     const auto* write = std::get_if<WriteData>(&mutation.operation);
     if (write != nullptr) shard_.prefetcher.Add(mutation.volume, write->inode, write->offset);
   }
   shard_.prefetcher.Prefetch(/*includes_objects=*/true);
-  for (const Mutation& mutation : request.mutations) {
-    response.mutation_results.push_back(ExecuteMutation(mutation, request, attachment_status));
+  for (const Mutation& mutation : command.mutations) {
+    response.mutation_results.push_back(ExecuteMutation(mutation, command, attachment_status));
     shard_.cache.Trim();
   }
-  for (const Relocation& relocation : request.relocations) {
-    response.relocation_results.push_back(attachment_status.ok() ? ExecuteRelocation(relocation, request.generation)
+  for (const Relocation& relocation : command.relocations) {
+    response.relocation_results.push_back(attachment_status.ok() ? ExecuteRelocation(relocation, command.generation)
                                                                  : attachment_status);
     shard_.cache.Trim();
   }
-  if (attachment_status.ok()) shard_.lifecycle.AdvanceWatermark(request.generation, request.object_watermark);
+  if (attachment_status.ok()) shard_.lifecycle.AdvanceWatermark(command.generation, command.object_watermark);
   return response;
 }
 
-OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const CommitRequest& request,
+OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const CommitCommand& command,
                                                  Status admission) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(mutation.volume));
   const auto* write = std::get_if<WriteData>(&mutation.operation);
   // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
   if (admission.ok() && write != nullptr) {
-    admission = shard_.lifecycle.CheckCommittable(request.generation, write->payload.range.object);
+    admission = shard_.lifecycle.CheckCommittable(command.generation, write->payload.range.object);
   }
   const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
                                 ? SessionId(shard_.group.value() << kShardCounterBits) + ++shard_.header.session_counter
                                 : mutation.session;
-  return ApplyMutation({*volume, session, time_, request.is_space_low, feature_version_}, mutation, admission);
+  return ApplyMutation({*volume, session, time_, command.is_space_low, feature_version_}, mutation, admission);
 }
 
 Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generation generation) {
@@ -117,17 +117,17 @@ Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generati
   return ApplyRelocation(*volume, relocation);
 }
 
-Result<AttachResponse> CommandExecutor::Execute(const AttachRequest& request) {
-  const auto current = shard_.header.lifecycle.generations.find(request.node);
-  if (current != shard_.header.lifecycle.generations.end() && current->second != request.replaced_generation) {
+Result<AttachResponse> CommandExecutor::Execute(const AttachCommand& command) {
+  const auto current = shard_.header.lifecycle.generations.find(command.node);
+  if (current != shard_.header.lifecycle.generations.end() && current->second != command.replaced_generation) {
     return AttachResponse{current->second};
   }
-  ROWAN_ASSIGN_OR_RETURN(const Generation generation, shard_.lifecycle.Attach(request.node));
+  ROWAN_ASSIGN_OR_RETURN(const Generation generation, shard_.lifecycle.Attach(command.node));
   return AttachResponse{generation, /*is_new=*/true};
 }
 
-Empty CommandExecutor::Execute(const SetFenceRequest& request) {
-  shard_.lifecycle.SetFence(request.node, request.is_fenced);
+Empty CommandExecutor::Execute(const SetFenceCommand& command) {
+  shard_.lifecycle.SetFence(command.node, command.is_fenced);
   return {};
 }
 
@@ -136,35 +136,35 @@ Empty CommandExecutor::Execute(const ExpireAttachment& command) {
   return {};
 }
 
-Result<Empty> CommandExecutor::Execute(const CreateShardVolumeRequest& request) {
-  const VolumeId id = request.volume;
+Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) {
+  const VolumeId id = command.volume;
   if (!id) return MakeError(ErrorCode::kInvalidArgument, "volume id is 0");
-  ROWAN_RETURN_IF_ERROR(ValidateRange({0, request.block_size_bytes}));
+  ROWAN_RETURN_IF_ERROR(ValidateRange({0, command.block_size_bytes}));
   if (const auto found = shard_.FindVolume(id); found.code() != ErrorCode::kVolumeMoved) {
     return ConvertToResult(found.status());
   }
   if (shard_.store.Get(Key(Table::kMovedVolumes, id))) return Empty();
-  VolumeHeader header{.is_block = request.block_size_bytes > 0, .usage = {.quota_bytes = request.quota_bytes}};
+  VolumeHeader header{.is_block = command.block_size_bytes > 0, .usage = {.quota_bytes = command.quota_bytes}};
   LiveVolume& volume =
       shard_.volumes.try_emplace(id, shard_.cache, id, std::move(header), shard_.lifecycle).first->second;
   volume.is_header_dirty = true;
   shard_.store.Put(Key(Table::kVolumeList, id), {});
-  CreateRootInode({volume, SessionId(), time_}, request);
+  CreateRootInode({volume, SessionId(), time_}, command);
   return Empty();
 }
 
 // An unknown volume also gets a tombstone, so that a delayed creation cannot follow its deletion.
-Empty CommandExecutor::Execute(const DeleteShardVolumeRequest& request) {
-  const VolumeId id = request.volume;
+Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
+  const VolumeId id = command.volume;
   shard_.store.Put(Key(Table::kDeletedVolumes, id), {});
   if (shard_.StopServing(id)) shard_.BeginRecordDeletion(id);
   return {};
 }
 
-Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
+Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
   Cached<Inode>& root = volume->map.Load<Inode>(kRootInode);
-  if (const std::optional<uint64_t> size = request.block_size_bytes) {
+  if (const std::optional<uint64_t> size = command.block_size_bytes) {
     ROWAN_RETURN_IF_ERROR(ValidateRange({0, *size}));
     if (!volume->header.is_block) return MakeError(ErrorCode::kInvalidArgument, "a file volume has no block size");
     if (*size < root->attributes.size) {
@@ -173,38 +173,38 @@ Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeRequest& request) 
     }
   }
   ++volume->header.version;
-  volume->header.usage.quota_bytes = request.quota_bytes.value_or(volume->header.usage.quota_bytes);
-  if (request.block_size_bytes) {
-    root->attributes.size = *request.block_size_bytes;
+  volume->header.usage.quota_bytes = command.quota_bytes.value_or(volume->header.usage.quota_bytes);
+  if (command.block_size_bytes) {
+    root->attributes.size = *command.block_size_bytes;
     OperationContext{*volume, SessionId(), time_}.SaveModified(root);
   }
   return Empty();
 }
 
-Result<Empty> CommandExecutor::Execute(const HoldVolumeRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  return ConvertToResult(BeginHold(*volume, request));
+Result<Empty> CommandExecutor::Execute(const HoldVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(BeginHold(*volume, command));
 }
 
-Result<Empty> CommandExecutor::Execute(const ResumeVolumeRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  EndHold(*volume, request.hold_id);
+Result<Empty> CommandExecutor::Execute(const ResumeVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  EndHold(*volume, command.hold_id);
   return Empty();
 }
 
-Result<SnapshotInfo> CommandExecutor::Execute(const CreateSnapshotRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  return CreateNamedSnapshot({.volume = *volume, .time = time_, .feature_version = feature_version_}, request);
+Result<SnapshotInfo> CommandExecutor::Execute(const CreateSnapshotCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return CreateNamedSnapshot({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
 }
 
-Result<Empty> CommandExecutor::Execute(const DeleteSnapshotRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  return ConvertToResult(DeleteNamedSnapshot(*volume, request));
+Result<Empty> CommandExecutor::Execute(const DeleteSnapshotCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(DeleteNamedSnapshot(*volume, command));
 }
 
-Result<Empty> CommandExecutor::Execute(const SetSnapshotDeletedRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  return ConvertToResult(SetSnapshotDeleted(*volume, request, time_));
+Result<Empty> CommandExecutor::Execute(const SetSnapshotDeletedCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(SetSnapshotDeleted(*volume, command, time_));
 }
 
 Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
@@ -213,9 +213,9 @@ Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
   return Empty();
 }
 
-Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(request.volume));
-  return ConvertToResult(AcceptUnfinished(*volume, request));
+Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(AcceptUnfinished(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const BreakWriteLeaseCommand& command) {

@@ -11,6 +11,7 @@
 namespace rowan {
 
 struct DeadObject {
+  using Format = StoredRecordFormat;
   ObjectId object;
   uint32_t size = 0;
   WallTime death_time{};

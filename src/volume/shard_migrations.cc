@@ -7,6 +7,7 @@ namespace {
 
 // Kept for ever, so that a delayed page cannot activate an old copy.
 struct Arrival {
+  using Format = StoredRecordFormat;
   MoveAttempt attempt;
   uint64_t next_page_number = 0;
   bool is_activated = false;
@@ -43,24 +44,24 @@ Empty ShardMigrations::Execute(const AdvanceMigration& command) {
   return {};
 }
 
-Result<ArrivalState> ShardMigrations::Execute(const ReceiveVolumeRequest& request) {
-  const VolumeId id = request.volume;
+Result<ArrivalState> ShardMigrations::Execute(const ReceiveVolumeCommand& command) {
+  const VolumeId id = command.volume;
   const Key key(Table::kArrivals, id);
   Arrival arrival = LoadStored<Arrival>(shard_.store, key).value_or(Arrival());
-  if (arrival.is_activated && request.attempt.move_id <= arrival.attempt.move_id) return ArrivalState::kActivated;
-  if (shard_.volumes.contains(id) || shard_.header.frozen_volumes.contains(id) || request.attempt < arrival.attempt) {
-    return MakeError(ErrorCode::kConflict, "move {} of volume {} is superseded", request.attempt.move_id, id);
+  if (arrival.is_activated && command.attempt.move_id <= arrival.attempt.move_id) return ArrivalState::kActivated;
+  if (shard_.volumes.contains(id) || shard_.header.frozen_volumes.contains(id) || command.attempt < arrival.attempt) {
+    return MakeError(ErrorCode::kConflict, "move {} of volume {} is superseded", command.attempt.move_id, id);
   }
-  if (request.attempt > arrival.attempt) {
-    arrival = {request.attempt};
+  if (command.attempt > arrival.attempt) {
+    arrival = {command.attempt};
     shard_.BeginRecordDeletion(id);
   }
   if (shard_.header.deletion_cursors.contains(id)) shard_.DeleteVolumeRecords(id);
   const bool is_clearing = shard_.header.deletion_cursors.contains(id);
-  if (!is_clearing && request.page_number == arrival.next_page_number) {
-    ROWAN_RETURN_IF_ERROR(ApplyArrivingPage(request));
+  if (!is_clearing && command.page_number == arrival.next_page_number) {
+    ROWAN_RETURN_IF_ERROR(ApplyArrivingPage(command));
     ++arrival.next_page_number;
-    arrival.is_activated = request.is_last;
+    arrival.is_activated = command.is_last;
   }
   shard_.store.Put(key, EncodeToString(arrival));
   return arrival.is_activated ? ArrivalState::kActivated
@@ -68,19 +69,19 @@ Result<ArrivalState> ShardMigrations::Execute(const ReceiveVolumeRequest& reques
                               : ArrivalState::kReceiving;
 }
 
-Status ShardMigrations::ApplyArrivingPage(const ReceiveVolumeRequest& request) {
-  const Key prefix(Table::kVolumeData, request.volume);
-  for (const auto& [key, value] : request.changes) {
+Status ShardMigrations::ApplyArrivingPage(const ReceiveVolumeCommand& command) {
+  const Key prefix(Table::kVolumeData, command.volume);
+  for (const auto& [key, value] : command.changes) {
     if (!key.starts_with(prefix.view())) {
       return MakeError(ErrorCode::kInvalidArgument, "a record is of another volume");
     }
     value ? shard_.store.Put(key, *value) : shard_.store.Delete(key);
   }
-  if (!request.is_last) return {};
-  LiveVolume& volume = shard_.StartServing(request.volume);
+  if (!command.is_last) return {};
+  LiveVolume& volume = shard_.StartServing(command.volume);
   // If the volume has been here before, the cache has its old records, and a delayed commit of a generation from that
   // time could name an object that the other shard has since found dead (I13).
-  if (std::exchange(volume.header.last_move_id, request.attempt.move_id)) {
+  if (std::exchange(volume.header.last_move_id, command.attempt.move_id)) {
     shard_.cache.Clear();
     for (const auto& [node, generation] : std::map(shard_.header.lifecycle.generations)) shard_.lifecycle.Detach(node);
   }

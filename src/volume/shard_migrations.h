@@ -32,10 +32,10 @@ class ShardMigrations {
 
   // These apply log entries, so only ApplyCommand may call them.
   Empty Execute(const AdvanceMigration& command);
-  Result<ArrivalState> Execute(const ReceiveVolumeRequest& request);
+  Result<ArrivalState> Execute(const ReceiveVolumeCommand& command);
 
  private:
-  Status ApplyArrivingPage(const ReceiveVolumeRequest& request);
+  Status ApplyArrivingPage(const ReceiveVolumeCommand& command);
 
   LiveShard& shard_;
 };

@@ -12,6 +12,7 @@
 namespace rowan {
 
 struct VolumeHold {
+  using Format = StoredRecordFormat;
   uint64_t hold_id = 0;
   Duration timeout{};
 };

@@ -18,6 +18,7 @@ namespace rowan {
 
 // A snapshot that has been begun, and neither finished nor aborted.
 struct PartialSnapshot {
+  using Format = StoredRecordFormat;
   Version base;
   Version target;
   // The `next_cursor` of the last applied page. It is valid only at the source of that page.
@@ -26,6 +27,7 @@ struct PartialSnapshot {
 };
 
 struct ChunkId {
+  using Format = StoredRecordFormat;
   InodeId inode;
   uint64_t index = 0;
 

@@ -55,42 +55,42 @@ void SnapshotLiveVolume(const OperationContext& context) {
 
 }  // namespace
 
-Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotRequest& request) {
+Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotCommand& command) {
   LiveVolume& volume = context.volume;
-  if (request.name.empty() || request.name.size() > kMaxSnapshotNameBytes) {
+  if (command.name.empty() || command.name.size() > kMaxSnapshotNameBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "snapshot name has {} bytes, but must have 1 to {}",
-                     request.name.size(), kMaxSnapshotNameBytes);
+                     command.name.size(), kMaxSnapshotNameBytes);
   }
-  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, request.name);
+  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, command.name);
   if (const std::optional<SnapshotInfo> existing = LoadStored<SnapshotInfo>(volume.store(), key)) {
-    if (request.attempt) return *existing;
-    return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", request.name);
+    if (command.attempt) return *existing;
+    return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", command.name);
   }
   VolumeHeader& header = volume.header;
-  if (request.attempt && request.attempt <= header.highest_deleted_attempt) {
-    return MakeError(ErrorCode::kConflict, "publish attempt {} precedes the cleanup of attempt {}", request.attempt,
+  if (command.attempt && command.attempt <= header.highest_deleted_attempt) {
+    return MakeError(ErrorCode::kConflict, "publish attempt {} precedes the cleanup of attempt {}", command.attempt,
                      header.highest_deleted_attempt);
   }
-  if (request.hold_id != 0 && (!header.hold || header.hold->hold_id != request.hold_id)) {
-    return MakeError(ErrorCode::kConflict, "hold {} has ended", request.hold_id);
+  if (command.hold_id != 0 && (!header.hold || header.hold->hold_id != command.hold_id)) {
+    return MakeError(ErrorCode::kConflict, "hold {} has ended", command.hold_id);
   }
   ROWAN_RETURN_IF_ERROR(CheckSnapshotCapacity(volume));
-  const Version source = request.source_snapshot;
-  if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({request.volume, source});
+  const Version source = command.source_snapshot;
+  if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({command.volume, source});
 
   ++header.version;
   source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(context);
-  SnapshotInfo snapshot{request.name, source ? source : header.version, context.time};
+  SnapshotInfo snapshot{command.name, source ? source : header.version, context.time};
   volume.store().Put(key, EncodeToString(snapshot));
   ++header.snapshot_name_count;
   return snapshot;
 }
 
-Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& request) {
-  volume.header.highest_deleted_attempt = std::max(volume.header.highest_deleted_attempt, request.attempt);
-  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, request.name);
+Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command) {
+  volume.header.highest_deleted_attempt = std::max(volume.header.highest_deleted_attempt, command.attempt);
+  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, command.name);
   const std::optional<SnapshotInfo> snapshot = LoadStored<SnapshotInfo>(volume.store(), key);
-  if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", request.name);
+  if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", command.name);
   volume.map.history().RemoveSnapshotReference(snapshot->version);
   volume.store().Delete(key);
   --volume.header.snapshot_name_count;
@@ -98,26 +98,26 @@ Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotRequest& requ
   return {};
 }
 
-Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedRequest& request, WallTime time) {
+Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& command, WallTime time) {
   VolumeHeader& header = volume.header;
-  const std::string source_key = MakeSnapshotKey(volume, request.name, !request.is_deleted);
-  const std::string target_key = MakeSnapshotKey(volume, request.name, request.is_deleted);
+  const std::string source_key = MakeSnapshotKey(volume, command.name, !command.is_deleted);
+  const std::string target_key = MakeSnapshotKey(volume, command.name, command.is_deleted);
   std::optional<SnapshotInfo> source = LoadStored<SnapshotInfo>(volume.store(), source_key);
   const std::optional<SnapshotInfo> target = LoadStored<SnapshotInfo>(volume.store(), target_key);
-  if (!source) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", request.name);
-  if (target && !request.is_deleted) {
-    return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", request.name);
+  if (!source) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", command.name);
+  if (target && !command.is_deleted) {
+    return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", command.name);
   }
   if (target) PurgeSnapshot(volume, *target);
-  if (request.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
+  if (command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
     PurgeSnapshot(
         volume, std::ranges::min(ListNamedSnapshots(volume, /*lists_deleted=*/true), {}, &SnapshotInfo::deletion_time));
   }
-  source->deletion_time = request.is_deleted ? time : WallTime();
+  source->deletion_time = command.is_deleted ? time : WallTime();
   volume.store().Delete(source_key);
   volume.store().Put(target_key, EncodeToString(*source));
-  --(request.is_deleted ? header.snapshot_name_count : header.deleted_snapshot_count);
-  ++(request.is_deleted ? header.deleted_snapshot_count : header.snapshot_name_count);
+  --(command.is_deleted ? header.snapshot_name_count : header.deleted_snapshot_count);
+  ++(command.is_deleted ? header.deleted_snapshot_count : header.snapshot_name_count);
   ++header.version;
   return {};
 }
@@ -140,22 +140,22 @@ std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_dele
   return snapshots;
 }
 
-Status BeginHold(LiveVolume& volume, const HoldVolumeRequest& request) {
+Status BeginHold(LiveVolume& volume, const HoldVolumeCommand& command) {
   VolumeHeader& header = volume.header;
-  if (request.hold_id == 0 || request.timeout <= Duration::zero()) {
-    return MakeError(ErrorCode::kInvalidArgument, "hold_id {} and timeout {} ns must be positive", request.hold_id,
-                     request.timeout.count());
+  if (command.hold_id == 0 || command.timeout <= Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "hold_id {} and timeout {} ns must be positive", command.hold_id,
+                     command.timeout.count());
   }
-  if (header.hold && header.hold->hold_id == request.hold_id) return {};
+  if (header.hold && header.hold->hold_id == command.hold_id) return {};
   // Commits may have applied since, so a delayed duplicate must not make the hold look uninterrupted.
-  if (request.hold_id <= header.highest_ended_hold_id) {
-    return MakeError(ErrorCode::kConflict, "hold {} or a later one has ended", request.hold_id);
+  if (command.hold_id <= header.highest_ended_hold_id) {
+    return MakeError(ErrorCode::kConflict, "hold {} or a later one has ended", command.hold_id);
   }
   if (header.hold) {
     return MakeError(ErrorCode::kBusy, "volume is held for another snapshot, by hold {}", header.hold->hold_id);
   }
   ROWAN_RETURN_IF_ERROR(CheckAllFinished(volume));
-  header.hold = {request.hold_id, request.timeout};
+  header.hold = {command.hold_id, command.timeout};
   return {};
 }
 

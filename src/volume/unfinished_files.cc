@@ -15,12 +15,14 @@ constexpr size_t kMarksPerPage = 256;
 constexpr SessionId kNoSession{};
 
 struct ImportMark {
+  using Format = StoredRecordFormat;
   SessionId session;
   std::string host_name;
 };
 
 // The row of kNoSession. The row of a session is just its host's name.
 struct ReportedMark {
+  using Format = StoredRecordFormat;
   std::string host_name;
   UnfinishedCause cause = UnfinishedCause::kOpen;
 };
@@ -127,14 +129,14 @@ void ClearAllMarks(LiveVolume& volume, Inode& file) {
   RemoveMarks(volume, file, [](SessionId) { return true; });
 }
 
-Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedRequest& request) {
-  if (!request.inode) {
-    const std::string key = volume.MakeNameKey(VolumeTable::kImports, request.import_path);
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command) {
+  if (!command.inode) {
+    const std::string key = volume.MakeNameKey(VolumeTable::kImports, command.import_path);
     if (!volume.store().Get(key)) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
     volume.store().Delete(key);
     return {};
   }
-  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(request.inode));
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(command.inode));
   if (file->value.writers.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
   ++volume.header.version;
   ClearAllMarks(volume, file->value);

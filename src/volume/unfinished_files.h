@@ -19,7 +19,7 @@ void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
 void ClearEndedMarks(const OperationContext& context, Inode& file);
 void ClearAllMarks(LiveVolume& volume, Inode& file);
 // kNotFound if the file or import has no mark.
-Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedRequest& request);
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command);
 
 // kIoError if `file` lacks writes that were acknowledged to its writer, which would now publish it under a new name.
 Status CheckMayGetNewName(LiveVolume& volume, const Inode& file);

@@ -10,6 +10,7 @@
 namespace rowan::volume {
 
 struct MapState {
+  using Format = StoredRecordFormat;
   HistoryState history;
   ObjectTotals objects;
 };

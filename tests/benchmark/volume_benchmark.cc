@@ -28,7 +28,7 @@ double GetThreadSeconds() {
 class VolumeBenchmark {
  public:
   VolumeBenchmark(PosixRuntime& runtime, KeyValueStore& backing_store) : runtime_(runtime), store_(backing_store) {
-    commit_ = {kGroup, kGateway, Apply(AttachRequest{kGroup, kGateway}).generation};
+    commit_ = {kGroup, kGateway, Apply(AttachCommand{kGroup, kGateway}).generation};
   }
 
   void MeasureBlockVolume(uint64_t size) {
@@ -79,15 +79,15 @@ class VolumeBenchmark {
 
   void CreateVolume(VolumeId volume, uint64_t block_size_bytes) {
     volume_ = volume;
-    Apply(CreateShardVolumeRequest{kGroup, volume, block_size_bytes});
-    CommitRequest request = commit_;
+    Apply(CreateShardVolumeCommand{kGroup, volume, block_size_bytes});
+    CommitCommand request = commit_;
     request.mutations = {{.volume = volume, .operation = OpenSession{"host", {}, true}}};
     session_ = Apply(request).mutation_results[0]->session;
   }
 
   Version CreateSnapshot(std::string name) {
     Commit();
-    return Apply(CreateSnapshotRequest{kGroup, volume_, std::move(name)}).version;
+    return Apply(CreateSnapshotCommand{kGroup, volume_, std::move(name)}).version;
   }
 
   // The writes of one batch share an object.
@@ -108,7 +108,7 @@ class VolumeBenchmark {
   }
 
   void Commit() {
-    CommitRequest next{kGroup, kGateway, commit_.generation, ++commit_.object_watermark};
+    CommitCommand next{kGroup, kGateway, commit_.generation, ++commit_.object_watermark};
     next.mutations.reserve(kBatchSize);
     for (const auto& result : Apply(std::exchange(commit_, std::move(next))).mutation_results) ROWAN_CHECK(result.ok());
     object_offset_ = 0;
@@ -137,7 +137,7 @@ class VolumeBenchmark {
   WriteBehindStore store_;
   std::unique_ptr<ShardState> state_ = ShardState::Create(kGroup, store_, {});
   std::mt19937_64 random_;
-  CommitRequest commit_;
+  CommitCommand commit_;
   VolumeId volume_;
   SessionId session_;
   uint64_t sequence_ = 0;

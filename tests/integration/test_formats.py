@@ -37,9 +37,38 @@ def test_incompatible_change_is_found(tmp_path, file_name, old_text, new_text, e
     assert expected_error in formats.CompatibilityCheck(released, edited).find_errors()
 
 
-def test_field_of_a_request_is_noticed_only_if_it_reaches_a_disk(tmp_path):
+@pytest.mark.parametrize("file_name, name, expected_count", [
+    ("rpc/schema/shard.h", "AttachRequest", 0),
+    ("rpc/schema/shard.h", "Relocation", 1),
+    ("volume/shard_commands.h", "AttachCommand", 1),
+])
+def test_new_field_is_noticed_only_if_it_reaches_a_disk(tmp_path, file_name, name, expected_count):
     current = formats.read_encoded_types(formats.REPOSITORY / "src")
-    for name, expected_count in (("AttachRequest", 1), ("RenewRequest", 0)):
-        edited = read_edited_types(tmp_path / name, "rpc/schema/shard.h", f"struct {name} {{",
-                                   f"struct {name} {{ bool is_new;")
-        assert len(list(formats.find_unrecorded_changes(current, edited))) == expected_count
+    edited = read_edited_types(tmp_path, file_name, f"struct {name} {{", f"struct {name} {{ bool is_new;")
+    assert len(list(formats.find_unrecorded_changes(current, edited))) == expected_count
+
+
+@pytest.mark.parametrize("call, refused_type", [
+    ("Decode<Container<StoredRecordFormat, Extent>>", None),
+    ("DecodeLogEntry<Container<LogEntryFormat, Extent>>", None),
+    ("Decode<Container<StoredRecordFormat, Message>>", "Message"),
+    ("DecodeLogEntry<Container<LogEntryFormat, Message>>", "Message"),
+    ("DecodeLogEntry<Container<FrozenValueFormat, Message>>", "Message"),
+    ("Decode<Container<LogEntryFormat, Extent>>", "Container"),
+])
+def test_type_of_another_format_does_not_compile(call, refused_type):
+    source = f"""
+        #include "raft/entry_encoding.h"
+        #include "rpc/schema/object.h"
+        using namespace rowan;
+        struct Message {{ int value; }};
+        template <typename Kind, typename Part>
+        struct Container {{ using Format = Kind; std::map<int, std::variant<int, std::optional<Part>>> parts; }};
+        auto decoded = {call}(Buffer());
+    """
+    result = subprocess.run(["clang++-19", "-std=c++20", "-fsyntax-only", "-I", formats.REPOSITORY / "src", "-xc++",
+                             "-"], input=source, capture_output=True, text=True)
+    if refused_type is None:
+        assert result.returncode == 0, result.stderr
+    else:
+        assert "may not be part of" in result.stderr and f"Format, {refused_type}" in result.stderr

@@ -12,7 +12,7 @@ constexpr size_t kSampleSize = 16;
 constexpr size_t kDrawCountPerMethod = 3;
 
 bool HasOnlyFinalResults(const Frame& commit_response) {
-  const Result<CommitResponse> response = Decode<CommitResponse>(commit_response.body);
+  const Result<CommitResponse> response = DecodeMessage<CommitResponse>(commit_response.body);
   return commit_response.header.error == ErrorCode::kOk && response.ok() &&
          std::ranges::all_of(response->mutation_results, [](const Result<MutationResult>& result) {
            return !BypassesDeduplication(result.code()) || result.code() == ErrorCode::kFenced;

@@ -14,6 +14,7 @@ inline constexpr Duration kTopologyPropagationTimeout = 2s;
 
 // The difference between two consecutive versions of the topology. Each element replaces the one with the same id.
 struct TopologyChange {
+  using Format = FrozenValueFormat;
   LogIndex version;
   std::vector<NodeInfo> nodes;
   std::vector<GroupInfo> groups;

@@ -20,6 +20,7 @@ inline constexpr size_t kMaxIoBytes = kMaxObjectBytes;
 
 // What a read names: a snapshot or pin of a volume, or the live volume if `snapshot` is Version().
 struct View {
+  using Format = FrozenValueFormat;
   VolumeId volume;
   Version snapshot;
 
@@ -32,6 +33,7 @@ struct View {
 };
 
 struct Attributes {
+  using Format = FrozenValueFormat;
   InodeId inode;
   uint32_t mode = 0;  // As st_mode.
   uint32_t link_count = 0;
@@ -57,6 +59,7 @@ struct Attributes {
 };
 
 struct ByteRange {
+  using Format = FrozenValueFormat;
   uint64_t offset = 0;
   uint64_t length = 0;
 
@@ -70,6 +73,7 @@ enum class LockType : uint8_t { kUnlocked, kShared, kExclusive, kMapping };
 
 // An advisory lock, held by (session, owner). flock and fcntl locks do not conflict with each other.
 struct FileLock {
+  using Format = FrozenValueFormat;
   LockType type = LockType::kUnlocked;
   bool is_flock = false;
   uint64_t owner = 0;

@@ -9,6 +9,7 @@
 namespace rowan {
 
 struct GroupMember {
+  using Format = FrozenValueFormat;
   NodeId node;
   Address address;
 
@@ -17,6 +18,7 @@ struct GroupMember {
 
 // Evidence that a group has committed `commit_index` in `term`. Replies of leaders carry one (I15).
 struct CommitPoint {
+  using Format = FrozenValueFormat;
   Term term;
   LogIndex commit_index;
 

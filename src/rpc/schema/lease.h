@@ -44,6 +44,7 @@ struct LeaseGrant {
 // Keys that a holder has given up, sent with the mutation that would otherwise have to revoke them. It takes effect
 // whatever becomes of that mutation. A return that is lost or overtaken only leaves its keys to be revoked.
 struct LeaseReturn {
+  using Format = FrozenValueFormat;
   LeaseHolderId holder;
   uint64_t number = 0;  // From 1. The grantor ignores a return unless its number is the highest so far.
   std::vector<LeaseKey> keys;

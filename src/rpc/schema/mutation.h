@@ -18,6 +18,7 @@ namespace rowan {
 // The only operation without a session, so a retry may open a second session, which then expires. The state machine
 // chooses the id: a delayed duplicate can never revive a closed session.
 struct OpenSession {
+  using Format = FrozenValueFormat;
   std::string host_name;
   SessionId predecessor;  // Closed first, as if it had expired.
   bool is_writer = false;
@@ -39,6 +40,7 @@ inline constexpr size_t kMaxContinuedSessions = 16;
 
 // Ends the session's locks and pins. Files that it has not closed stay unfinished.
 struct CloseSession {
+  using Format = FrozenValueFormat;
   OperationProperties GetProperties() const {
     return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kClosesSession, FollowUpLeases::kNone,
             OperationTargets()};
@@ -48,6 +50,7 @@ struct CloseSession {
 // Creates a file, directory, symlink or special file. It applies the parent's setgid bit, and the parent's default
 // ACL or else `umask`. An existing name is kAlreadyExists.
 struct CreateInode {
+  using Format = FrozenValueFormat;
   InodeId directory;
   std::string name;
   uint32_t mode = 0;
@@ -70,6 +73,7 @@ struct CreateInode {
 };
 
 struct CreateLink {
+  using Format = FrozenValueFormat;
   InodeId inode;
   InodeId directory;
   std::string name;
@@ -85,6 +89,7 @@ struct CreateLink {
 
 // An inode that loses its last link stays usable until no session holds it (I14).
 struct RemoveEntry {
+  using Format = FrozenValueFormat;
   InodeId directory;
   std::string name;
   bool is_directory = false;
@@ -98,6 +103,7 @@ struct RemoveEntry {
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 
 struct RenameEntry {
+  using Format = FrozenValueFormat;
   InodeId source_directory;
   std::string source_name;
   InodeId target_directory;
@@ -112,6 +118,7 @@ struct RenameEntry {
 };
 
 struct SetAttributes {
+  using Format = FrozenValueFormat;
   InodeId inode;
   std::optional<uint32_t> mode;  // Permission bits; also updates the access ACL.
   std::optional<uint32_t> user_id;
@@ -133,11 +140,13 @@ struct SetAttributes {
 };
 
 struct FileTimes {
+  using Format = FrozenValueFormat;
   WallTime access_time{};
   WallTime modification_time{};
 };
 
 struct WriteData {
+  using Format = FrozenValueFormat;
   InodeId inode;
   uint64_t offset = 0;
   bool is_append = false;  // The state machine then chooses the offset.
@@ -161,6 +170,7 @@ struct WriteData {
 
 // A BufferedChange without data.
 struct CommitAttributes {
+  using Format = FrozenValueFormat;
   InodeId inode;
   BufferedChange change;
 
@@ -172,6 +182,7 @@ struct CommitAttributes {
 
 // Ends the sender's write lease on the file, unless that began after `epoch`. CloseFile also ends it.
 struct ReturnWriteLease {
+  using Format = FrozenValueFormat;
   InodeId inode;
   Version epoch;
 
@@ -184,6 +195,7 @@ struct ReturnWriteLease {
 // fallocate, NBD_CMD_TRIM and NBD_CMD_WRITE_ZEROES. Redirect-on-write cannot reserve space, so this only changes the
 // map.
 struct AllocateRange {
+  using Format = FrozenValueFormat;
   InodeId inode;
   ByteRange range;
   bool punches_hole = false;
@@ -198,6 +210,7 @@ struct AllocateRange {
 
 // Shares extents. It may copy less than asked; MutationResult::range says how much.
 struct CopyRange {
+  using Format = FrozenValueFormat;
   InodeId source_inode;
   ByteRange source_range;
   InodeId target_inode;
@@ -214,6 +227,7 @@ enum class XattrMode : uint8_t { kSet, kCreate, kReplace, kRemove };
 
 // system.posix_acl_access also updates the mode.
 struct SetXattr {
+  using Format = FrozenValueFormat;
   InodeId inode;
   std::string name;
   std::string value;
@@ -228,6 +242,7 @@ struct SetXattr {
 
 // Locks, converts a lock or unlocks. A conflict is kWouldBlock.
 struct SetLock {
+  using Format = FrozenValueFormat;
   InodeId inode;
   FileLock lock;
   // If set, `lock` is ignored, and that session's locks on the inode become this one's. They are kStale once any
@@ -247,6 +262,7 @@ struct SetLock {
 
 // Replaces the session's lock delegation `epoch` with the locks that were granted under it. kStale if it has ended.
 struct ReturnLockDelegation {
+  using Format = FrozenValueFormat;
   InodeId inode;
   Version epoch;
   std::vector<FileLock> locks;
@@ -260,6 +276,7 @@ struct ReturnLockDelegation {
 // A file that a session has created, truncated or written is unfinished, and blocks releases, until that session
 // sends this without a `failure` (I17). Block volumes have no such marks.
 struct CloseFile {
+  using Format = FrozenValueFormat;
   InodeId inode;
 
   static constexpr size_t kBaseFieldCount = 1;
@@ -275,6 +292,7 @@ struct CloseFile {
 
 // A pin is a snapshot that lasts as long as its session. MutationResult::version is its version.
 struct CreatePin {
+  using Format = FrozenValueFormat;
   Version snapshot;  // If set, that snapshot is pinned instead of the live volume.
 
   OperationProperties GetProperties() const {
@@ -284,6 +302,7 @@ struct CreatePin {
 };
 
 struct DeletePin {
+  using Format = FrozenValueFormat;
   Version version;
 
   OperationProperties GetProperties() const {
@@ -294,6 +313,7 @@ struct DeletePin {
 
 // An unfinished import of `path` blocks releases, even after its session is lost, until an import of it finishes.
 struct MarkImport {
+  using Format = FrozenValueFormat;
   std::string path;
   bool is_finished = false;
 
@@ -319,6 +339,7 @@ inline Query MakeTargetQuery(const OperationTarget& target) {
 }
 
 struct Mutation {
+  using Format = FrozenValueFormat;
   VolumeId volume;
   Version floor;
   SessionId session;

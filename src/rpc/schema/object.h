@@ -14,6 +14,7 @@ inline constexpr size_t kMaxObjectBytes = 4 * kMiB;
 
 // Written once (I1). `sequence` counts the objects of one attachment, across its volumes, from 1.
 struct ObjectId {
+  using Format = FrozenValueFormat;
   VolumeId volume;
   Generation generation;
   uint64_t sequence = 0;
@@ -28,6 +29,7 @@ struct ObjectId {
 };
 
 struct ObjectRange {
+  using Format = FrozenValueFormat;
   ObjectId object;
   uint32_t offset = 0;
   uint32_t length = 0;
@@ -36,6 +38,7 @@ struct ObjectRange {
 };
 
 struct Extent {
+  using Format = FrozenValueFormat;
   uint64_t file_offset = 0;
   ObjectRange source;
 
@@ -45,6 +48,7 @@ struct Extent {
 
 // Bytes that are durable on the stores but not yet named by any commit.
 struct StoredRange {
+  using Format = FrozenValueFormat;
   ObjectRange range;
   uint32_t object_size = 0;
 };

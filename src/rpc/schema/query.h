@@ -1,6 +1,7 @@
 // Read-only questions about one View. Each is answered at exactly one version. A missing inode is kStale.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <variant>
 #include <vector>
@@ -18,10 +19,16 @@ struct GetAttributesQuery {
   InodeId inode;
   // Only the type, owner, permissions and has_xattrs need to be fresh. A setuid or setgid bit may outlast a write.
   bool is_for_traversal = false;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, is_for_traversal ? AnswerLease::kPermissions : AnswerLease::kContent,
+            BufferedWrites::kMerged, 1};
+  }
 };
 
 // An absent name is kNotFound.
 struct LookupQuery {
+  using Format = FrozenValueFormat;
   using Answer = Attributes;
   InodeId directory;
   std::string name;
@@ -30,6 +37,10 @@ struct LookupQuery {
   static constexpr size_t kBaseFieldCount = 3;
   // The same for a file that is changing, whose name then stays leased. Its link count is fresh too.
   bool accepts_partial_file = false;
+
+  QueryProperties GetProperties() const {
+    return {directory, RequiredAccess::kSearch, AnswerLease::kEntry, BufferedWrites::kMerged, 1};
+  }
 };
 
 // True for the attributes of a file that come from a lease on its permissions, so that its size and times may be stale.
@@ -67,22 +78,42 @@ struct ReadDirectoryQuery {
   static constexpr size_t kBaseFieldCount = 3;
   // Lets the server stop after bounded work even if it has found no entry. ViewReader sets it, and then continues.
   bool accepts_empty_page = false;
+
+  QueryProperties GetProperties() const {
+    return {directory, RequiredAccess::kRead, AnswerLease::kNone, BufferedWrites::kIrrelevant,
+            1 + size_t{max_entry_count}};
+  }
 };
 
 struct ReadSymlinkQuery {
   using Answer = std::string;
   InodeId inode;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, AnswerLease::kContent, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 struct GetXattrQuery {
   using Answer = std::string;
   InodeId inode;
   std::string name;
+
+  QueryProperties GetProperties() const {
+    const RequiredAccess access = name.starts_with("trusted.") ? RequiredAccess::kRoot
+                                  : name.starts_with("user.")  ? RequiredAccess::kRead
+                                                               : RequiredAccess::kNone;
+    return {inode, access, AnswerLease::kPermissions, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 struct ListXattrsQuery {
   using Answer = std::vector<std::string>;
   InodeId inode;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, AnswerLease::kPermissions, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 struct ExtentMap {
@@ -105,6 +136,11 @@ struct GetExtentsQuery {
   InodeId inode;
   ByteRange range;  // At most 2 * kMaxIoBytes long.
   Version cached_version;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kReadOrExecute, AnswerLease::kContent, BufferedWrites::kFlushed,
+            1 + std::min<uint64_t>(range.length, kMaxIoBytes) / kChecksumBlockBytes};
+  }
 };
 
 // Holes are reported in aligned blocks of this size, as on a local file system: a block with one written byte is data.
@@ -126,6 +162,10 @@ struct FindDataQuery {
   using Answer = DataRanges;
   InodeId inode;
   ByteRange range;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kFlushed, kLargeAnswerCost};
+  }
 };
 
 // Answers a lock that conflicts with `lock`, or one of type kUnlocked.
@@ -134,6 +174,10 @@ struct TestLockQuery {
   InodeId inode;
   SessionId session;
   FileLock lock;
+
+  QueryProperties GetProperties() const {
+    return {inode, RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 struct VolumeUsage {
@@ -148,9 +192,14 @@ struct VolumeUsage {
 
 struct GetUsageQuery {
   using Answer = VolumeUsage;
+
+  QueryProperties GetProperties() const {
+    return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 struct SnapshotInfo {
+  using Format = FrozenValueFormat;
   std::string name;
   Version version;
   WallTime creation_time{};
@@ -161,6 +210,10 @@ struct SnapshotInfo {
 struct ListSnapshotsQuery {
   using Answer = std::vector<SnapshotInfo>;
   bool lists_deleted = false;  // Instead of the others.
+
+  QueryProperties GetProperties() const {
+    return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 using Query =
@@ -168,6 +221,10 @@ using Query =
                  GetExtentsQuery, FindDataQuery, TestLockQuery, GetUsageQuery, ListSnapshotsQuery, ListUnfinishedQuery>;
 using Answer = std::variant<Attributes, DirectoryPage, std::string, std::vector<std::string>, ExtentMap, DataRanges,
                             FileLock, VolumeUsage, std::vector<SnapshotInfo>, UnfinishedPage>;
+
+inline QueryProperties GetProperties(const Query& query) {
+  return std::visit([](const auto& typed) { return typed.GetProperties(); }, query);
+}
 
 // Null for an error or another type of answer.
 inline const Attributes* GetAttributes(const Result<Answer>& answer) {

@@ -15,6 +15,7 @@ namespace rowan {
 
 // Ordered as Raft compares the ends of two logs.
 struct LogPosition {
+  using Format = FrozenValueFormat;
   Term term;
   LogIndex index;
 
@@ -23,6 +24,7 @@ struct LogPosition {
 
 // A node counts as this replica only while it reports this disk (I15).
 struct Replica {
+  using Format = FrozenValueFormat;
   NodeId node;
   DiskId disk;
   Address address;
@@ -34,6 +36,7 @@ struct Replica {
 using Membership = std::vector<Replica>;
 
 struct LogEntry {
+  using Format = FrozenValueFormat;
   Term term;
   // A new leader's no-op, a command, or a membership that takes effect as soon as it is appended.
   std::variant<Empty, Buffer, Membership> content;
@@ -43,6 +46,7 @@ struct LogEntry {
 
 // Summarizes the committed entries up to `position`.
 struct LogBase {
+  using Format = StoredRecordFormat;
   LogPosition position;
   Membership membership;
 

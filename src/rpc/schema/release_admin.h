@@ -12,6 +12,7 @@
 namespace rowan {
 
 struct PublishSource {
+  using Format = FrozenValueFormat;
   std::string volume_name;
   std::string snapshot_name;  // Empty for the live volume.
 };

@@ -11,6 +11,7 @@
 namespace rowan {
 
 struct ReleaseKey {
+  using Format = FrozenValueFormat;
   std::string channel;
   ReleaseNumber number;
 

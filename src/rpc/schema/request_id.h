@@ -7,12 +7,14 @@
 
 #include <map>
 
+#include "base/formats.h"
 #include "base/status.h"
 #include "runtime/runtime.h"
 
 namespace rowan {
 
 struct RequestId {
+  using Format = FrozenValueFormat;
   uint64_t time = 0;  // WallTime, in nanoseconds.
   uint64_t nonce = 0;
 
@@ -27,6 +29,7 @@ inline RequestId MakeRequestId(Runtime& runtime) {
 
 template <typename Outcome>
 struct RequestHistory {
+  using Format = StoredRecordFormat;
   std::map<RequestId, Outcome> outcomes;
   RequestId highest_evicted_id;
 

@@ -31,6 +31,7 @@ struct AttachRequest {
 // Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. It fails with
 // kConflict unless the live map still has exactly those mappings.
 struct Relocation {
+  using Format = FrozenValueFormat;
   InodeId inode;
   std::vector<Extent> expected_extents;
   StoredRange payload;

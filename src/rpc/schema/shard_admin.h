@@ -122,6 +122,7 @@ struct AcceptUnfinishedRequest {
 
 // A map record that differs between two snapshots; opaque outside src/volume.
 struct RecordChange {
+  using Format = FrozenValueFormat;
   std::string key;
   std::optional<std::string> value;
 };

@@ -108,6 +108,7 @@ struct InspectObjectsRequest {
 
 // Identifies a set of objects.
 struct ObjectDigest {
+  using Format = FrozenValueFormat;
   uint64_t object_count = 0;
   uint64_t hash = 0;  // The XOR of HashObjectId of the whole objects, so the members of a coded group agree.
 

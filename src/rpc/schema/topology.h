@@ -17,6 +17,7 @@ enum class NodeKind : uint8_t { kMeta, kStore, kGateway, kSite };
 enum class NodeState : uint8_t { kActive, kDraining, kRemoved };
 
 struct NodeInfo {
+  using Format = FrozenValueFormat;
   NodeId id;
   std::string name;
   NodeKind kind = NodeKind::kMeta;
@@ -29,6 +30,7 @@ struct NodeInfo {
 };
 
 struct GroupInfo {
+  using Format = FrozenValueFormat;
   GroupId id;
   uint32_t cell = 0;
   std::vector<GroupMember> members;  // The first is the preferred leader.
@@ -42,6 +44,7 @@ inline constexpr size_t kMaxDataFragmentCount = 8;
 inline constexpr size_t kMaxMemberCount = kMaxDataFragmentCount + kParityFragmentCount;
 
 struct PlacementGroup {
+  using Format = FrozenValueFormat;
   Epoch epoch;
   std::vector<NodeId> stores;  // In distinct failure domains. Puts go here, and name `epoch`.
   // During a change, the members of the epoch before, which differ in at most one store. Reads may need them. The
@@ -68,6 +71,7 @@ enum class GrantScope : uint8_t { kVolume, kChannel };
 inline constexpr std::string_view kAnyGrantTarget = "*";
 
 struct Grant {
+  using Format = FrozenValueFormat;
   std::string client_name;
   GrantScope scope = GrantScope::kVolume;
   std::string target_name;
@@ -76,6 +80,7 @@ struct Grant {
 };
 
 struct Topology {
+  using Format = FrozenValueFormat;
   LogIndex version;
   std::map<NodeId, NodeInfo> nodes;
   std::map<GroupId, GroupInfo> groups;
@@ -97,6 +102,7 @@ enum class Redundancy : uint8_t {
 };
 
 struct VolumeInfo {
+  using Format = FrozenValueFormat;
   VolumeId id;
   std::string name;
   GroupId group;

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "base/formats.h"
 #include "base/ids.h"
+#include "rpc/schema/query_properties.h"
 
 namespace rowan {
 
@@ -22,6 +24,7 @@ enum class UnfinishedCause : uint8_t {
 };
 
 struct UnfinishedFile {
+  using Format = FrozenValueFormat;
   InodeId inode;     // InodeId() for an import, of the tree at `path`.
   std::string path;  // Of a file with several links, the newest.
   std::string host_name;
@@ -40,6 +43,10 @@ struct ListUnfinishedQuery {
   using Answer = UnfinishedPage;
   bool omits_open_files = false;
   std::string cursor;
+
+  QueryProperties GetProperties() const {
+    return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
+  }
 };
 
 // Such as: host "a" is still writing "/wood.tx".

@@ -20,6 +20,7 @@ struct MoveShardVolumeRequest {
 
 // One try at the copy. A later attempt supersedes every earlier one on the target.
 struct MoveAttempt {
+  using Format = FrozenValueFormat;
   LogIndex move_id;
   Term source_term;
   uint64_t number = 0;

@@ -30,6 +30,7 @@ inline constexpr uint64_t kBufferedChangeWindow = 64;
 // The changes of one lease become visible in the order of `index`, so they may be sent at once through any gateways.
 // One that arrives early succeeds without effect, and applies together with the last of its predecessors.
 struct BufferedChange {
+  using Format = FrozenValueFormat;
   Version epoch;
   uint64_t index = 0;  // From 0.
   // The attributes that the host has shown since the change. An absent one is not set.

@@ -7,14 +7,17 @@ namespace {
 
 // One struct, as three releases define it.
 struct FirstRecord {
+  using Format = StoredRecordFormat;
   uint32_t number = 0;
 };
 struct SecondRecord {
+  using Format = StoredRecordFormat;
   uint32_t number = 0;
   static constexpr size_t kBaseFieldCount = 1;
   uint32_t copy_count = 3;
 };
 struct ThirdRecord {
+  using Format = StoredRecordFormat;
   uint32_t number = 0;
   static constexpr size_t kBaseFieldCount = 1;
   uint32_t copy_count = 3;

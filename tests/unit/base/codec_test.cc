@@ -13,6 +13,7 @@ namespace {
 enum class Color : uint8_t { kRed, kGreen };
 
 struct Inner {
+  using Format = StoredRecordFormat;
   bool operator==(const Inner&) const = default;
 
   int64_t offset = 0;
@@ -20,6 +21,7 @@ struct Inner {
 };
 
 struct Message {
+  using Format = StoredRecordFormat;
   bool operator==(const Message&) const = default;
 
   bool flag = false;
@@ -129,6 +131,7 @@ TEST(CodecTest, RejectsOutOfRangeValues) {
 
 TEST(CodecTest, BoundsAllocationByInputSize) {
   struct Wide {
+    using Format = StoredRecordFormat;
     Message first, second, third;
   };
   EXPECT_FALSE(Decode<std::vector<uint64_t>>(EncodeToString(uint64_t{1} << 40)).ok());
@@ -138,6 +141,7 @@ TEST(CodecTest, BoundsAllocationByInputSize) {
 
 TEST(CodecTest, DefaultsAppendedFieldsAndRejectsUnknownOnes) {
   struct Extended {
+    using Format = StoredRecordFormat;
     int64_t offset = 0;
     std::string name;
     uint32_t appended = 9;

@@ -17,6 +17,7 @@ constexpr uint64_t kKeyCount = 50;
 constexpr size_t kWitnessCount = 3;
 
 struct Command {
+  using Format = StoredRecordFormat;
   uint64_t id = 0;
   std::string padding;
 };
@@ -55,6 +56,7 @@ class DigestStateMachine : public StateMachine {
 
  private:
   struct Summary {
+    using Format = StoredRecordFormat;
     LogIndex last_index;
     uint64_t digest = 0;
   };

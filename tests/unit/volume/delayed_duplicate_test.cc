@@ -7,16 +7,16 @@ namespace {
 class DelayedDuplicateTest : public testing::Test, public TestShard {
  protected:
   RequestId MakeId() { return {++request_count_}; }
-  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeRequest{kGroup, kVolume, hold_id, 1s}).status(); }
-  void Resume(uint64_t hold_id) { ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, hold_id}).ok()); }
+  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeCommand{kGroup, kVolume, hold_id, 1s}).status(); }
+  void Resume(uint64_t hold_id) { ASSERT_TRUE(Apply(ResumeVolumeCommand{kGroup, kVolume, hold_id}).ok()); }
 
   uint64_t request_count_ = 0;
 };
 
 TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
-  const CreateSnapshotRequest creation{kGroup, kVolume, "daily", MakeId()};
+  const CreateSnapshotCommand creation{kGroup, kVolume, "daily", MakeId()};
   const Version version = Apply(creation)->version;
-  ASSERT_TRUE(Apply(DeleteSnapshotRequest{kGroup, kVolume, "daily", MakeId()}).ok());
+  ASSERT_TRUE(Apply(DeleteSnapshotCommand{kGroup, kVolume, "daily", MakeId()}).ok());
   Reopen();
   EXPECT_EQ(Apply(creation)->version, version);
   EXPECT_TRUE(Ask(ListSnapshotsQuery())->empty());
@@ -24,7 +24,7 @@ TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
 
 TEST_F(DelayedDuplicateTest, MutationThatWasRefusedForSpaceDoesNotApplyLater) {
   Create("old");
-  CommitRequest commit = MakeCommit();
+  CommitCommand commit = MakeCommit();
   commit.mutations = {MakeMutation(CreateInode{kRootInode, "new", S_IFREG | 0644}),
                       MakeMutation(RemoveEntry{kRootInode, "old"})};
   commit.mutations[1].lowest_unfinished_sequence = commit.mutations[0].sequence;
@@ -39,7 +39,7 @@ TEST_F(DelayedDuplicateTest, MutationThatWasRefusedForSpaceDoesNotApplyLater) {
 
 TEST_F(DelayedDuplicateTest, DeletionSparesALaterSnapshotOfTheSameName) {
   CreateSnapshot("daily");
-  const DeleteSnapshotRequest deletion{kGroup, kVolume, "daily", MakeId()};
+  const DeleteSnapshotCommand deletion{kGroup, kVolume, "daily", MakeId()};
   ASSERT_TRUE(Apply(deletion).ok());
   CreateSnapshot("daily");
   EXPECT_TRUE(Apply(deletion).ok());
@@ -47,10 +47,10 @@ TEST_F(DelayedDuplicateTest, DeletionSparesALaterSnapshotOfTheSameName) {
 }
 
 TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIsEvicted) {
-  const ResizeShardVolumeRequest first{kGroup, kVolume, {}, kMiB, MakeId()};
+  const ResizeShardVolumeCommand first{kGroup, kVolume, {}, kMiB, MakeId()};
   ASSERT_TRUE(Apply(first).ok());
   for (int count = 0; count < 2000; ++count) {
-    ASSERT_TRUE(Apply(ResizeShardVolumeRequest{kGroup, kVolume, {}, kGiB, MakeId()}).ok());
+    ASSERT_TRUE(Apply(ResizeShardVolumeCommand{kGroup, kVolume, {}, kGiB, MakeId()}).ok());
     std::ignore = Apply(first);
     ASSERT_EQ(Ask(GetUsageQuery())->quota_bytes, kGiB) << count;
   }
@@ -58,18 +58,18 @@ TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIs
 }
 
 TEST_F(DelayedDuplicateTest, SenderWithAFastClockDoesNotBlockTheOthers) {
-  ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, {UINT64_MAX}}).ok());
+  ASSERT_TRUE(Apply(SetFenceCommand{kGroup, kGateway, false, {UINT64_MAX}}).ok());
   for (int count = 0; count < 2000; ++count) {
-    ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false, MakeId()}).ok());
+    ASSERT_TRUE(Apply(SetFenceCommand{kGroup, kGateway, false, MakeId()}).ok());
   }
 }
 
 TEST_F(DelayedDuplicateTest, SnapshotOfAnAttemptCannotFollowItsCleanup) {
   const auto create = [&](uint64_t attempt) {
-    return Apply(CreateSnapshotRequest{
+    return Apply(CreateSnapshotCommand{
         .group = kGroup, .volume = kVolume, .name = std::to_string(attempt), .attempt = LogIndex(attempt)});
   };
-  EXPECT_EQ(Apply(DeleteSnapshotRequest{kGroup, kVolume, "7", {}, LogIndex(7)}).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(Apply(DeleteSnapshotCommand{kGroup, kVolume, "7", {}, LogIndex(7)}).code(), ErrorCode::kNotFound);
   EXPECT_EQ(create(7).code(), ErrorCode::kConflict);
   const Version version = create(8)->version;
   EXPECT_EQ(create(8)->version, version);
@@ -86,7 +86,7 @@ TEST_F(DelayedDuplicateTest, HoldDoesNotBeginAgainAfterAnotherHasEnded) {
 }
 
 TEST_F(DelayedDuplicateTest, AttachDoesNotFenceALaterAttachment) {
-  const AttachRequest request{kGroup, kGateway, generation};
+  const AttachCommand request{kGroup, kGateway, generation};
   generation = Apply(request)->generation;
   const AttachResponse repeated = *Apply(request);
   EXPECT_FALSE(repeated.is_new);
@@ -108,7 +108,7 @@ TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateAVolumeThatMoves) {
   for (const MigrationStep step : {MigrationStep::kFreeze, MigrationStep::kFinish}) {
     ASSERT_TRUE(Apply(AdvanceMigration{kVolume, step}).ok());
     ReclaimAll();
-    EXPECT_TRUE(Apply(CreateShardVolumeRequest{kGroup, kVolume}).ok());
+    EXPECT_TRUE(Apply(CreateShardVolumeCommand{kGroup, kVolume}).ok());
     ASSERT_EQ(state->queries().GetVolumeSummary(kVolume).code(), ErrorCode::kVolumeMoved);
   }
 }

@@ -221,10 +221,10 @@ TEST(ExtentMapTest, BlockVolumeIsOneFileOfFixedSize) {
   EXPECT_EQ(shard.Mutate(WriteData{kRootInode, kMiB - 1, false, shard.MakePayload(2)}).code(), ErrorCode::kNoSpace);
   EXPECT_EQ(shard.Mutate(SetAttributes{.inode = kRootInode, .size = 0}).code(), ErrorCode::kNotPermitted);
   EXPECT_EQ(shard.Mutate(CreateInode{kRootInode, "file", S_IFREG}).code(), ErrorCode::kNotDirectory);
-  EXPECT_EQ(shard.Apply(ResizeShardVolumeRequest{kGroup, kVolume, kKiB}).code(), ErrorCode::kInvalidArgument);
-  ASSERT_TRUE(shard.Apply(ResizeShardVolumeRequest{kGroup, kVolume, 2 * kMiB}).ok());
+  EXPECT_EQ(shard.Apply(ResizeShardVolumeCommand{kGroup, kVolume, kKiB}).code(), ErrorCode::kInvalidArgument);
+  ASSERT_TRUE(shard.Apply(ResizeShardVolumeCommand{kGroup, kVolume, 2 * kMiB}).ok());
   shard.Write(kRootInode, kMiB - 1, 2);
-  EXPECT_TRUE(shard.Apply(HoldVolumeRequest{kGroup, kVolume, 1, 1s}).ok());
+  EXPECT_TRUE(shard.Apply(HoldVolumeCommand{kGroup, kVolume, 1, 1s}).ok());
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ class InvariantsTest : public testing::Test, public TestShard {
  protected:
   Mutation MakeAppend() { return MakeMutation(WriteData{file_, 0, true, MakePayload(10)}); }
   uint64_t GetSize() { return GetAttributes(file_).size; }
-  void Reattach() { generation = Apply(AttachRequest{kGroup, kGateway, generation})->generation; }
+  void Reattach() { generation = Apply(AttachCommand{kGroup, kGateway, generation})->generation; }
   size_t CountDeadObjects() { return state->garbage().ListDeadObjects(SIZE_MAX).size(); }
 
   InodeId file_ = Create("file");
@@ -33,7 +33,7 @@ TEST_F(InvariantsTest, I1IdsDoNotRepeatAfterDeletionAndRestart) {
 TEST_F(InvariantsTest, I1GenerationsDifferBetweenShards) {
   MemoryStore other_disk;
   const auto other_shard = ShardState::Create(kGroup + 1, *other_disk.store, {});
-  const ShardCommand attach{{}, AttachRequest{kGroup + 1, kGateway}};
+  const ShardCommand attach{{}, AttachCommand{kGroup + 1, kGateway}};
   EXPECT_NE(std::any_cast<Result<AttachResponse>>(other_shard->Apply(attach))->generation, generation);
 }
 
@@ -41,7 +41,7 @@ TEST_F(InvariantsTest, I2WriteAcrossChunksIsOneVersionOrNothing) {
   const Version before = GetVersion();
   const ObjectId object = Write(file_, 12345, kMaxIoBytes);
   EXPECT_EQ(GetVersion(), before + 1);
-  ASSERT_TRUE(Apply(ResizeShardVolumeRequest{kGroup, kVolume, {}, kMaxIoBytes + 1}).ok());
+  ASSERT_TRUE(Apply(ResizeShardVolumeCommand{kGroup, kVolume, {}, kMaxIoBytes + 1}).ok());
   EXPECT_EQ(Mutate(WriteData{file_, 0, false, MakePayload(kMaxIoBytes)}).code(), ErrorCode::kQuotaExceeded);
   EXPECT_EQ(Ask(GetExtentsQuery{file_, {0, 2 * kMaxIoBytes}})->extents,
             (std::vector<Extent>{{12345, {object, 0, kMaxIoBytes}}}));
@@ -60,11 +60,11 @@ TEST_F(InvariantsTest, I3FencedWriteFailsAndCompletesOnceElsewhere) {
 }
 
 TEST_F(InvariantsTest, I3AdministrativeFenceHoldsUntilRemoved) {
-  ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, true}).ok());
+  ASSERT_TRUE(Apply(SetFenceCommand{kGroup, kGateway, true}).ok());
   Reopen();
   EXPECT_EQ(Commit(MakeAppend()).code(), ErrorCode::kFenced);
-  EXPECT_EQ(Apply(AttachRequest{kGroup, kGateway}).code(), ErrorCode::kFenced);
-  ASSERT_TRUE(Apply(SetFenceRequest{kGroup, kGateway, false}).ok());
+  EXPECT_EQ(Apply(AttachCommand{kGroup, kGateway}).code(), ErrorCode::kFenced);
+  ASSERT_TRUE(Apply(SetFenceCommand{kGroup, kGateway, false}).ok());
   EXPECT_EQ(Commit(MakeAppend()).code(), ErrorCode::kFenced);
   const Generation old_generation = generation;
   Reattach();
@@ -158,7 +158,7 @@ TEST_F(InvariantsTest, I13ObjectThatNoCommitNamedDiesWithItsGeneration) {
 
 TEST_F(InvariantsTest, I13FencedCommitDoesNotAdvanceTheWatermark) {
   const StoredRange payload = MakePayload(10);
-  ASSERT_TRUE(Apply(CommitRequest{kGroup, kGateway + 1, generation, 100}).ok());
+  ASSERT_TRUE(Apply(CommitCommand{kGroup, kGateway + 1, generation, 100}).ok());
   EXPECT_EQ(state->garbage().GetObjectState(payload.range.object), ObjectState::kUndecided);
 }
 
@@ -181,11 +181,11 @@ TEST_F(InvariantsTest, I13DeletedVolumeIsReclaimedInStepsAndNeverReturns) {
   constexpr size_t kObjectCount = 5000;
   for (size_t index = 0; index < kObjectCount; ++index) Write(file_, index * kMiB, 10);
   const ObjectId object = ListObjects().at(0).object;
-  ASSERT_TRUE(Apply(DeleteShardVolumeRequest{kGroup, kVolume}).ok());
+  ASSERT_TRUE(Apply(DeleteShardVolumeCommand{kGroup, kVolume}).ok());
   Reopen();
   EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
   EXPECT_EQ(Commit(MakeAppend()).code(), ErrorCode::kStale);
-  EXPECT_EQ(Apply(CreateShardVolumeRequest{kGroup, kVolume}).code(), ErrorCode::kStale);
+  EXPECT_EQ(Apply(CreateShardVolumeCommand{kGroup, kVolume}).code(), ErrorCode::kStale);
   EXPECT_EQ(state->queries().GetVolumeSummary(kVolume + 1).code(), ErrorCode::kVolumeMoved);
   EXPECT_GT(ReclaimAll(), 2u);
   EXPECT_EQ(CountDeadObjects(), kObjectCount);

@@ -6,7 +6,7 @@ namespace {
 
 class ReleaseTest : public testing::Test, public TestShard {
  protected:
-  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeRequest{kGroup, kVolume, hold_id, 1s}).status(); }
+  Status Hold(uint64_t hold_id) { return Apply(HoldVolumeCommand{kGroup, kVolume, hold_id, 1s}).status(); }
 
   InodeId file_ = Create("wood.tx", S_IFREG, Create("textures", S_IFDIR));
   TestReplica site_{{.page_record_count = 2}};
@@ -18,11 +18,11 @@ TEST_F(ReleaseTest, HoldDelaysChangesOfFilesOnly) {
   EXPECT_TRUE(Mutate(CreatePin()).ok());
   const Mutation write = MakeMutation(WriteData{file_, 0, false, MakePayload(10)});
   EXPECT_EQ(Commit(write).code(), ErrorCode::kVolumeHeld);
-  EXPECT_TRUE(Apply(CreateSnapshotRequest{kGroup, kVolume, "first", {}, 1}).ok());
-  ASSERT_TRUE(Apply(ResumeVolumeRequest{kGroup, kVolume, 1}).ok());
+  EXPECT_TRUE(Apply(CreateSnapshotCommand{kGroup, kVolume, "first", {}, 1}).ok());
+  ASSERT_TRUE(Apply(ResumeVolumeCommand{kGroup, kVolume, 1}).ok());
   EXPECT_TRUE(Commit(write).ok());
   EXPECT_EQ(Hold(1).code, ErrorCode::kConflict);
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "second", {}, 1}).code(), ErrorCode::kConflict);
+  EXPECT_EQ(Apply(CreateSnapshotCommand{kGroup, kVolume, "second", {}, 1}).code(), ErrorCode::kConflict);
 }
 
 TEST_F(ReleaseTest, ListingOfASnapshotExaminesABoundedNumberOfNewerEntries) {
@@ -48,9 +48,9 @@ TEST_F(ReleaseTest, ListingOfASnapshotExaminesABoundedNumberOfNewerEntries) {
 
 TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
   const Version snapshot = CreateSnapshot("b");
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "b"}).code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(Apply(CreateSnapshotCommand{kGroup, kVolume, "b"}).code(), ErrorCode::kAlreadyExists);
   CreateSnapshot("a");
-  EXPECT_EQ(Apply(CreateSnapshotRequest{kGroup, kVolume, "c", {}, 0, snapshot})->version, snapshot);
+  EXPECT_EQ(Apply(CreateSnapshotCommand{kGroup, kVolume, "c", {}, 0, snapshot})->version, snapshot);
   DeleteSnapshot("b");
   EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).name, "c");
   EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery())->inode_count, 3u);
@@ -60,7 +60,7 @@ TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
 
 TEST_F(ReleaseTest, DeletedSnapshotLastsUntilItIsOldAndUnpinned) {
   const Version snapshot = CreateSnapshot("a");
-  const SetSnapshotDeletedRequest deletion{kGroup, kVolume, "a", RequestId(1), /*is_deleted=*/true};
+  const SetSnapshotDeletedCommand deletion{kGroup, kVolume, "a", RequestId(1), /*is_deleted=*/true};
   ASSERT_TRUE(Apply(deletion).ok());
   const Version namesake = CreateSnapshot("a");
   ASSERT_TRUE(Apply(deletion).ok());

@@ -77,11 +77,11 @@ std::vector<Extent> TestView::ListExtents(InodeId file) const {
   return extents;
 }
 
-TestShard::TestShard(MapOptions shard_options, CreateShardVolumeRequest volume)
+TestShard::TestShard(MapOptions shard_options, CreateShardVolumeCommand volume)
     : options(shard_options), state(ShardState::Create(kGroup, *disk.store, options)) {
   volume.volume = kVolume;
   EXPECT_TRUE(Apply(volume).ok());
-  generation = Apply(AttachRequest{kGroup, kGateway})->generation;
+  generation = Apply(AttachCommand{kGroup, kGateway})->generation;
   session = OpenWriter("host-a");
 }
 
@@ -92,7 +92,7 @@ Mutation TestShard::MakeMutation(Operation operation, SessionId mutation_session
 }
 
 Result<MutationResult> TestShard::Commit(Mutation mutation) {
-  CommitRequest request = MakeCommit();
+  CommitCommand request = MakeCommit();
   request.mutations.push_back(std::move(mutation));
   return Apply(std::move(request))->mutation_results.at(0);
 }
@@ -114,13 +114,13 @@ ObjectId TestShard::Write(InodeId file, uint64_t offset, uint32_t length) {
 Status TestShard::Relocate(const CompactionCandidate& candidate) {
   uint32_t size = 0;
   for (const Extent& extent : candidate.extents) size += extent.source.length;
-  CommitRequest request = MakeCommit();
+  CommitCommand request = MakeCommit();
   request.relocations = {{candidate.inode, candidate.extents, MakePayload(size)}};
   return Apply(request)->relocation_results.at(0);
 }
 
 void TestShard::SealObjects() {
-  CommitRequest request = MakeCommit();
+  CommitCommand request = MakeCommit();
   request.object_watermark = last_object_sequence + 1;
   ASSERT_TRUE(Apply(request).ok());
 }

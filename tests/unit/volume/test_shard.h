@@ -52,7 +52,7 @@ struct TestView {
 class TestShard {
  public:
   // Creates kVolume, attaches kGateway and opens a writer's session.
-  explicit TestShard(MapOptions options = {}, CreateShardVolumeRequest volume = {});
+  explicit TestShard(MapOptions options = {}, CreateShardVolumeCommand volume = {});
   ~TestShard() { EXPECT_EQ(disk.store->status(), Status()); }
 
   template <typename T>
@@ -61,7 +61,7 @@ class TestShard {
     if (on_command) on_command(command);
     return std::any_cast<Result<typename T::Response>>(state->Apply(command));
   }
-  CommitRequest MakeCommit() const { return {kGroup, kGateway, generation}; }
+  CommitCommand MakeCommit() const { return {kGroup, kGateway, generation}; }
   Mutation MakeMutation(Operation operation, SessionId mutation_session = {});
   Result<MutationResult> Commit(Mutation mutation);
   Result<MutationResult> Mutate(Operation operation, SessionId mutation_session = {}) {
@@ -73,8 +73,8 @@ class TestShard {
   SessionId OpenWriter(std::string host_name) { return Mutate(OpenSession{host_name, {}, true})->session; }
   InodeId Create(std::string name, uint32_t mode = S_IFREG | 0644, InodeId directory = kRootInode);
   ObjectId Write(InodeId file, uint64_t offset, uint32_t length);
-  Version CreateSnapshot(std::string name) { return Apply(CreateSnapshotRequest{kGroup, kVolume, name})->version; }
-  void DeleteSnapshot(std::string name) { ASSERT_TRUE(Apply(DeleteSnapshotRequest{kGroup, kVolume, name}).ok()); }
+  Version CreateSnapshot(std::string name) { return Apply(CreateSnapshotCommand{kGroup, kVolume, name})->version; }
+  void DeleteSnapshot(std::string name) { ASSERT_TRUE(Apply(DeleteSnapshotCommand{kGroup, kVolume, name}).ok()); }
   Status Relocate(const CompactionCandidate& candidate);
   void SealObjects();
   void FreeInodes(std::vector<InodeId> held_inodes = {});

@@ -6,7 +6,7 @@ namespace {
 
 class UnfinishedFilesTest : public testing::Test, public TestShard {
  protected:
-  Status Hold() { return Apply(HoldVolumeRequest{kGroup, kVolume, 1, 1s}).status(); }
+  Status Hold() { return Apply(HoldVolumeCommand{kGroup, kVolume, 1, 1s}).status(); }
   std::vector<UnfinishedFile> ListFiles() { return Ask(ListUnfinishedQuery())->files; }
   std::vector<UnfinishedFile> MakeList(UnfinishedCause cause) {
     return {{file_, "/textures/wood.tx", "host-a", cause}};
@@ -68,8 +68,8 @@ TEST_F(UnfinishedFilesTest, ReportedFailureOutlastsLaterWritersUntilItIsAccepted
   ASSERT_TRUE(Mutate(CloseFile{file_}).ok());
   Reopen();
   EXPECT_EQ(ListFiles(), MakeList(UnfinishedCause::kWriterKilled));
-  EXPECT_TRUE(Apply(AcceptUnfinishedRequest{kGroup, kVolume, file_}).ok());
-  EXPECT_EQ(Apply(AcceptUnfinishedRequest{kGroup, kVolume, file_}).code(), ErrorCode::kNotFound);
+  EXPECT_TRUE(Apply(AcceptUnfinishedCommand{kGroup, kVolume, file_}).ok());
+  EXPECT_EQ(Apply(AcceptUnfinishedCommand{kGroup, kVolume, file_}).code(), ErrorCode::kNotFound);
   EXPECT_EQ(Hold(), Status());
 }
 
