@@ -21,7 +21,7 @@ struct CatalogOptions {
   Duration liveness_timeout = 3s;
   Duration store_replacement_timeout = 30s;
   // The leader changes the topology of a running cluster at most this often.
-  Duration topology_change_interval = 200ms;
+  static constexpr Duration kTopologyChangeInterval = 200ms;
   // How many placement groups one store is filled with at a time.
   uint32_t max_repairs_per_store = 16;
   uint32_t max_balancing_moves_per_store = 4;

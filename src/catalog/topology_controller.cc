@@ -141,7 +141,7 @@ Task<> RunTopologyController(CatalogReplica& replica, NodeMonitor& monitor) {
       if (change.placement_groups.empty()) settled_input = std::move(input);
     }
 
-    const TimePoint next_pass_time = runtime.Now() + options.topology_change_interval;
+    const TimePoint next_pass_time = runtime.Now() + CatalogOptions::kTopologyChangeInterval;
     if (!change.nodes.empty() || !change.groups.empty() || !change.placement_groups.empty()) {
       if ((co_await replica.Propose(ChangeTopologyCommand{topology.version, change})).ok()) LogChange(change);
     }

@@ -73,7 +73,7 @@ Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
 Task<> ExpiryMonitor::RunSnapshotPurges() {
   while (true) {
     co_await runtime_.Sleep(kSnapshotPurgeInterval);
-    std::ignore = co_await PurgeSnapshots(options_.deleted_snapshot_lifetime);
+    std::ignore = co_await PurgeSnapshots(ShardOptions::kDeletedSnapshotLifetime);
   }
 }
 

@@ -10,7 +10,7 @@ namespace rowan {
 struct ShardOptions {
   Duration attachment_timeout = 5s;
   Duration session_timeout = 60s;
-  Duration deleted_snapshot_lifetime = 24h;
+  static constexpr Duration kDeletedSnapshotLifetime = 24h;
   // Lets reads that have resolved a map finish before its dead objects are deleted, instead of restarting.
   Duration deletion_grace_period = 5s;
   Duration collection_interval = 1s;

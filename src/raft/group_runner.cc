@@ -207,7 +207,7 @@ Task<Status> GroupRunner::TransferLeadership(NodeId target) {
 Task<> GroupRunner::QueryWitnesses() {
   std::vector<Task<Result<CommitPoint>>> calls;
   for (const Address& address : host_.list_witnesses ? host_.list_witnesses() : std::vector<Address>()) {
-    calls.push_back(host_.rpc_client.Call(address, GetWitnessRecordRequest{config_.id}, host_.options.witness_timeout));
+    calls.push_back(host_.rpc_client.Call(address, GetWitnessRecordRequest{config_.id}, RaftOptions::kWitnessTimeout));
   }
   WitnessReport report{.witness_count = calls.size()};
   for (const Result<CommitPoint>& record : co_await RunAll(std::move(calls))) {
@@ -218,7 +218,7 @@ Task<> GroupRunner::QueryWitnesses() {
   core_->RecordWitnesses(report);
   ScheduleStep();
   // Delays the next query. The witnesses of a new cluster are starting at the same time.
-  co_await host_.runtime.Sleep(core_->is_founding() ? GetTickInterval(host_.options) : host_.options.witness_timeout);
+  co_await host_.runtime.Sleep(core_->is_founding() ? GetTickInterval(host_.options) : RaftOptions::kWitnessTimeout);
 }
 
 Status GroupRunner::GetStorageStatus() const {

@@ -16,8 +16,8 @@ struct RaftOptions {
   // of a member that was unfit.
   Duration leadership_return_delay = 5s;
   // How long a restarted member waits for its peers before it relies on witnesses.
-  Duration peer_recovery_timeout = 1s;
-  Duration witness_timeout = 300ms;
+  static constexpr Duration kPeerRecoveryTimeout = 1s;
+  static constexpr Duration kWitnessTimeout = 300ms;
 
   // Of one append message and one log write. A single larger entry is sent and written alone.
   uint64_t max_batch_bytes = 1 * kMiB;

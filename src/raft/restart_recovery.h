@@ -69,7 +69,7 @@ class RestartRecovery {
   };
 
   PeerCounts CountPeers() const;
-  bool HasTimedOut() const { return now_ >= options_.peer_recovery_timeout; }
+  bool HasTimedOut() const { return now_ >= RaftOptions::kPeerRecoveryTimeout; }
   bool HasWitnessMajority() const { return witnesses_ && witnesses_->response_count > witnesses_->witness_count / 2; }
   bool ArePeersSufficient(const PeerCounts& counts) const;
   bool AreWitnessesSufficient(const PeerCounts& counts) const;

@@ -154,7 +154,7 @@ void ClientChannel::ExpireCalls() {
   for (PendingCall* call : ListCalls(is_expired)) {
     if (call->link_ != nullptr && call->link_ == active_link_) {
       if (last_receive_time_ <= call->start_time_) SendPing();
-      active_link_->ProbeBulkConnection(options_.ping_timeout);
+      active_link_->ProbeBulkConnection(RpcClientOptions::kPingTimeout);
     }
     ExpireCall(*call, "response", call->deadline_ - call->start_time_);
   }
@@ -168,8 +168,8 @@ void ClientChannel::ExpireCall(PendingCall& call, std::string_view awaited, Dura
 }
 
 Task<> ClientChannel::MaintainLink() {
-  Duration connect_timeout = options_.connect_timeout;
-  Duration reconnect_delay = options_.reconnect_delay;
+  Duration connect_timeout = RpcClientOptions::kConnectTimeout;
+  Duration reconnect_delay = RpcClientOptions::kReconnectDelay;
   while (true) {
     while (queued_bytes_ == 0) co_await request_queued_.Wait();
     Result<NegotiatedConnection> primary = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
@@ -177,8 +177,8 @@ Task<> ClientChannel::MaintainLink() {
         primary.ok() ? CheckServer(primary->connection->peer(), primary->wire_version) : primary.status();
     has_certificate_error_ = status.code == ErrorCode::kPermissionDenied;
     if (status.ok()) {
-      connect_timeout = options_.connect_timeout;
-      reconnect_delay = options_.reconnect_delay;
+      connect_timeout = RpcClientOptions::kConnectTimeout;
+      reconnect_delay = RpcClientOptions::kReconnectDelay;
       ++runtime_.metrics().GetValue("rpc_connections_opened_total");
       co_await UseLink(*std::move(primary));
       continue;
@@ -190,9 +190,9 @@ Task<> ClientChannel::MaintainLink() {
                       names_address ? reason : fmt::format("cannot connect to {}: {}", address_, reason)};
     FailQueuedCalls(connect_error_);
     reconnect_time_ = runtime_.Now() + reconnect_delay / 2 + runtime_.GetRandomDuration(reconnect_delay / 2);
-    reconnect_delay = std::min(2 * reconnect_delay, options_.max_reconnect_delay);
+    reconnect_delay = std::min(2 * reconnect_delay, RpcClientOptions::kMaxReconnectDelay);
     if (status.code == ErrorCode::kOutcomeUnknown) {
-      connect_timeout = std::min(4 * connect_timeout, options_.max_connect_timeout);
+      connect_timeout = std::min(4 * connect_timeout, RpcClientOptions::kMaxConnectTimeout);
     }
   }
 }
@@ -362,10 +362,10 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
   while (true) {
     // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
     const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
-    co_await runtime_.Sleep(quiet_since + options_.ping_interval + expected_silence - runtime_.Now());
+    co_await runtime_.Sleep(quiet_since + RpcClientOptions::kPingInterval + expected_silence - runtime_.Now());
     if (calls_by_id_.empty() && !has_unanswered_frames_) {
       const bool is_in_use =
-          co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + options_.keepalive_interval);
+          co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + RpcClientOptions::kKeepaliveInterval);
       quiet_since = runtime_.Now();
       if (is_in_use) continue;
     } else if (last_receive_time_ > quiet_since) {
@@ -377,11 +377,11 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
     }
     SendPing();
     for (int ping_count = 1;; ++ping_count) {
-      const Duration max_silence = options_.ping_interval + ping_count * options_.ping_timeout;
-      if (co_await WaitForReceive(max_silence - options_.ping_timeout, max_silence)) break;
-      if (ping_count == options_.max_ping_count || link.primary_connection().HasUnacknowledgedData()) {
+      const Duration max_silence = RpcClientOptions::kPingInterval + ping_count * RpcClientOptions::kPingTimeout;
+      if (co_await WaitForReceive(max_silence - RpcClientOptions::kPingTimeout, max_silence)) break;
+      if (ping_count == RpcClientOptions::kMaxPingCount || link.primary_connection().HasUnacknowledgedData()) {
         co_return link.Fail(MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
-                                      ConvertToSeconds(ping_count * options_.ping_timeout)));
+                                      ConvertToSeconds(ping_count * RpcClientOptions::kPingTimeout)));
       }
       link.Send({.type = FrameType::kPing});
     }

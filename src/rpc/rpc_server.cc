@@ -61,12 +61,12 @@ Task<> RpcServer::State::AcceptConnections(std::unique_ptr<Listener> listener) {
   }
 }
 
-// Peers that connect and stay silent delay others by at most handshake_eviction_age, and a burst of real ones waits in
+// Peers that connect and stay silent delay others by at most kHandshakeEvictionAge, and a burst of real ones waits in
 // the listen queue without evicting each other.
 Task<Semaphore::Permit> RpcServer::State::AcquireHandshakePermit() {
   if (std::optional<Semaphore::Permit> permit = handshake_permits.TryAcquire()) co_return *std::move(permit);
   const TimePoint oldest_start_time = handshakes.empty() ? context.runtime.Now() : handshakes.front().start_time;
-  const Timer timer(context.runtime, oldest_start_time + context.options.handshake_eviction_age, [this] {
+  const Timer timer(context.runtime, oldest_start_time + RpcServerOptions::kHandshakeEvictionAge, [this] {
     if (handshakes.empty()) return;
     handshakes.front().eviction.Set(
         MakeError(ErrorCode::kUnavailable, "{} handshakes are in progress", context.options.max_handshakes));

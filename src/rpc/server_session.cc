@@ -172,7 +172,7 @@ bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
 Task<> ServerSession::WaitForCapacity(Lane lane) {
   while (HasResponseBacklog()) co_await backlog_taken_.Wait();
   Runtime& runtime = context_.runtime;
-  const TimePoint deadline = runtime.Now() + context_.options.admission_timeout;
+  const TimePoint deadline = runtime.Now() + RpcServerOptions::kAdmissionTimeout;
   while (!is_shedding_ && !HasBudget() && runtime.Now() < deadline) {
     SendHeartbeat(lane);  // The client's pings are not read meanwhile.
     const TimePoint heartbeat_time = last_pong_times_[static_cast<size_t>(lane)] + context_.options.heartbeat_interval;
@@ -198,9 +198,10 @@ Status ServerSession::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
 
 // Counts periods instead of reading the clock, so that a pause of this process is not taken for the peer's.
 Task<> ServerSession::EnforceTimeouts() {
-  const RpcServerOptions& options = context_.options;
-  const Duration period = std::min(options.partial_frame_timeout, options.idle_timeout) / kChecksPerTimeout;
-  while (silence_ <= (link_->HasIncompleteFrame() ? options.partial_frame_timeout : options.idle_timeout)) {
+  const Duration period =
+      std::min(RpcServerOptions::kPartialFrameTimeout, RpcServerOptions::kIdleTimeout) / kChecksPerTimeout;
+  while (silence_ <=
+         (link_->HasIncompleteFrame() ? RpcServerOptions::kPartialFrameTimeout : RpcServerOptions::kIdleTimeout)) {
     co_await context_.runtime.Sleep(period);
     silence_ += period;
   }
@@ -209,7 +210,7 @@ Task<> ServerSession::EnforceTimeouts() {
 }
 
 bool ServerSession::HasBudget() const {
-  return used_bytes_ < context_.options.reserved_bytes_per_connection ||
+  return used_bytes_ < RpcServerOptions::kReservedBytesPerConnection ||
          used_bytes_ + shared_used_bytes_ < context_.options.request_budget_bytes;
 }
 

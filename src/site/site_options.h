@@ -19,9 +19,9 @@ struct SiteOptions {
   Duration peer_wait_timeout = 3s;
   // How long peers may take to complete a map that they have started on.
   Duration peer_map_timeout = 5min;
-  Duration peer_silence_timeout = 700ms;
+  static constexpr Duration kPeerSilenceTimeout = 700ms;
   // The longest time between two reports of progress to the catalog.
-  Duration progress_interval = 1s;
+  static constexpr Duration kProgressInterval = 1s;
   // Unwritten map updates that make staging wait for a checkpoint.
   size_t checkpoint_bytes = 2 * kMiB;
 

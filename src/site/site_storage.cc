@@ -19,7 +19,7 @@ SiteStorage::Staging::Staging(SiteStorage& storage, std::unique_ptr<MapStore> op
 SiteStorage::SiteStorage(NodeContext context, const SiteOptions& options)
     : context_(context),
       options_(options),
-      follower_(context, options.progress_interval, std::bind_front(&SiteStorage::FillSyncRequest, this),
+      follower_(context, SiteOptions::kProgressInterval, std::bind_front(&SiteStorage::FillSyncRequest, this),
                 plan_changed_) {}
 
 Task<Status> SiteStorage::Start() {

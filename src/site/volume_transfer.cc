@@ -51,7 +51,7 @@ Task<std::optional<CursorSource>> VolumeTransfer::WaitForPeer() {
     const Address peer = peers_.front();
     const WaitForMapRequest request{view_, options.peer_wait_timeout, !replica_.HasSnapshot(view_) && !ChooseBase()};
     const Result<WaitForMapResponse> response =
-        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, options.peer_silence_timeout);
+        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, SiteOptions::kPeerSilenceTimeout);
     if (!response.ok()) {
       DropPeer(peer, response.status());
     } else if (response->state == MapState::kComplete ||
@@ -141,7 +141,7 @@ Task<Result<DifferencePage>> VolumeTransfer::ReadPage(const Address& peer, Curso
                                                       const ReadDifferenceRequest& request) {
   if (peer.empty()) return context_.node.cluster.GetGroupClient(request.group).Call(request, kShardTimeout);
   return context_.node.rpc_client.Call(peer, ReadPeerDifferenceRequest{source.replica_id, request}, kPeerTimeout,
-                                       context_.options.peer_silence_timeout);
+                                       SiteOptions::kPeerSilenceTimeout);
 }
 
 Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source) {
@@ -261,7 +261,7 @@ Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectId object, BlockSet block
   for (const Address& peer : std::deque(peers_)) {
     if (std::ranges::count(peers_, peer) == 0) continue;
     Result<Buffer> data =
-        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, options.peer_silence_timeout);
+        co_await context_.node.rpc_client.Call(peer, request, kPeerTimeout, SiteOptions::kPeerSilenceTimeout);
     if (data.ok() && is_complete(*data)) {
       metrics_.GetValue("site_staged_peer_bytes_total") += GetDecodedSize(data->size());
       co_return data;

@@ -68,8 +68,8 @@ TEST_F(RpcTest, ClosesAConnectionThatStopsInsideAFrame) {
   StartServer();
   const auto connection = OpenRawConnection();
   ASSERT_TRUE(simulator_.Run(connection->Write(CopyStruct(FrameHeader{.body_size = 100}))).ok());
-  EXPECT_FALSE(IsClosedWithin(*connection, server_options_.partial_frame_timeout / 2));
-  EXPECT_TRUE(IsClosedWithin(*connection, server_options_.partial_frame_timeout));
+  EXPECT_FALSE(IsClosedWithin(*connection, RpcServerOptions::kPartialFrameTimeout / 2));
+  EXPECT_TRUE(IsClosedWithin(*connection, RpcServerOptions::kPartialFrameTimeout));
 }
 
 TEST_F(RpcTest, EvictsAndTimesOutSilentHandshakes) {

@@ -102,7 +102,7 @@ TEST_P(PayloadClientTest, PutFailsWithOneStore) {
   EXPECT_EQ(simulator_.Run(client_->ReadRange({MakeObjectId(99), 0, 1})).code(), ErrorCode::kUnavailable);
   EXPECT_LT(simulator_.runtime().Now() - start_time, 4s);
   GetStore(2).Resume();
-  simulator_.RunFor(RpcClientOptions().max_reconnect_delay);
+  simulator_.RunFor(RpcClientOptions::kMaxReconnectDelay);
   PutObjects(1);
 }
 
