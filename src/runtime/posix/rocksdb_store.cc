@@ -13,6 +13,7 @@
 #include <cstdio>
 
 #include "base/log.h"
+#include "runtime/posix/empty_ranges.h"
 #include "runtime/posix/rocksdb_table.h"
 #include "runtime/posix/worker_pool.h"
 
@@ -23,6 +24,8 @@ constexpr Duration kFlushPollInterval = 2ms;
 constexpr size_t kMaxReaderThreadCount = 16;
 // How far LoadIntoCache follows a scan.
 constexpr size_t kScanReadAheadBytes = 32 * kKiB;
+// ScanCached leaves a longer run of tombstones to LoadIntoCache (journal/group-loops.md).
+constexpr uint64_t kMaxSkippedKeyCount = 16384;
 
 Status ConvertStatus(const rocksdb::Status& status, std::string_view directory) {
   if (status.ok()) return {};
@@ -91,25 +94,63 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
 
 class RocksDbIterator final : public KeyValueIterator {
  public:
-  RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end, rocksdb::ReadTier tier)
-      : database_(database), end_(end), upper_bound_(end_) {
+  // With `empty_ranges`, it fails with kWouldBlock at a long run of tombstones that they do not cover.
+  RocksDbIterator(rocksdb::DB& database, std::string_view begin, std::string_view end, rocksdb::ReadTier tier,
+                  const EmptyRanges* empty_ranges = nullptr)
+      : database_(database),
+        end_(end),
+        upper_bound_(end_),
+        empty_ranges_(empty_ranges),
+        max_range_id_(empty_ranges != nullptr ? empty_ranges->last_id() : 0),
+        position_(begin) {
     rocksdb::ReadOptions options;
     options.read_tier = tier;
-    if (!end_.empty()) options.iterate_upper_bound = &upper_bound_;
+    options.max_skippable_internal_keys = empty_ranges != nullptr ? kMaxSkippedKeyCount : 0;
+    if (!end_.empty()) {
+      options.iterate_upper_bound = &upper_bound_;
+    }
     iterator_.reset(database.NewIterator(options));
     iterator_->Seek(begin);
+    SkipEmptyRanges();
   }
+
+  // The key from which the last step searched. Requires `empty_ranges`.
+  const std::string& position() const { return position_; }
 
   bool is_valid() const override { return iterator_->Valid(); }
   std::string_view key() const override { return iterator_->key().ToStringView(); }
   std::string_view value() const override { return iterator_->value().ToStringView(); }
-  void Next() override { iterator_->Next(); }
-  Status status() const override { return ConvertStatus(iterator_->status(), database_.GetName()); }
+  void Next() override {
+    if (empty_ranges_ != nullptr) {
+      position_.assign(key()).push_back('\0');
+    }
+    iterator_->Next();
+    SkipEmptyRanges();
+  }
+  Status status() const override {
+    return has_skipped_to_end_ ? Status() : ConvertStatus(iterator_->status(), database_.GetName());
+  }
 
  private:
+  void SkipEmptyRanges() {
+    while (empty_ranges_ != nullptr && !iterator_->Valid() && iterator_->status().IsIncomplete()) {
+      std::optional<std::string> range_end = empty_ranges_->FindRangeEnd(position_, max_range_id_);
+      has_skipped_to_end_ = range_end && (range_end->empty() || (!end_.empty() && *range_end >= end_));
+      if (!range_end || has_skipped_to_end_) {
+        return;
+      }
+      position_ = *std::move(range_end);
+      iterator_->Seek(position_);
+    }
+  }
+
   rocksdb::DB& database_;
   const std::string end_;
   const rocksdb::Slice upper_bound_;
+  const EmptyRanges* const empty_ranges_;
+  const uint64_t max_range_id_;
+  std::string position_;
+  bool has_skipped_to_end_ = false;
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
@@ -131,7 +172,7 @@ class RocksDbStore final : public KeyValueStore {
     return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kReadAllTier);
   }
   std::unique_ptr<KeyValueIterator> ScanCached(std::string_view begin, std::string_view end) override {
-    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kBlockCacheTier);
+    return std::make_unique<RocksDbIterator>(*database_, begin, end, rocksdb::kBlockCacheTier, &empty_ranges_);
   }
 
   Task<> LoadIntoCache(std::vector<KeyValueRead> reads) override {
@@ -174,9 +215,28 @@ class RocksDbStore final : public KeyValueStore {
       std::ignore = ReadValue(read.key, rocksdb::kReadAllTier);
       return;
     }
-    RocksDbIterator iterator(*database_, read.key, *read.scan_end, rocksdb::kReadAllTier);
+    RocksDbIterator iterator(*database_, read.key, *read.scan_end, rocksdb::kReadAllTier, &empty_ranges_);
     for (size_t byte_count = 0; iterator.is_valid() && byte_count < kScanReadAheadBytes; iterator.Next()) {
       byte_count += iterator.key().size() + iterator.value().size();
+    }
+    if (iterator.status().code == ErrorCode::kWouldBlock) {
+      FindEmptyRange(iterator.position(), *read.scan_end);
+    }
+  }
+
+  void FindEmptyRange(const std::string& begin, const std::string& end) {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = end.empty() ? nullptr : &upper_bound;
+    options.fill_cache = false;
+    // The iterator's snapshot must be the state at the announcement.
+    std::unique_lock lock(write_mutex_);
+    const uint64_t id = empty_ranges_.AnnounceRange(begin, end);
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    lock.unlock();
+    iterator->Seek(begin);
+    if (iterator->status().ok()) {
+      empty_ranges_.CompleteRange(id, iterator->Valid() ? std::optional(iterator->key().ToStringView()) : std::nullopt);
     }
   }
 
@@ -200,6 +260,8 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
+    const std::lock_guard lock(write_mutex_);
+    empty_ranges_.RecordUpdates(updates);
     return ConvertStatus(database_->Write(options, &batch), database_->GetName());
   }
 
@@ -231,6 +293,8 @@ class RocksDbStore final : public KeyValueStore {
 
   const std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::LiveFileMetaData> unverified_tables_;  // Of the current pass. Only `writer_` uses it.
+  std::mutex write_mutex_;
+  EmptyRanges empty_ranges_;
   WorkerPool writer_;
   WorkerPool readers_;
 };

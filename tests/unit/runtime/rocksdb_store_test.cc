@@ -85,6 +85,32 @@ TEST_F(RocksDbStoreTest, CachedReadsNeverSkipANewerTableThatIsNotCached) {
   EXPECT_EQ(iterator->status().code, ErrorCode::kWouldBlock);
 }
 
+TEST_F(RocksDbStoreTest, CachedScansSeekPastLongRunsOfTombstones) {
+  std::vector<KeyValueUpdate> updates;
+  for (int index = 0; index < 50'000; ++index) {
+    updates.push_back({fmt::format("k{:05}", index), "value"});
+  }
+  ASSERT_EQ(RunTask(store_->Write(updates)), Status());
+  for (KeyValueUpdate& update : updates) {
+    update.value.reset();
+  }
+  ASSERT_EQ(RunTask(store_->Write(updates)), Status());
+  EXPECT_EQ(store_->ScanCached("", "")->status().code, ErrorCode::kWouldBlock);
+  RunTask(store_->LoadIntoCache({{"", ""}}));
+  EXPECT_EQ(store_->ScanCached("", "")->status(), Status());
+
+  // Each key lands in a range that is known to be empty.
+  std::set<std::string> expected_keys;
+  for (const char* key : {"z", "k25000", "a", ""}) {
+    ASSERT_EQ(RunTask(store_->Write({{key, "value"}})), Status());
+    expected_keys.insert(key);
+    for (int run = 0; run < 2; ++run) {
+      RunTask(store_->LoadIntoCache({{"", ""}}));
+    }
+    EXPECT_THAT(CollectKeys(store_->ScanCached("", "")), testing::ElementsAreArray(expected_keys));
+  }
+}
+
 TEST_F(RocksDbStoreTest, DeletesKeysOfUncachedTablesAndOfTheSameWrite) {
   std::vector<KeyValueUpdate> updates;
   for (int index = 0; index < 50'000; ++index) updates.push_back({std::to_string(index), GenerateBytes(100)});
