@@ -76,6 +76,7 @@ std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidate
   }
   LiveVolume& volume = position->second;
   std::vector<CompactionCandidate> candidates;
+  const std::string first_key = next_key_;
   for (size_t work_count = 0; !next_key_.empty() && work_count < page_record_count_;) {
     const std::vector<StoredPair> pairs = ListStored(volume.store(), next_key_, end_key_, kKeysPerScan);
     next_key_ = pairs.size() == kKeysPerScan ? pairs.back().key + '\0' : std::string();
@@ -83,6 +84,9 @@ std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidate
       const std::optional<RecordKey> key = ParseLiveChunkKey(volume, pair.key);
       work_count += 1 + (key ? ExamineChunk(volume, *key, candidates) : 0);
     }
+  }
+  if (volume.store().HasMissed()) {
+    next_key_ = first_key;
   }
   return candidates;
 }
@@ -129,7 +133,10 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
   for (const ChunkExtent& chunk_extent : chunk->extents) {
     const Extent extent{key.index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.volume())};
     const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
-    if (map.history().IsCovered(object.stamp)) continue;
+    // After a miss the loop only collects further misses: the record is void, and must not select a victim.
+    if (map.store().HasMissed() || map.history().IsCovered(object.stamp)) {
+      continue;
+    }
     movable_extents.push_back(extent);
     if (ShouldEmptyObject(extent.source.object, object.value)) sparse_object_extents.push_back(extent);
   }

@@ -16,12 +16,12 @@ namespace {
 constexpr uint64_t kMaxLockRecords = 1 << 24;
 
 // The second ids of the keys that start with `prefix`.
-std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix) {
+std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix, size_t max_count = SIZE_MAX) {
   std::vector<uint64_t> ids;
   if (volume.header.lock_record_count == 0) return ids;
   ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view) {
     ids.push_back(KeyReader(key.substr(prefix.view().size())).ReadInteger());
-    return true;
+    return ids.size() < max_count;
   });
   return ids;
 }
@@ -165,8 +165,10 @@ Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
   return Answer(FindConflict(locks, query.session, query.lock));
 }
 
-void RemoveSessionLocks(LiveVolume& volume, SessionId session) {
-  for (const uint64_t inode : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocksBySession, session))) {
+void RemoveSessionLocks(const OperationContext& context, SessionId session) {
+  LiveVolume& volume = context.volume;
+  const size_t max_count = context.feature_version >= kFeatureVersion2 ? kReclamationBudget : SIZE_MAX;
+  for (const uint64_t inode : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocksBySession, session), max_count)) {
     DeleteLockRecord(volume, InodeId(inode), session);
   }
 }

@@ -62,7 +62,8 @@ OperationResult ApplyOperation(const OperationContext& context, const SetLock& o
 OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation);
 std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode);
 Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query);
-void RemoveSessionLocks(LiveVolume& volume, SessionId session);
+// Deletes a bounded number of records. Once `session` has ended, the others are like those of an expired session.
+void RemoveSessionLocks(const OperationContext& context, SessionId session);
 void RemoveInodeLocks(LiveVolume& volume, InodeId inode);
 
 // unfinished_files.cc

@@ -35,12 +35,16 @@ size_t FreeInode(LiveVolume& volume, InodeId id) {
   return editor.work_count();
 }
 
+std::vector<StoredPair> ListNextUnlinks(LiveVolume& volume, size_t max_count) {
+  const InodeSweep& sweep = *volume.header.inode_sweep;
+  return ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.next_version),
+                    volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), max_count);
+}
+
 size_t AdvanceInodeSweep(LiveVolume& volume) {
   VolumeHeader& header = volume.header;
   InodeSweep& sweep = *header.inode_sweep;
-  const std::vector<StoredPair> unlinks =
-      ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.next_version),
-                 volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), kSweepBatchSize);
+  const std::vector<StoredPair> unlinks = ListNextUnlinks(volume, kSweepBatchSize);
   size_t work_count = 1;
   for (const auto& [key, value] : unlinks) {
     if (work_count++ >= kReclamationBudget) return work_count;
@@ -79,6 +83,29 @@ size_t AdvanceRemovalQueue(LiveVolume& volume) {
 
 bool HasRemovals(const VolumeHeader& header) { return header.removal_queue_begin < header.removal_queue_end; }
 
+size_t TouchObjects(LiveVolume& volume, const Chunk& chunk) {
+  for (const ChunkExtent& extent : chunk.extents) {
+    volume.map.objects().Load(extent.GetSource(volume.map.volume()).object);
+  }
+  return 1 + chunk.extents.size();
+}
+
+// Reads the inode `id` and the chunks that it loses next.
+size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
+  const Inode& file = volume.map.Load<Inode>(id).value;
+  size_t work_count = 1;
+  if (file.mapped_bytes == 0) {
+    return work_count;
+  }
+  const uint64_t first_index = file.removals.empty() ? 0 : file.removals.front().first_index;
+  const RecordPage page = volume.map.history().List({RecordKind::kChunk, id, first_index},
+                                                    {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);
+  for (auto next = page.records.begin(); next != page.records.end() && work_count < budget; ++next) {
+    work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index).value);
+  }
+  return work_count;
+}
+
 }  // namespace
 
 void AddUnlinkedInode(LiveVolume& volume, InodeId inode) {
@@ -116,6 +143,32 @@ bool HasReclaimableRecords(LiveVolume& volume) {
 size_t ReclaimBatch(LiveVolume& volume) {
   if (HasRemovals(volume.header)) return AdvanceRemovalQueue(volume);
   return volume.header.inode_sweep ? AdvanceInodeSweep(volume) : volume.map.SweepHistory();
+}
+
+size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
+  const VolumeHeader& header = volume.header;
+  budget = std::max(budget, kSweepBatchSize);
+  size_t work_count = 0;
+  for (uint64_t index = header.removal_queue_begin; index < header.removal_queue_end && work_count < budget; ++index) {
+    const auto id = LoadStored<InodeId>(volume.store(), volume.MakeKey(VolumeTable::kRemovalQueue, index));
+    work_count += id ? TouchFile(volume, *id, budget - work_count) : 1;
+  }
+  if (header.inode_sweep && work_count < budget) {
+    for (const auto& [key, value] : ListNextUnlinks(volume, budget - work_count)) {
+      if (work_count >= budget) {
+        break;
+      }
+      work_count += TouchFile(volume, DecodeStored<InodeId>(volume.store(), value), budget - work_count);
+    }
+  }
+  if (volume.map.history().HasSweeps() && work_count < budget) {
+    const auto touch_record = [&](const RecordKey& key, std::string_view payload) {
+      const bool has_objects = key.kind == RecordKind::kChunk && work_count < budget;
+      work_count += has_objects ? TouchObjects(volume, DecodeStored<Chunk>(volume.store(), payload)) : 1;
+    };
+    volume.map.history().Sweep(budget - work_count, touch_record, /*is_dry_run=*/true);
+  }
+  return work_count;
 }
 
 }  // namespace rowan::volume

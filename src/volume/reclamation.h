@@ -16,5 +16,7 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);
 bool HasReclaimableRecords(LiveVolume& volume);
 // Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.
 size_t ReclaimBatch(LiveVolume& volume);
+// Reads about `budget` of the records that the next calls of ReclaimBatch need, and returns their number.
+size_t TouchNextBatches(LiveVolume& volume, size_t budget);
 
 }  // namespace rowan::volume

@@ -105,7 +105,8 @@ void RecordHistory::MergeHistory(const RecordKey& begin, const RecordKey& end, V
 }
 
 size_t RecordHistory::Sweep(size_t max_count,
-                            absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted) {
+                            absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted,
+                            bool is_dry_run) {
   HistorySweep& sweep = state_.sweeps.begin()->second;
   const std::vector<StoredPair> entries = ListStored(
       store_, sweep.begin_key, MakeVolumeKey(volume_, VolumeTable::kReplacements, sweep.last_end_stamp + 1), max_count);
@@ -119,9 +120,15 @@ size_t RecordHistory::Sweep(size_t max_count,
     if (const std::optional<std::string> value = store_.Get(history_key)) {
       on_deleted(key, SplitStamp(store_, *value).payload);
     }
+    if (is_dry_run) {
+      continue;
+    }
     store_.Delete(history_key);
     store_.Delete(index_key);
     DeleteCreationEntry(key, record_stamp);
+  }
+  if (is_dry_run) {
+    return entries.size();
   }
   if (entries.size() < max_count) {
     state_.sweeps.erase(state_.sweeps.begin());

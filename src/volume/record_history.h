@@ -75,8 +75,10 @@ class RecordHistory {
   RecordPage List(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count);
 
   bool HasSweeps() const { return !state_.sweeps.empty(); }
-  // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined.
-  size_t Sweep(size_t max_count, absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted);
+  // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined. A dry run
+  // calls `on_deleted` but changes nothing.
+  size_t Sweep(size_t max_count, absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted,
+               bool is_dry_run = false);
 
  private:
   bool HasSnapshotIn(Version begin, Version end) const;

@@ -104,7 +104,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   if (header.session_count >= kMaxSessions) {
     return MakeError(ErrorCode::kBusy, "volume has reached the limit of {} sessions", kMaxSessions);
   }
-  if (LoadSession(volume, operation.predecessor).exists()) RemoveSessionLocks(volume, operation.predecessor);
+  if (LoadSession(volume, operation.predecessor).exists()) RemoveSessionLocks(context, operation.predecessor);
   EndSession(volume, operation.predecessor);
   if (operation.is_exclusive) {
     header.exclusive_session = context.session;
@@ -120,7 +120,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
 }
 
 OperationResult ApplyOperation(const OperationContext& context, const CloseSession&) {
-  RemoveSessionLocks(context.volume, context.session);
+  RemoveSessionLocks(context, context.session);
   EndSession(context.volume, context.session);
   return MutationResult();
 }

@@ -37,6 +37,29 @@ bool ShardGarbage::HasReclaimableRecords() {
   return !shard_.header.deletion_cursors.empty() || shard_.FindReclaimableVolume();
 }
 
+size_t ShardGarbage::TouchReclaimableRecords() {
+  shard_.cache.Trim();
+  // The command shares its budget among the volumes, starting after the one that it served last.
+  std::vector<LiveVolume*> volumes;
+  for (auto& [id, volume] : shard_.volumes) {
+    if (volume::HasReclaimableRecords(volume)) {
+      volumes.push_back(&volume);
+    }
+  }
+  const auto get_id = [](const LiveVolume* volume) { return volume->map.volume(); };
+  std::ranges::rotate(volumes, std::ranges::upper_bound(volumes, shard_.header.last_reclaimed_volume, {}, get_id));
+  size_t record_count = 0;
+  for (auto next = volumes.begin(); next != volumes.end() && record_count < kReclamationBudget; ++next) {
+    record_count += TouchNextBatches(**next, kReclamationBudget / volumes.size());
+  }
+  if (!shard_.header.deletion_cursors.empty()) {
+    const auto& [id, cursor] = *shard_.header.deletion_cursors.begin();
+    record_count +=
+        ListStored(shard_.store, cursor, Key(Table::kVolumeData, id).GetPrefixEnd(), kReclamationBudget).size();
+  }
+  return record_count;
+}
+
 ObjectState ShardGarbage::GetObjectState(const ObjectId& object) {
   shard_.cache.Trim();
   const Result<LiveVolume*> found = shard_.FindVolume(object.volume);

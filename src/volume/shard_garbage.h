@@ -61,6 +61,8 @@ class ShardGarbage {
   std::vector<InodeId> ListUnlinkedInodes(VolumeId id, size_t max_count);
   // Returns true while a ReclaimRecords command would have work.
   bool HasReclaimableRecords();
+  // Reads the records that the next ReclaimRecords command will probably need, and returns their number.
+  size_t TouchReclaimableRecords();
   // Returns true while an unreferenced object waits for its gateway's watermark (I13).
   bool HasObjectsAboveWatermark();
   ObjectState GetObjectState(const ObjectId& object);
@@ -73,7 +75,8 @@ class ShardGarbage {
   // Returns up to `max_count` objects that were referenced and are now dead, oldest first. ForgetObjects removes them.
   std::vector<DeadObject> ListDeadObjects(size_t max_count);
   // Returns live extents of mostly dead objects, and badly fragmented ranges. Successive calls continue through the
-  // shard, each with bounded work. The call that ends a pass returns nullopt.
+  // shard, each with bounded work. The call that ends a pass returns nullopt. One in which a read misses
+  // (WriteBehindStore::RunWithoutDisk) does not advance.
   std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode);
 
  private:

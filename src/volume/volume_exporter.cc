@@ -26,13 +26,20 @@ std::vector<RecordChange> VolumeExporter::ReadPage(size_t max_count) {
       byte_count += key.size() + value.size();
       return has_capacity();
     });
-    is_scanning_ = !has_capacity();
-    if (is_scanning_) cursor_ = changes.back().key + '\0';
   }
-  while (has_capacity() && !updated_keys_.empty()) {
-    const std::string key = std::move(updated_keys_.extract(updated_keys_.begin()).value());
-    changes.push_back({key, store_.Get(key)});
-    byte_count += key.size() + changes.back().value.value_or("").size();
+  const bool continues_scan = is_scanning_ && !has_capacity();
+  auto next_key = updated_keys_.begin();
+  for (; has_capacity() && next_key != updated_keys_.end(); ++next_key) {
+    changes.push_back({*next_key, store_.Get(*next_key)});
+    byte_count += next_key->size() + changes.back().value.value_or("").size();
+  }
+  if (store_.HasMissed()) {
+    return {};
+  }
+  updated_keys_.erase(updated_keys_.begin(), next_key);
+  is_scanning_ = continues_scan;
+  if (is_scanning_) {
+    cursor_ = changes.back().key + '\0';
   }
   return changes;
 }

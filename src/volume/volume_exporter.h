@@ -17,6 +17,7 @@ class VolumeExporter {
   VolumeExporter& operator=(const VolumeExporter&) = delete;
   ~VolumeExporter();
 
+  // Has no effect if a read misses (WriteBehindStore::RunWithoutDisk).
   std::vector<RecordChange> ReadPage(size_t max_count);
   bool is_scanning() const { return is_scanning_; }
   size_t GetBacklogCount() const { return updated_keys_.size(); }

@@ -20,6 +20,9 @@ class MemoryStore : public KeyValueStore {
  public:
   Result<std::optional<std::string>> Get(std::string_view key) override;
   std::unique_ptr<KeyValueIterator> Scan(std::string_view begin, std::string_view end) override;
+  Result<std::optional<std::string>> GetCached(std::string_view key) override {
+    return cached_keys.contains(key) ? Get(key) : MakeError(ErrorCode::kWouldBlock);
+  }
   Task<Status> Write(std::vector<KeyValueUpdate> updates) override;
   Task<Status> Sync() override { co_return {}; }
 
@@ -28,6 +31,7 @@ class MemoryStore : public KeyValueStore {
   size_t CountKeys(std::string_view prefix) const;
 
   std::map<std::string, std::string, std::less<>> values;
+  std::set<std::string, std::less<>> cached_keys;
   size_t read_count = 0;  // Point reads, seeks and iterator steps.
   std::unique_ptr<WriteBehindStore> store = std::make_unique<WriteBehindStore>(*this);
 };

@@ -1,0 +1,95 @@
+// The leader's scans run on the caches alone, and are repeated after a miss.
+#include "simulator/simulator.h"
+#include "unit/volume/test_shard.h"
+
+namespace rowan {
+namespace {
+
+class BackgroundScanTest : public testing::Test, public TestShard {
+ protected:
+  // As RaftGroup::RunReads.
+  template <typename Scanner>
+  auto RunScan(Scanner scan) {
+    decltype(scan()) result;
+    while (true) {
+      const std::vector<KeyValueRead> misses = disk.store->RunWithoutDisk([&] { result = scan(); });
+      if (misses.empty()) {
+        return result;
+      }
+      for (const KeyValueRead& miss : misses) {
+        disk.cached_keys.insert(miss.key);
+      }
+    }
+  }
+
+  InodeId file_ = Create("file");
+};
+
+TEST_F(BackgroundScanTest, CompactionSkipsNothingAfterAMiss) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    Write(file_, index * kMiB, 64 * kKiB);
+    Write(file_, index * kMiB, 48 * kKiB);
+  }
+  Reopen();
+  size_t extent_count = 0;
+  while (const auto candidates =
+             RunScan([&] { return state->garbage().FindCompactionCandidates(CompactionMode::kBackground); })) {
+    for (const CompactionCandidate& candidate : *candidates) {
+      extent_count += candidate.extents.size();
+    }
+  }
+  EXPECT_FALSE(disk.cached_keys.empty());
+  EXPECT_EQ(extent_count, 100u);
+}
+
+TEST_F(BackgroundScanTest, ExportKeepsItsBacklogAfterAMiss) {
+  state->migrations().BeginExport(kVolume);
+  ASSERT_FALSE(state->migrations().ReadExportPage().is_scanning);
+  Create("second");
+  state->FlushCaches();
+  ASSERT_EQ(Simulator(1).Run(disk.store->Checkpoint()), Status());
+  const ExportPage page = RunScan([&] { return state->migrations().ReadExportPage(); });
+  state->migrations().EndExport();
+  EXPECT_FALSE(disk.cached_keys.empty());
+  EXPECT_EQ(page.changes.size(), disk.cached_keys.size());
+  for (const auto& [key, value] : page.changes) {
+    EXPECT_EQ(value, disk.values.at(key));
+  }
+}
+
+TEST_F(BackgroundScanTest, TouchingLoadsTheRecordsOfAReclamationAndChangesNone) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    Write(file_, index * kMiB, kKiB);
+  }
+  CreateSnapshot("snapshot");
+  Write(file_, 0, kKiB);
+  DeleteSnapshot("snapshot");
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
+  ASSERT_TRUE(Apply(FreeUnlinkedInodes{kVolume, GetVersion()}).ok());
+  Reopen();
+  RunScan([&] { return state->garbage().TouchReclaimableRecords(); });
+  EXPECT_GE(disk.cached_keys.size(), 203u);  // The inode, 100 live chunks and 1 replaced, and their objects.
+  state->FlushCaches();
+  EXPECT_EQ(disk.store->GetDirtyBytes(), 0u);
+  ReclaimAll();
+  EXPECT_TRUE(ListObjects().empty());
+}
+
+TEST_F(BackgroundScanTest, ClosingASessionEndsAllItsLocksWithBoundedWork) {
+  std::vector<InodeId> files;
+  for (int index = 0; index < 5000; ++index) {
+    files.push_back(Create(std::to_string(index)));
+    ASSERT_TRUE(Mutate(SetLock{files.back(), {LockType::kExclusive}}).ok());
+  }
+  const SessionId other = OpenWriter("other");
+  Reopen();
+  disk.read_count = 0;
+  ASSERT_TRUE(Mutate(CloseSession{}).ok());
+  EXPECT_LT(disk.read_count, 2100u);
+  for (const InodeId file : files) {
+    ASSERT_TRUE(Mutate(SetLock{file, {LockType::kExclusive}}, other).ok());
+  }
+}
+
+}  // namespace
+}  // namespace rowan
