@@ -1,0 +1,65 @@
+"""A mount in a paused virtual machine does not use a lease that has expired by the hypervisor's clock."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from mount_support import run
+
+# A preloaded mock of a KVM guest. It has the PTP device DIRECTORY/ptp/null, which is /dev/null, and its CLOCK_BOOTTIME
+# stands still while DIRECTORY/paused exists.
+MOCK_GUEST_SOURCE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#define CALL_NEXT(name, ...) ((typeof(name)*)dlsym(RTLD_NEXT, #name))(__VA_ARGS__)
+
+static const char* redirect_path(const char* path) {
+  if (strcmp(path, "/sys/class/ptp") == 0) return DIRECTORY "/ptp";
+  return strcmp(path, "/sys/class/ptp/null/clock_name") == 0 ? DIRECTORY "/ptp/null/clock_name" : path;
+}
+int openat(int directory, const char* path, int flags, int mode) {
+  return CALL_NEXT(openat, directory, redirect_path(path), flags, mode);
+}
+FILE* fopen64(const char* path, const char* mode) { return CALL_NEXT(fopen64, redirect_path(path), mode); }
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  static __thread struct timespec last_boot_time;
+  const int is_device = clock < 0 && (clock & 7) == 3;
+  const int result = CALL_NEXT(clock_gettime, is_device ? CLOCK_REALTIME : clock, time);
+  if (clock != CLOCK_BOOTTIME) return result;
+  if (last_boot_time.tv_sec == 0 || access(DIRECTORY "/paused", F_OK) != 0) last_boot_time = *time;
+  *time = last_boot_time;
+  return result;
+}
+"""
+
+
+def test_lease_expires_while_the_machine_is_paused(shots_cluster, tmp_path, monkeypatch):
+    (tmp_path / "ptp/null").mkdir(parents=True)
+    (tmp_path / "ptp/null/clock_name").write_text("KVM virtual PTP\n")
+    run("gcc", "-shared", "-fPIC", f'-DDIRECTORY="{tmp_path}"', "-o", tmp_path / "guest.so", "-xc", "-",
+        input=MOCK_GUEST_SOURCE, text=True)
+    writer = shots_cluster.mount("shots", "--gateway", "gateway-1")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "guest.so"))
+        reader = shots_cluster.mount("shots", "--gateway", "gateway-0", "--no-failover")
+    (writer.path / "file").write_text("old")
+    # Longer than the longest quiet period, so that the reader has a lease.
+    for _ in range(50):
+        time.sleep(0.05)
+        assert (reader.path / "file").read_text() == "old"
+
+    (tmp_path / "paused").touch()
+    shots_cluster.pause_node("gateway-0")  # No revocation reaches a paused machine.
+    (writer.path / "file").write_text("new")
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit((reader.path / "file").read_text)
+        wait([read], timeout=1)  # Only a cached answer can arrive.
+        (tmp_path / "paused").unlink()
+        shots_cluster.resume_node("gateway-0")
+        assert read.result() == "new"
+    assert "hypervisor's clock" in (reader.state_directory / "log").read_text()
