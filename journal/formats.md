@@ -19,8 +19,19 @@ A request with added fields is encoded a second time without them, but only unti
 
 ## Keeping the wire off the disk
 
-The design asked for separate types. That would be 98 more structs with conversions, and it protects only until somebody
-reuses a nested type. Instead the three kinds have their own versions and checks, over shared structs:
+| Option | Verdict |
+|---|---|
+| Shared structs, guarded only by `tools/formats.py` | Used at first. `record` silenced the guard, and wire fields did leak: `dropped_volumes` was part of a log entry, and `leased_answers` made every query and answer part of the session record. |
+| Three copies of each of the 98 structs | Reasoned: conversions for every operation and extent, which protect only until somebody reuses a nested type. |
+| Mark the messages | Reasoned: a forgotten mark would be silent. |
+| **Mark what reaches a disk, and check the closure at compile time** | Kept. 30 requests got log entries of their own, and `CreateVolumeRequest` and `MutationResult` got stored records. No byte changed. |
+
+The check is in `Decode` and `DecodeLogEntry`, because whatever is written is also read, and most call sites then stay as they
+are. Mutations are frozen values: a gateway and a leader pass them on unchanged, so a copy would only add a conversion to each
+write. A few methods return a bare frozen value, such as `Topology` or `SnapshotInfo`; one that needs a wire field must get a
+response struct. The state that a mount passes to its successor reaches no disk, and has only the tool's check.
+
+The other guards remain:
 
 - `tools/formats.py` records every encoded type with its uses, and a test fails when one that reaches a log or a disk
   differs from the record. It also compares all types with format 1. It reads the declarations through ctags, because

@@ -34,9 +34,39 @@ The state machine reads synchronously, and a read can depend on the one before i
 
 An entry cannot be run twice, so its likely records are read first, in the same way. That decodes it twice, and so happens only
 within 1 s of a miss. `raft_background_reads_total` counts the reads that the threads made, and `raft_blocking_reads_total`
-the point reads that still stopped a loop. Background scans keep a cursor, cannot be repeated, and still block. The gain on
+the point reads that still stopped a loop. The gain on
 a shard that exceeds the page cache has not been measured.
 
 A loop that waits for a dead disk misses its heartbeats and loses the election. One that does not wait would lead for ever, so
 a member whose reads do not complete for 1 s is now unfit, and its waiting requests fail when it hands over. The simulator,
 where one key in four misses, found the second half: a publish took 5 s.
+
+## Background scans
+
+These keep a cursor, so at first they could not be repeated, and blocked.
+
+| Scan | Now |
+|---|---|
+| Compaction, the export of a moving volume | The cursor advances only if no read has missed, so they run as queries. |
+| Dead objects, unlinked inodes | They had no side effects, and run as queries. |
+| Recoding, `ReclaimRecords` | A dry run loads the records first. A follower does that only within 1 s of a miss, as for commits. |
+| A Raft snapshot | It takes what is cached, and waits for a reader thread to load the rest. |
+
+These still block when they miss: the lists of sessions, the lookups for recalls, the keys that change during a Raft snapshot,
+and whatever an entry reads beyond its dry run.
+
+## Tombstones
+
+One step of a RocksDB iterator passes any number of deletions.
+
+| Option | Result |
+|---|---|
+| Compact the tables that are mostly deletions | Kept, but it does nothing for the memtable, or until the compaction has run. |
+| `max_skippable_internal_keys` alone | Reasoned: each repetition fails at the same key, and the last one blocks. |
+| Also let a reader thread find the end of the run, and remember it (`EmptyRanges`) | Chosen. One step of a query passes at most 16,384 keys per run. An entry that is being applied still passes all. |
+
+## A closing session's locks
+
+A session may lock 2^24 files, and one entry deleted all those records. From feature version 2 it deletes 2,048. A queue for
+the others proved unnecessary: they are like an expired session's, which conflict with nothing, and go when the file is next
+locked or is freed.

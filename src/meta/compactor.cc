@@ -56,9 +56,8 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
     const TimePoint start_time = context_.runtime.Now();
-    std::optional<std::vector<CompactionCandidate>> candidates =
-        shard_.state().garbage().FindCompactionCandidates(mode);
-    ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+    const auto find_candidates = [mode](ShardState& state) { return state.garbage().FindCompactionCandidates(mode); };
+    ROWAN_CO_ASSIGN_OR_RETURN(auto candidates, co_await shard_.RunScan(find_candidates));
     if (!candidates) {
       report.has_more_work = false;
       break;

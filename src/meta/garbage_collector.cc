@@ -40,6 +40,8 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
     if (is_waiting) co_await runtime_.Sleep(kWatermarkPollInterval);
     report.has_more_work = false;
     if (shard_.state().garbage().HasReclaimableRecords()) {
+      const auto touch_records = [](ShardState& state) { return state.garbage().TouchReclaimableRecords(); };
+      ROWAN_CO_RETURN_IF_ERROR(co_await shard_.RunScan(touch_records));
       ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(ReclaimRecords{}));
       report.has_more_work = true;
     }
@@ -61,17 +63,26 @@ Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {
   // Few held inodes are unlinked, and only those belong in the log.
   // Asking the map about each of millions would take seconds, so the unlinked ones are listed unless there are more.
   const size_t max_listed_count = std::min(command.held_inodes.size(), kMaxListedInodes);
-  if (const std::vector<InodeId> listed = shard_.state().garbage().ListUnlinkedInodes(volume, max_listed_count);
-      listed.size() < max_listed_count) {
+  const auto list_unlinked = [=](ShardState& state) {
+    return state.garbage().ListUnlinkedInodes(volume, max_listed_count);
+  };
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodeId> listed, co_await shard_.RunScan(list_unlinked));
+  if (listed.size() < max_listed_count) {
     const absl::flat_hash_set<InodeId> unlinked_inodes(listed.begin(), listed.end());
     std::erase_if(command.held_inodes, [&](InodeId inode) { return !unlinked_inodes.contains(inode); });
   }
   absl::flat_hash_set<InodeId> checked_inodes;
   for (const InodeId inode : std::exchange(command.held_inodes, {})) {
     if (!checked_inodes.insert(inode).second) continue;
-    const Result<Answer> answer =
-        shard_.state().queries().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
-    if (answer.ok() && std::get<Attributes>(*answer).link_count == 0) command.held_inodes.push_back(inode);
+    const auto test_unlinked = [=](ShardState& state) {
+      const Result<Answer> answer =
+          state.queries().AnswerQuery({.view = {volume}, .query = GetAttributesQuery{inode}}).answer;
+      return answer.ok() && std::get<Attributes>(*answer).link_count == 0;
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(const bool is_unlinked, co_await shard_.RunScan(test_unlinked));
+    if (is_unlinked) {
+      command.held_inodes.push_back(inode);
+    }
     if (checked_inodes.size() % kInodesPerYield == 0) co_await runtime_.Yield();
   }
   ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
@@ -83,16 +94,17 @@ Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {
 }
 
 Task<Status> GarbageCollector::DeleteDeadObjects(Duration grace_period, GarbageReport& report) {
+  const auto list_dead = [](ShardState& state) { return state.garbage().ListDeadObjects(kMaxObjectsPerRound); };
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<DeadObject> dead_objects, co_await shard_.RunScan(list_dead));
   ForgetObjects command;
   uint64_t byte_count = 0;
   const WallTime now = runtime_.GetWallTime();
-  for (const DeadObject& dead : shard_.state().garbage().ListDeadObjects(kMaxObjectsPerRound)) {
+  for (const DeadObject& dead : dead_objects) {
     // A death time far in the future comes from another leader's clock, and must not stop collection.
     if (std::chrono::abs(now - dead.death_time) < grace_period) break;
     command.objects.push_back(dead.object);
     byte_count += dead.size;
   }
-  ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
   const size_t object_count = command.objects.size();
   if (object_count == 0) co_return {};
   ROWAN_CO_RETURN_IF_ERROR(co_await payload_.DeleteObjects(command.objects));

@@ -72,6 +72,7 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
     std::vector<ObjectRange> taken_objects;
     const size_t batch_bytes = std::min(window_bytes_, kMaxObjectBytes);
     for (size_t count = window_bytes_ / batch_bytes; count > 0 && scanner.is_scanning(); --count) {
+      std::ignore = co_await shard_.RunScan([&](ShardState& state) { return scanner.TouchBatch(state, batch_bytes); });
       std::vector<ObjectRange> objects = scanner.TakeBatch(shard_.state(), batch_bytes);
       std::ranges::copy(objects, std::back_inserter(taken_objects));
       if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count > 1, report));

@@ -78,8 +78,37 @@ void RecodingScanner::Restart() {
   is_version_scanned_ = false;
 }
 
+bool RecodingScanner::NeedsPage() const { return !pass_->has_listed_all && candidates_.size() < kMaxCandidates; }
+
+Result<std::vector<ObjectUsage>> RecodingScanner::ReadPage(ShardState& state) const {
+  return state.garbage().ListObjects({.volume = volume_, .after = pass_->cursor}, kObjectsPerPage);
+}
+
+size_t RecodingScanner::TouchBatch(ShardState& state, size_t max_bytes) const {
+  if (NeedsPage()) {
+    const Result<std::vector<ObjectUsage>> page = ReadPage(state);
+    if (!page.ok()) {
+      return 0;
+    }
+    for (const ObjectUsage& usage : *page) {
+      ShouldRecode(state, usage);
+    }
+    return page->size();
+  }
+  size_t object_count = 0;
+  size_t batch_bytes = 0;
+  for (const auto& [key, size] : candidates_) {
+    state.garbage().FindObject(key.second);
+    batch_bytes += size;
+    if (++object_count == kMaxBatchObjects || batch_bytes >= max_bytes) {
+      break;
+    }
+  }
+  return object_count;
+}
+
 std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state, size_t max_bytes) {
-  if (!pass_->has_listed_all && candidates_.size() < kMaxCandidates) {
+  if (NeedsPage()) {
     ListPage(state);
     return {};
   }
@@ -119,8 +148,7 @@ void RecodingScanner::RecordFailure(TimePoint now) {
 }
 
 void RecodingScanner::ListPage(ShardState& state) {
-  const Result<std::vector<ObjectUsage>> page =
-      state.garbage().ListObjects({.volume = volume_, .after = pass_->cursor}, kObjectsPerPage);
+  const Result<std::vector<ObjectUsage>> page = ReadPage(state);
   pass_->has_listed_all = !page.ok() || page->size() < kObjectsPerPage;
   if (!page.ok() || page->empty()) return;
   for (const ObjectUsage& usage : *page) {

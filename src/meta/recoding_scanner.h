@@ -31,6 +31,8 @@ class RecodingScanner {
   // Continues the pass by a bounded step. Returns whole objects for one new object, or none if it has too few so far.
   // Only a batch of one object exceeds `max_bytes`.
   std::vector<ObjectRange> TakeBatch(ShardState& state, size_t max_bytes);
+  // Reads the records that TakeBatch will need, and returns their number.
+  size_t TouchBatch(ShardState& state, size_t max_bytes) const;
   // Makes the objects of a batch that found no space the next candidates again.
   void ReturnBatch(ShardState& state, std::span<const ObjectRange> batch);
   // Says that a batch has not been recoded, so a later pass must list its objects again.
@@ -45,6 +47,8 @@ class RecodingScanner {
 
   void Restart();
   void AddCandidate(const ObjectUsage& usage);
+  bool NeedsPage() const;
+  Result<std::vector<ObjectUsage>> ReadPage(ShardState& state) const;
   void ListPage(ShardState& state);
   bool ShouldRecode(ShardState& state, const ObjectUsage& usage) const;
 

@@ -20,6 +20,9 @@ class ShardStateMachine final : public StateMachine {
 
   void TouchRecords(const Buffer& encoded_command) override {
     const Result<ShardCommand> command = DecodeLogEntry<ShardCommand>(encoded_command);
+    if (command.ok() && std::holds_alternative<ReclaimRecords>(command->operation)) {
+      state_->garbage().TouchReclaimableRecords();
+    }
     const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
     if (commit == nullptr) return;
     for (const Mutation& mutation : commit->mutations) state_->queries().TouchRecords(mutation);

@@ -49,6 +49,11 @@ class Shard {
     ROWAN_CO_RETURN_IF_ERROR(CheckStorage());
     co_return result;
   }
+  // As RunQuery, for a `scan` that returns a plain value. It may advance a cursor, unless a read has missed.
+  template <typename Scanner>
+  auto RunScan(Scanner scan) {
+    return RunQuery([scan](ShardState& state) -> Result<decltype(scan(state))> { return scan(state); });
+  }
   // As RunQuery, on state that is as fresh as that of ReadFresh.
   template <typename Reader>
   auto RunFreshQuery(Reader read) -> Task<decltype(read(state()))> {

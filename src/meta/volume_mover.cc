@@ -46,11 +46,17 @@ Task<Status> VolumeMover::RunAttempt(MoveShardVolumeRequest request) {
 Task<Status> VolumeMover::CopyVolume(ReceiveVolumeRequest page) {
   shard_.state().migrations().BeginExport(page.volume);
   const absl::Cleanup end_export = [&] { shard_.state().migrations().EndExport(); };
+  const auto read_page = [this](ShardState& state) -> Result<ExportPage> {
+    // The state, and with it the export, may be replaced while the records load.
+    if (shard_.group().GetLeaderTerm() != term_) {
+      return shard_.group().MakeNotLeaderError();
+    }
+    return state.migrations().ReadExportPage();
+  };
   std::optional<TimePoint> freeze_deadline;
   bool is_frozen = false;
   while (!page.is_last) {
-    ExportPage exported = shard_.state().migrations().ReadExportPage();
-    ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
+    ROWAN_CO_ASSIGN_OR_RETURN(ExportPage exported, co_await shard_.RunQuery(read_page));
     ++page.page_number;
     page.changes = std::move(exported.changes);
     page.is_last = is_frozen && exported.backlog_count == 0;

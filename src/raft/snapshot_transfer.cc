@@ -39,15 +39,29 @@ Status SnapshotSender::ReadChangedRecords(Records& records, uint64_t max_bytes) 
   return {};
 }
 
-Status SnapshotSender::ReadNextRecords(Records& records, uint64_t max_bytes) {
-  if (!cursor_) return {};
-  const std::unique_ptr<KeyValueIterator> next = store_.Scan(*cursor_, {});
-  for (uint64_t bytes = 0; next->is_valid() && bytes < max_bytes; next->Next()) {
-    records.emplace_back(next->key(), next->value());
-    bytes += next->key().size() + next->value().size() + kRecordOverheadBytes;
+Task<Status> SnapshotSender::ReadNextRecords(Records& records, uint64_t max_bytes) {
+  // A scan that misses again right after a load blocks, so that it ends even if the disk fails.
+  int load_count = 0;
+  for (uint64_t bytes = 0; cursor_ && bytes < max_bytes; ++load_count) {
+    std::unique_ptr<KeyValueIterator> next =
+        load_count < 2 ? store_.ScanCached(*cursor_, {}) : store_.Scan(*cursor_, {});
+    const uint64_t previous_bytes = bytes;
+    for (; next->is_valid() && bytes < max_bytes; next->Next()) {
+      records.emplace_back(next->key(), next->value());
+      bytes += next->key().size() + next->value().size() + kRecordOverheadBytes;
+    }
+    if (next->status().code != ErrorCode::kWouldBlock) {
+      cursor_ = next->is_valid() ? std::optional<std::string>(next->key()) : std::nullopt;
+      co_return store_status_ = next->status();
+    }
+    next.reset();
+    if (bytes > previous_bytes) {
+      cursor_ = records.back().first + '\0';
+      load_count = 0;
+    }
+    co_await store_.store_.LoadIntoCache({{*cursor_, std::string()}});
   }
-  cursor_ = next->is_valid() ? std::optional<std::string>(next->key()) : std::nullopt;
-  return store_status_ = next->status();
+  co_return Status();
 }
 
 // Sending under the mutex would let a slow receiver stop the checkpoints.
@@ -75,7 +89,7 @@ Task<Status> SnapshotSender::Send(GroupId group, GroupMember receiver) {
     }
     chunk.records.clear();
     ROWAN_CO_RETURN_IF_ERROR(ReadChangedRecords(chunk.records, options_.snapshot_chunk_bytes));
-    ROWAN_CO_RETURN_IF_ERROR(ReadNextRecords(chunk.records, options_.snapshot_chunk_bytes));
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReadNextRecords(chunk.records, options_.snapshot_chunk_bytes));
     ROWAN_CO_RETURN_IF_ERROR(co_await rpc_client_.Call(receiver.address, chunk, options_.snapshot_chunk_timeout));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Records> final_chunks, co_await ReadFinalChunks());

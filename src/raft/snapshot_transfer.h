@@ -70,7 +70,7 @@ class SnapshotSender {
   void MarkChanged(const std::string& key);
   // Both append about `max_bytes`.
   Status ReadChangedRecords(Records& records, uint64_t max_bytes);
-  Status ReadNextRecords(Records& records, uint64_t max_bytes);
+  Task<Status> ReadNextRecords(Records& records, uint64_t max_bytes);
   // All records that are still changed, at one checkpoint.
   Task<Result<std::vector<Records>>> ReadFinalChunks();
 
