@@ -47,9 +47,6 @@ add_executable(session_benchmark benchmark/session_benchmark.cc)
 target_link_libraries(session_benchmark PRIVATE rowan_bench rowan_node)
 add_dependencies(tests session_benchmark)
 
-add_executable(protobuf_benchmark benchmark/protobuf_benchmark.cc)
-target_link_libraries(protobuf_benchmark PRIVATE rowan_rpc)
-
 add_executable(read_benchmark benchmark/read_benchmark.cc)
 target_link_libraries(read_benchmark PRIVATE rowan_client rowan_node)
 add_dependencies(tests read_benchmark)

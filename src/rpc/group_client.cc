@@ -44,9 +44,6 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
                                  RelayRequest{group_, route.leader, request.method.id, request.body, remaining},
                                  remaining, kSilenceTimeout);
       Result<Buffer> response = co_await call;
-      if (response.ok() && !route.relay.empty() && request.response_schema != nullptr) {
-        co_return ConvertFromProtobuf(*request.response_schema, *response);
-      }
       if (response.ok() || !IsRoutingError(response.code())) co_return response;
       // An attempt that the deadline cut short says less about the cause than the one before it.
       if (attempt == 0 || runtime.Now() < deadline) error = response.status();

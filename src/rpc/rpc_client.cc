@@ -62,15 +62,6 @@ EncodedRequest RpcClient::EncodeWith(const Method& method, absl::FunctionRef<voi
   return request;
 }
 
-void RpcClient::UseProtobuf(EncodedRequest& request, const MessageSchema& schema,
-                            const MessageSchema& response_schema) const {
-  if (state_->context.MayUseWireVersion1()) {
-    return;
-  }
-  request.body = ConvertToProtobuf(schema, request.body);
-  request.response_schema = &response_schema;
-}
-
 Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                             Duration silence_timeout) {
   return AwaitResponse<Buffer, KeepEncoded>(PrepareCall(address, std::move(request), timeout, silence_timeout));

@@ -15,7 +15,6 @@
 
 #include "rpc/method.h"
 #include "rpc/pending_call.h"
-#include "rpc/protobuf.h"
 #include "rpc/rpc_options.h"
 #include "runtime/runtime.h"
 
@@ -31,7 +30,6 @@ struct EncodedRequest {
   BufferList body;
   // Set if the request has added fields and may go to a server of wire version 1.
   std::shared_ptr<const BufferList> wire_version_1_body;
-  const MessageSchema* response_schema = nullptr;  // Set if the call uses Protobuf.
 };
 
 class RpcClient {
@@ -57,11 +55,7 @@ class RpcClient {
 
   template <typename Request>
   EncodedRequest EncodeRequest(const Request& request) const {
-    EncodedRequest encoded = EncodeWith(Request::kMethod, [&](Encoder& encoder) { EncodeValue(encoder, request); });
-    if constexpr (IsCold(Request::kMethod)) {
-      UseProtobuf(encoded, kSchema<Request>, kSchema<typename Request::Response>);
-    }
-    return encoded;
+    return EncodeWith(Request::kMethod, [&](Encoder& encoder) { EncodeValue(encoder, request); });
   }
   // Does not refer to `address` after it returns.
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
@@ -106,21 +100,16 @@ class RpcClient {
   };
 
   EncodedRequest EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const;
-  void UseProtobuf(EncodedRequest& request, const MessageSchema& schema, const MessageSchema& response_schema) const;
   PreparedCall PrepareCall(const Address& address, EncodedRequest request, Duration timeout, Duration silence_timeout);
 
   template <typename Response, Result<Response> (*kDecode)(const Buffer&)>
   Task<Result<Response>> AwaitResponse(PreparedCall prepared) {
-    const MessageSchema* const schema = prepared.request.response_schema;
     PendingCall call;
     if (Status status = prepared.Start(call); status.ok()) {
       co_await call;
     } else {
       call.result = std::move(status);
       co_await runtime().Yield();  // A caller that retries at once must not block the event loop.
-    }
-    if (schema != nullptr && call.result.ok()) {
-      call.result = ConvertFromProtobuf(*schema, *call.result);
     }
     if (!call.result.ok()) co_return call.result.status();
     co_return kDecode(*call.result);

@@ -13,7 +13,6 @@
 
 #include "rpc/handshake.h"
 #include "rpc/method.h"
-#include "rpc/protobuf.h"
 #include "rpc/rpc_options.h"
 #include "runtime/cross_loop.h"
 
@@ -111,19 +110,8 @@ class RpcServer {
 
   template <typename Request, typename Handler>
   Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) const {
-    [[maybe_unused]] const bool uses_protobuf = IsCold(Request::kMethod) && IsProtobufRequest(encoded);
-    if constexpr (IsCold(Request::kMethod)) {
-      if (uses_protobuf) {
-        ROWAN_CO_ASSIGN_OR_RETURN(encoded, ConvertFromProtobuf(kSchema<Request>, encoded));
-      }
-    }
     const auto encode = [&](const Result<typename Request::Response>& response) -> Result<BufferList> {
       ROWAN_RETURN_IF_ERROR(response);
-      if constexpr (IsCold(Request::kMethod)) {
-        if (uses_protobuf) {
-          return BufferList(ConvertToProtobuf(kSchema<typename Request::Response>, EncodeToBuffers(*response)));
-        }
-      }
       return EncodeToBuffers(*response, GetDialect(peer));
     };
     auto call = StartHandler<Request>(handler, peer, encoded);
