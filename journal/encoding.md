@@ -63,9 +63,31 @@ The last row is computed from the messages' costs, not measured on a cluster. Pr
 that an operation cost in version 0.1. The increase alone is 3.1 to 3.5% of that, and 5.0 to 5.6% of the target of 23 µs.
 The bound for adopting it was 5%, so the messages of the peak load stay as they are.
 
-All other messages would cost nothing measurable, and by that bound should use it. They do not, because it would replace
-no code: log entries of format 1 and hosts of version 0.1 need the present codec for the same structs. It would add a
-schema, conversions and 150,000 generated lines, which take 43 s to compile and 3 s in each file that includes them all.
+All other messages cost nothing measurable, and by that bound should use it. Generated code would add a schema, conversions
+and 150,000 lines, which take 43 s to compile and 3 s in each file that includes them all.
+
+### Built for cold messages, and reverted
+
+Commit c76657d avoids generated code. The existing reflection yields a constant table per type, and one function converts
+between the positional encoding and Protobuf's wire format through protozero. The catalog's and the administrators' methods
+used it once feature version 2 was committed. The 20 tests of administration, `fsck`, `gc` and format 1 passed with it on real
+processes. Encoding plus decoding at `-O2`, three runs on a busy machine:
+
+| Message | Own codec, µs | Protobuf, µs | Own codec, bytes | Protobuf, bytes |
+|---|---|---|---|---|
+| Heartbeat | 0.66 to 0.75 | 2.5 to 2.9 | 64 | 78 |
+| Create a volume | 0.23 | 1.2 to 1.3 | 32 | 41 |
+| Status of 178 nodes | 121 to 126 | 559 to 581 | 19,059 | 23,702 |
+
+That is far below the bound, and the build hardly slows: `catalog/admin_handlers.cc` took 19 to 27 s against 20 to 25, and the
+binary's code grew by 0.8%. Commit 5758af4 reverts it anyway, because nothing was gained for 215 lines, a dependency and a
+second parser of untrusted input:
+
+- It replaces no code. Wire version 1 needs the positional codec for the same structs, and the disks need it for ever.
+- Unknown fields are skipped already, and tags that follow positions still forbid removing or reordering a field.
+- Another language would still lack a schema file, the framing and all the hot messages.
+
+It becomes worthwhile with an administrative client in another language. The tables could then also print the schema.
 
 ## Without Boost.PFR
 
