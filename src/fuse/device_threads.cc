@@ -81,6 +81,7 @@ void DeviceThreads::ResumeLoopReader() {
 Task<> DeviceThreads::Stop() {
   co_await runtime_.Yield();  // Resumes on the loop's own thread.
   JoinThreads();
+  colocated_writer_.Shutdown();
   loop_reading_.Cancel();
   ResumeLoopReader();
   ReadBatchOnLoop(16 * kMaxLoopBatchCost);  // A file may have been closed just now.
@@ -272,6 +273,7 @@ bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_co
 
 void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data,
                               size_t other_request_count) {
+  if (colocated_writer_.TryWriteReply(request, parts)) return;
   const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
   const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
   const bool is_own = own_reply_ != nullptr && own_reply_->request == nullptr;

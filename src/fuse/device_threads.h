@@ -18,6 +18,7 @@
 #include <thread>
 
 #include "base/buffer.h"
+#include "fuse/colocated_writer.h"
 #include "fuse/request_slots.h"
 #include "runtime/cross_loop.h"
 #include "runtime/posix_runtime.h"
@@ -130,6 +131,7 @@ class DeviceThreads {
   // The replies that the loop has written itself.
   TimePoint reply_window_start_time_;
   size_t window_reply_count_ = 0;
+  ColocatedWriter colocated_writer_{runtime_, device_, slots_};
   WaitQueue threads_parked_;
   TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
