@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures how the warm calls of one mount scale with their callers, and prints a Markdown table of calls per second.
 
-It needs `ninja -C build/release caller_benchmark`. In brackets is the mount's CPU time per call, in microseconds.
+It needs the target `caller_benchmark` in the build directory of $ROWAN_BINARY. In brackets is the mount's CPU time per
+call, in microseconds.
 """
 
 import os
@@ -15,7 +16,7 @@ from benchmark import start_cluster
 from harness import ROWAN_BINARY, Client
 
 CALLER_COUNTS = [1, 4, 16, 32]
-PROGRAM = Path(__file__).resolve().parents[1] / "build/release/tests/caller_benchmark"
+PROGRAM = ROWAN_BINARY.parent / "tests/caller_benchmark"
 MIB = 1 << 20
 
 

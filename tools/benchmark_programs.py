@@ -17,7 +17,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -33,11 +33,11 @@ MIB = 1 << 20
 SETTLING_SECONDS = 1
 DBENCH_LOAD_PATH = Path("/usr/share/dbench/client.txt")
 ENVIRONMENT = {"PATH": os.environ["PATH"], "GIT_CONFIG_GLOBAL": "/dev/null"}
-SQLITE_SCRIPT = """import sqlite3, sys
+SQLITE_SCRIPT = """import random, sqlite3, sys
 database = sqlite3.connect("database", isolation_level=None)
 database.execute("CREATE TABLE frames (pixels BLOB)")
-for _ in range(int(sys.argv[1])):
-    database.execute("INSERT INTO frames VALUES (randomblob(1000))")"""
+for index in range(int(sys.argv[1])):
+    database.execute("INSERT INTO frames VALUES (?)", [random.Random(index).randbytes(1000)])"""
 
 
 def run_command(*command: object, directory: Path) -> str:
@@ -74,7 +74,9 @@ class Programs:
             text = generator.randbytes(round(generator.lognormvariate(7.5, 1))).hex()
             path.write_text(f"INDEX = {index}\nTEXT = '{text}'\n")
         run_command("tar", "-cf", self.archive, "tree", directory=directory)
-        self.stream.write_bytes(generator.randbytes(MIB) * (file_count // 4))
+        # No two blocks are equal, so that a misplaced one fails the comparison.
+        with open(self.stream, "wb") as stream:
+            stream.writelines(generator.randbytes(MIB) for _ in range(file_count // 4))
         self.repository = directory / "repository"
         run_command("cp", "-r", self.tree, self.repository, directory=directory)
         for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "First"]):
@@ -161,7 +163,10 @@ class Programs:
     def time_sqlite(self, local: Path, remote: Path) -> float:
         row_count = self.file_count // 5
         seconds = self.time_command(sys.executable, "-c", SQLITE_SCRIPT, row_count, directory=local)
-        check_equal(int(run_command("sqlite3", "database", "SELECT count(*) FROM frames", directory=remote)), row_count)
+        rows = run_command("sqlite3", "database", "SELECT hex(pixels) FROM frames", directory=remote).split()
+        check_equal(len(rows), row_count)
+        for index, row in enumerate(rows):
+            check_equal(bytes.fromhex(row), random.Random(index).randbytes(1000))
         return seconds
 
     def time_imports(self, local: Path, remote: Path) -> float:
@@ -171,6 +176,23 @@ class Programs:
         script = ("import importlib, sys\n"
                   "assert all(importlib.import_module(name).INDEX == index for index, name in enumerate(sys.argv[1:]))")
         return self.time_command(sys.executable, "-c", script, *self.modules, directory=local)
+
+    def time_shared_directory(self, local: Path, remote: Path, renames: bool) -> float:
+        """Renames a file, or else sets its times, which is a bare commit. The other mount adds a name before each."""
+        call_count = self.file_count // 5
+        seconds = 0.0
+        os.mknod(local / "frame-0")
+        with open(local / "frame-0") as file:
+            for index in range(call_count):
+                os.mknod(remote / f"other-{index}")
+                start_time = time.monotonic()
+                if renames:
+                    os.rename(local / f"frame-{index}", local / f"frame-{index + 1}")
+                else:
+                    os.utime(file.fileno())
+                seconds += time.monotonic() - start_time
+        check_equal([path.name for path in remote.glob("frame-*")], [f"frame-{call_count if renames else 0}"])
+        return seconds
 
     def time_dbench(self, local: Path, remote: Path) -> float:
         """Seconds per 1,000 operations of 4 clients."""
@@ -187,6 +209,8 @@ WORKLOADS: dict[str, Callable[[Programs, Path, Path], float]] = {
     "rsync": Programs.time_rsync, "rm": Programs.time_removal,
     "ls": partial(Programs.time_on_cold_tree, command=["ls", "-lR"]),
     "du": partial(Programs.time_on_cold_tree, command=["du", "-s"]),
+    "shared-rename": partial(Programs.time_shared_directory, renames=True),
+    "commit": partial(Programs.time_shared_directory, renames=False),
     "write-8k": partial(Programs.time_write_stream, call_size="8K"),
     "write-1m": partial(Programs.time_write_stream, call_size="1M"),
     "read": partial(Programs.time_read_stream, is_fragmented=False),
@@ -216,19 +240,24 @@ def main() -> None:
                         help="the tree sizes; a build has a fifth as many sources, and SQLite as many transactions; "
                              "a stream has a quarter as many MiB; an image has 2048 x 1024 pixels per 200")
     parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--mounts", nargs=2, type=Path, metavar="DIRECTORY",
+                        help="instead of --systems: one directory, as two existing mounts show it; the files stay")
     arguments = parser.parse_args()
+    if arguments.mounts:
+        arguments.mounts = [path.resolve() for path in arguments.mounts]
+        arguments.systems = [str(arguments.mounts[0])]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     samples: dict[tuple[str, int, str], list[str]] = defaultdict(list)
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
         inputs = [Programs(Path(directory, str(count)), count) for count in arguments.files]
         for system in arguments.systems * arguments.runs:
-            with start_system(system) as (local, remote):
+            with nullcontext(arguments.mounts) if arguments.mounts else start_system(system) as (local, remote):
                 for programs, name in [(programs, name) for programs in inputs for name in arguments.only]:
-                    directory_name = f"{name}-{programs.file_count}"
+                    directory_name = f"{name}-{programs.file_count}-{time.time_ns()}"
                     create_user_directory(local / directory_name)
                     seconds = WORKLOADS[name](programs, local / directory_name, remote / directory_name)
-                    print(f"{system} {directory_name}: {seconds:.3f} s", file=sys.stderr)
+                    print(f"{system} {name} {programs.file_count}: {seconds:.3f} s", file=sys.stderr)
                     samples[name, programs.file_count, system].append(f"{seconds:.3g}")
     print_row(["Program", "Files", *arguments.systems])
     print("|---" * (2 + len(arguments.systems)) + "|")
