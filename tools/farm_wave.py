@@ -24,6 +24,9 @@ Report = dict[str, Any]
 
 SYSTEMS: dict[str, type[Machine]] = {"rowan": RowanMachine, "moosefs": MooseFsMachine,
                                      "moosefs-cached": CachedMooseFsMachine}
+SAMPLE_INTERVAL_SECONDS = 0.1
+# Tasks that are running at the end of the duration still finish, so the machines are measured for a little longer.
+MAX_OVERRUN_SECONDS = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -94,7 +97,11 @@ def run_wave(machine: Machine, arguments: argparse.Namespace) -> Report:
         machine.publish_assets()
         report["publish_seconds"] = time.time() - publish_time
     sleep_until(arguments.start_at + arguments.duration)
-    report["machine"] = {name: value - start_counters[name] for name, value in read_counters().items()}
+    report["samples"] = []
+    end_time = time.time() + min(arguments.duration / 2, MAX_OVERRUN_SECONDS)
+    while not report["samples"] or time.time() < end_time:
+        report["samples"].append({name: value - start_counters[name] for name, value in read_counters().items()})
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
     if wave:
         output = wave.communicate()[0]
         if not output:

@@ -23,13 +23,14 @@ def merge_latencies(waves: list[Report]) -> Report:
                    "max": max(part["max"] for part in latencies)} for name, latencies in parts.items()}
 
 
-def sum_role_rates(reports: list[Report]) -> Report:
-    """For each role: CPU seconds and bytes per second, summed over its machines."""
-    rates: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+def sum_role_usage(reports: list[Report], wave_seconds: float) -> Report:
+    """For each role: its machines' CPU seconds and bytes from the start of the wave until its last task ended."""
+    usage: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     for report in reports:
+        sample = min(report["samples"], key=lambda sample: abs(sample["seconds"] - wave_seconds))
         for name in ("cpu_seconds", "sent_bytes", "received_bytes"):
-            rates["+".join(report["roles"])][name] += report["machine"][name] / report["machine"]["seconds"]
-    return rates
+            usage["+".join(report["roles"])][name] += sample[name]
+    return usage
 
 
 def merge_reports(reports: list[Report]) -> Report:
@@ -39,12 +40,13 @@ def merge_reports(reports: list[Report]) -> Report:
     if not waves:
         raise ValueError("no report is that of a host")
     merged: Report = {key: sum(wave[key] for wave in waves) for key in ("verified_tasks", "wrong_answers", "errors")}
+    seconds = max(wave["seconds"] for wave in waves)
     return merged | {
-        "tasks_per_second": merged["verified_tasks"] / max(wave["seconds"] for wave in waves),
+        "tasks_per_second": merged["verified_tasks"] / seconds,
         "tasks_by_version": sum((Counter(wave["tasks_by_version"]) for wave in waves), Counter()),
         "publish_seconds": max(report.get("publish_seconds", 0) for report in reports),
         "failures": [message for wave in waves for message in wave["first_wrong_answers"] + wave["first_errors"]],
-        "roles": sum_role_rates(reports), "latencies": merge_latencies(waves)}
+        "roles": sum_role_usage(reports, seconds), "latencies": merge_latencies(waves)}
 
 
 def format_report(report: Report) -> str:
@@ -55,8 +57,8 @@ def format_report(report: Report) -> str:
     if task_count == 0:
         return "\n".join(lines)
     lines += ["", f"{'per task':28}{'CPU ms':>10}{'sent MiB':>10}{'received MiB':>14}"]
-    lines += [f"{role:28}{rates['cpu_seconds'] * 1000 / rate:10.1f}{rates['sent_bytes'] / MIB / rate:10.2f}"
-              f"{rates['received_bytes'] / MIB / rate:14.2f}" for role, rates in report["roles"].items()]
+    lines += [f"{role:28}{usage['cpu_seconds'] * 1000 / task_count:10.1f}{usage['sent_bytes'] / MIB / task_count:10.2f}"
+              f"{usage['received_bytes'] / MIB / task_count:14.2f}" for role, usage in report["roles"].items()]
     lines += ["", f"{'phase.call':28}{'per task':>10}{'ms/task':>10}{'mean ms':>10}{'p50':>10}{'p99':>10}{'max':>10}"]
     lines += [f"{name:28}{row['count'] / task_count:10.2f}{row['sum'] / task_count:10.1f}"
               f"{row['sum'] / row['count']:10.2f}{row['p50']:10.2f}{row['p99']:10.2f}{row['max']:10.1f}"
