@@ -72,7 +72,8 @@ class ClientRunner {
                               .io_timeout = arguments_.io_timeout,
                               .uses_leases = !arguments_.refuses_leases,
                               .cache_bytes = arguments_.cache_size.bytes,
-                              .hypervisor_clock = hypervisor_clock};
+                              .hypervisor_clock = hypervisor_clock,
+                              .direct_path = {.is_enabled = !arguments_.refuses_direct_path}};
     if (supervisor != nullptr) options.retained_memory = &supervisor->retained_memory();
     ROWAN_ASSIGN_OR_RETURN(const auto pool, connection->ConnectPool(std::move(options)));
     SetLogLevel(LogLevel::kInfo);
@@ -117,6 +118,8 @@ void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
                   "Validate every read with the metadata quorum, and depend on no clock");
   if (server_kind == NodeKind::kGateway) {
     command.AddParameter("--cache-size SIZE", cache_size, "Memory for leased data and metadata (default 256M)");
+    command.AddFlag("--no-direct-path", refuses_direct_path,
+                    "Never connect to stores, so that all data passes through gateways");
   }
   command.AddFlag("--foreground", is_foreground, "Stay in the foreground and log to standard error");
   command.AddParameter("--pid-file FILE", pid_file, "Write the serving process's id to this file");

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kBlockBytes = 256 * kKiB;
 constexpr uint64_t kMaxReadAheadBytes = 16 * kMiB;
-constexpr size_t kMaxReadAheadFetchCount = 128;
+constexpr size_t kMaxReadAheadFetchCount = 64;
 constexpr size_t kMaxStreamCount = 1024;
 constexpr size_t kBlockOverheadBytes = 256;
 
@@ -24,15 +24,22 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   const uint64_t end_offset = range.offset + range.length;
   const std::optional<uint64_t> read_ahead_bytes = GetReadAheadBytes(file, serial, range);
 
+  // Read-ahead advances in steps of the largest fetch, which takes a fraction of the messages.
+  const uint64_t read_ahead_end =
+      read_ahead_bytes.value_or(0) == 0
+          ? 0
+          : std::min(file.size, ((end_offset + *read_ahead_bytes - 1) / kMaxIoBytes + 1) * kMaxIoBytes);
   std::vector<Block> blocks;
+  std::shared_ptr<Fetch> fetch;
   uint64_t index = first_index;
   for (; index * kBlockBytes < end_offset; ++index) {
-    if (!read_ahead_bytes && blocks_.Find({serial, index}) == nullptr) co_return std::nullopt;
-    blocks.push_back(StartBlock(file, ticket, index));
+    if (!read_ahead_bytes && blocks_.Find({serial, index}) == nullptr) {
+      co_return std::nullopt;
+    }
+    blocks.push_back(StartBlock(file, ticket, index, fetch));
   }
-  const uint64_t read_ahead_end = std::min(file.size, end_offset + read_ahead_bytes.value_or(0));
   for (; index * kBlockBytes < read_ahead_end && fetches_.size() < kMaxReadAheadFetchCount; ++index) {
-    StartBlock(file, ticket, index);
+    StartBlock(file, ticket, index, fetch);
   }
 
   BufferList data;
@@ -55,26 +62,34 @@ std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uin
   return std::min(4 * stream->sequential_bytes, kMaxReadAheadBytes);
 }
 
-ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index) {
+ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index,
+                                       std::shared_ptr<Fetch>& fetch) {
   const BlockKey key{ticket.subject_serial, index};
   if (const Block* block = blocks_.Find(key)) return *block;
   const uint64_t offset = index * kBlockBytes;
-  const ByteRange range{offset, std::min(kBlockBytes, file.size - offset)};
-  const Block block = blocks_.Insert(key, {}, kBlockOverheadBytes + range.length);
-  fetches_.Spawn(FetchBlock(file.inode, ticket, range, block));
-  return block;
+  if (fetch == nullptr || fetch->range.offset + fetch->range.length != offset || offset % kMaxIoBytes == 0) {
+    fetch = std::make_shared<Fetch>(file.inode, ticket, ByteRange{offset});
+    fetches_.Spawn(RunFetch(fetch));
+  }
+  const uint64_t length = std::min(kBlockBytes, file.size - offset);
+  fetch->range.length += length;
+  return fetch->blocks.emplace_back(blocks_.Insert(key, {}, kBlockOverheadBytes + length));
 }
 
-Task<> ReadCache::FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block) {
+Task<> ReadCache::RunFetch(std::shared_ptr<const Fetch> fetch) {
+  const auto& [inode, ticket, range, blocks] = *fetch;
   const std::optional<BufferList> fetched = co_await fetcher_(inode, range, ticket);
-  if (!fetched || fetched->size() != range.length) {
-    blocks_.Erase({ticket.subject_serial, range.offset / kBlockBytes});
-    block.Set(std::nullopt);
-    co_return;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (!fetched || fetched->size() != range.length) {
+      blocks_.Erase({ticket.subject_serial, range.offset / kBlockBytes + index});
+      blocks[index].Set(std::nullopt);
+      continue;
+    }
+    const uint64_t offset = index * kBlockBytes;
+    const Buffer bytes = fetched->Slice(offset, std::min(kBlockBytes, range.length - offset)).Flatten();
+    // A short block is copied, so that it does not pin the network chunk that it shares with other replies.
+    blocks[index].Set(bytes.size() < kBlockBytes ? Buffer::Copy(bytes.view()) : bytes);
   }
-  const Buffer bytes = fetched->Flatten();
-  // A short block is copied, so that it does not pin the network chunk that it shares with other replies.
-  block.Set(bytes.size() < kBlockBytes ? Buffer::Copy(bytes.view()) : bytes);
 }
 
 }  // namespace rowan

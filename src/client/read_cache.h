@@ -28,6 +28,13 @@ class ReadCache {
  private:
   using BlockKey = std::pair<uint64_t, uint64_t>;  // Stamp and block index.
   using Block = Future<std::optional<Buffer>>;
+  // One read of adjacent blocks.
+  struct Fetch {
+    InodeId inode;
+    LeaseTicket ticket;
+    ByteRange range;
+    std::vector<Block> blocks;
+  };
   struct Stream {
     uint64_t next_offset = 0;
     uint64_t sequential_bytes = 0;
@@ -35,8 +42,9 @@ class ReadCache {
 
   // How far past `range` to read; nothing for a random read.
   std::optional<uint64_t> GetReadAheadBytes(const Attributes& file, uint64_t serial, ByteRange range);
-  Block StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index);
-  Task<> FetchBlock(InodeId inode, LeaseTicket ticket, ByteRange range, Block block);
+  // Adds a missing block to `fetch`, or to a new fetch that replaces it. A fetch starts when the caller suspends.
+  Block StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index, std::shared_ptr<Fetch>& fetch);
+  Task<> RunFetch(std::shared_ptr<const Fetch> fetch);
 
   Fetcher fetcher_;
   LruCache<BlockKey, Block> blocks_;

@@ -158,7 +158,7 @@ Task<> ReleaseContent::RunQueue() {
 Address ReleaseContent::ChooseSource() {
   const auto get_rank = [&, now = runtime_.Now()](const Address& address) {
     const Source& source = sources_[address];
-    return std::pair(now < source.resume_time, source.in_flight_bytes);
+    return std::pair(now < source.resume_time || sites_.IsAvoided(address), source.in_flight_bytes);
   };
   const Address* best = &sites_.current_address();
   for (const Address& address : sites_.near_addresses()) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/retained_memory.h"
+#include "client/store_links.h"
 #include "client/transfer_paths.h"
 #include "rpc/retry_budget.h"
 #include "rpc/rpc_client.h"
@@ -33,6 +34,7 @@ struct ServerPoolOptions {
   RetainedMemory* retained_memory = nullptr;
   // If set, a lease also ends when its duration has passed on this clock.
   HypervisorClock hypervisor_clock;
+  DirectPathOptions direct_path;
 };
 
 class ServerPool {
@@ -86,6 +88,14 @@ class ServerPool {
   // its cache has all that this client has written.
   void KeepTransfersOnNearServer() { keeps_transfers_on_near_server_ = true; }
 
+  // Whether a read or write of `byte_count` bytes should try the direct path to the stores.
+  bool MayUseDirectPath(size_t byte_count) const {
+    return byte_count >= options_.direct_path.min_transfer_bytes && options_.direct_path.is_enabled &&
+           options_.kind == NodeKind::kGateway && feature_version_ >= kFeatureVersion2 &&
+           !keeps_transfers_on_near_server_;
+  }
+  StoreLinks& store_links() { return store_links_; }
+
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
   template <typename Request>
   Task<Result<typename Request::Response>> Call(Request request) {
@@ -101,6 +111,8 @@ class ServerPool {
   // The nearest sites, among which background reads may be spread. Empty with a `preferred_server`, or without
   // failover.
   const std::vector<Address>& near_addresses() const { return near_addresses_; }
+  // True for a while after this client has failed to use `address`, or has found it slow.
+  bool IsAvoided(const Address& address) const;
   // The cluster's feature version, as last reported by a server.
   FeatureVersion feature_version() const { return feature_version_; }
   const ServerPoolOptions& options() const { return options_; }
@@ -112,7 +124,6 @@ class ServerPool {
   Task<> ChooseNearSites();
   void MoveNearServersFirst();
   const Address& SelectAddress(size_t path_index) const;
-  bool IsAvoided(const Address& address) const;
   void AvoidServer(const Address& address);
   Task<> ReturnToPreferredServer();
   Task<> LeaveServerIfSlow(Address address);
@@ -125,6 +136,7 @@ class ServerPool {
   RpcClient& rpc_client_;
   ServerPoolOptions options_;
   TransferPaths transfer_paths_{rpc_client_};
+  StoreLinks store_links_{rpc_client_};
   bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
   FeatureVersion feature_version_ = kFeatureVersion1;

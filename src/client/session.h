@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "client/direct_writer.h"
 #include "client/mutation_journal.h"
 #include "client/view_reader.h"
 
@@ -60,6 +61,7 @@ class Session {
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> unfinished_sequences_;
   std::map<Address, Generation> generations_;
+  DirectWriter direct_writer_{pool_, reader_.view().volume};
 };
 
 }  // namespace rowan

@@ -224,9 +224,13 @@ Task<std::optional<BufferList>> ViewReader::ReadUnderLease(InodeId inode, ByteRa
 
 Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim,
                                                       bool may_spread) {
+  bool is_direct = direct_reader_.ShouldPlan(range.length);
+  // A plan is short, and this host's own gateway has the lease on the map.
+  may_spread &= !is_direct || !direct_reader_.expects_plans();
   for (ServerPool::Attempts attempts(pool_, may_spread ? range.length : 0);;) {
     const ReadRequest request{view_, floor_, inode, range, claim};
-    Result<ReadResponse> response = co_await attempts.Call(request);
+    Result<ReadResponse> response =
+        co_await (std::exchange(is_direct, false) ? direct_reader_.Read(attempts, request) : attempts.Call(request));
     const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();
     if (error.ok() && NeedsRecall(response->write_lease_holder)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await RecallLease(LeaseKind::kWriteLease, inode));

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/client_leases.h"
+#include "client/direct_reader.h"
 
 namespace rowan {
 
@@ -104,6 +105,7 @@ class ViewReader {
   ReadOverlay* overlay_ = nullptr;
   bool requests_writer_leases_ = false;
   bool spreads_all_reads_ = false;
+  DirectReader direct_reader_{pool_};
   std::unique_ptr<LeasedState> leased_;  // Null for a snapshot.
 };
 

@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "rpc/rpc_server.h"
-#include "rpc/schema/gateway.h"
+#include "rpc/schema/direct_path.h"
 #include "rpc/schema/load.h"
 
 namespace rowan {
@@ -39,10 +39,11 @@ class LoadMeter {
 
  private:
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
+  static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
   static Sample Describe(const QueryRequest& request) { return {LoadKind::kQuery, request.query.view.volume}; }
   static Sample Describe(const MutateRequest& request) {
-    return {request.data.empty() ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,
-            request.data.size()};
+    return {request.GetDataSize() == 0 ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,
+            request.GetDataSize()};
   }
 
   template <typename Response>
@@ -51,6 +52,8 @@ class LoadMeter {
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
       if constexpr (std::is_same_v<Response, ReadResponse>) {
         sample.byte_count = response.ok() ? response->data.size() : 0;
+      } else if constexpr (std::is_same_v<Response, PlanReadResponse>) {
+        sample.byte_count = response.ok() ? response->GetDataSize() : 0;
       }
       Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
       return std::move(response);

@@ -65,8 +65,9 @@ Redundancy Attachment::GetRedundancy(VolumeId volume) const {
   return info != nullptr ? info->redundancy : Redundancy::kCopies;
 }
 
-Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const PlacementChoice& choice) {
-  if (ObjectReservation reservation = state_->ReserveObject(volume, choice)) return reservation;
+Result<Attachment::ObjectReservation> Attachment::ReserveObject(VolumeId volume, const PlacementChoice& choice,
+                                                                size_t count) {
+  if (ObjectReservation reservation = state_->ReserveObject(volume, choice, count)) return reservation;
   return MakeError(ErrorCode::kUnavailable, "not attached to shard {}", group_);
 }
 

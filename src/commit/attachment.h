@@ -41,7 +41,7 @@ class Attachment {
   // As of the last lookup of `volume`. Without one it is kCopies, which is always safe.
   Redundancy GetRedundancy(VolumeId volume) const;
   // kUnavailable while detached.
-  Result<ObjectReservation> ReserveObject(VolumeId volume, const PlacementChoice& choice);
+  Result<ObjectReservation> ReserveObject(VolumeId volume, const PlacementChoice& choice, size_t count = 1);
   Task<Result<MutationResult>> Commit(Generation generation, Mutation mutation);
   // Each batch of mutations then carries what `source` returns when the batch is sent.
   void SetLeaseReturnSource(std::function<LeaseReturn()> source) { take_lease_return_ = std::move(source); }

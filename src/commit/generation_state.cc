@@ -24,7 +24,8 @@ bool GenerationState::EndGeneration(Generation generation) {
   return generation && generation_.compare_exchange_strong(generation, Generation());
 }
 
-std::shared_ptr<const ObjectId> GenerationState::ReserveObject(VolumeId volume, const PlacementChoice& choice) {
+std::shared_ptr<const ObjectId> GenerationState::ReserveObject(VolumeId volume, const PlacementChoice& choice,
+                                                               size_t count) {
   const std::lock_guard lock(mutex_);
   if (!generation()) return nullptr;
   ObjectId id{volume, generation(), next_sequence_++, choice.placement};
@@ -32,6 +33,7 @@ std::shared_ptr<const ObjectId> GenerationState::ReserveObject(VolumeId volume, 
   while (choice.preferred_index && GetPreferredStoreIndex(id, kCopyCount) != *choice.preferred_index) {
     id.sequence = next_sequence_++;
   }
+  next_sequence_ += count - 1;
   open_sequences_.insert(id.sequence);
   const auto reservation = std::make_shared<Reservation>(shared_from_this(), id);
   return {reservation, &reservation->id};

@@ -22,7 +22,8 @@ class GenerationState : public std::enable_shared_from_this<GenerationState> {
   bool EndGeneration(Generation generation);
 
   // A fresh object id, or null while detached. While a copy of it exists, the watermark stays at or below its sequence.
-  std::shared_ptr<const ObjectId> ReserveObject(VolumeId volume, const PlacementChoice& choice);
+  // The caller may use `count` consecutive sequences, of which that is the first.
+  std::shared_ptr<const ObjectId> ReserveObject(VolumeId volume, const PlacementChoice& choice, size_t count = 1);
   // No later commit names an object of `generation` with a lower sequence. 0 unless `generation` is the current one.
   uint64_t GetWatermark(Generation generation) const;
   void RecordCommittedWatermark(Generation generation, uint64_t watermark);

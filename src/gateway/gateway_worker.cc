@@ -31,9 +31,11 @@ Status CheckMutationSize(const MutateRequest& request) {
     return MakeError(ErrorCode::kTooLarge, "{} returned lease keys exceed {}", count, kMaxReturnedKeyCount);
   }
   if (std::holds_alternative<WriteData>(request.mutation.operation)) {
-    if (!request.data.empty() && request.data.size() <= kMaxIoBytes) return {};
-    return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", request.data.size(),
-                     kMaxIoBytes);
+    const size_t size = request.GetDataSize();
+    if (size > 0 && size <= kMaxIoBytes) {
+      return {};
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "write of {} bytes is not between 1 and {}", size, kMaxIoBytes);
   }
   const size_t size = EncodeToString(request.mutation.operation).size();
   if (size <= kMaxMutationBytes) return {};
@@ -63,8 +65,8 @@ GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
     : validator(worker.context_, group, worker.shared_.options.validation),
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
                  worker.GetAttachFunction(group)),
-      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.options.packing,
-             worker.write_counters_),
+      writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
+             worker.shared_.options.packing, worker.write_counters_),
       recalls(worker.context_, group) {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
@@ -82,6 +84,8 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleQuery);
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleRead);
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleMutate);
+  load_meter.RegisterMetered(server, this, &GatewayWorker::HandlePlanRead);
+  server.Register(this, &GatewayWorker::HandleReserveUploads);
   server.Register(this, &GatewayWorker::HandleRenewSession);
   server.Register(this, &GatewayWorker::HandleSyncLeases);
   server.Register(this, &GatewayWorker::HandleWatchRecalls);
@@ -140,13 +144,42 @@ Task<Result<ReadResponse>> GatewayWorker::HandleRead(const PeerIdentity& peer, R
   return ResolveRouteAndRead(peer, request);
 }
 
-Task<Result<ReadResponse>> GatewayWorker::ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request) {
+Task<Result<ReadResponse>> GatewayWorker::ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request,
+                                                              const FileReader::Delegate* delegate) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.view.volume, Access::kRead));
   if (route.is_root_squashed) {
     const QueryRequest query{{request.view, request.floor, GetExtentsQuery{request.inode}}, request.claim};
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(route.link->validator, answers_, query));
   }
-  co_return co_await file_reader_.Read(route.link->validator, request);
+  co_return co_await file_reader_.Read(route.link->validator, request, delegate);
+}
+
+bool GatewayWorker::KnowsAllRevocations(uint64_t known_count) const {
+  return known_count >= context_.cluster.topology().revoked_certificate_serials.size();
+}
+
+Task<Result<PlanReadResponse>> GatewayWorker::HandlePlanRead(const PeerIdentity& peer, PlanReadRequest request) {
+  PlanReadResponse response;
+  const FileReader::Delegate plan = [&](const ExtentMap& map, ByteRange range) -> std::optional<size_t> {
+    if (KnowsAllRevocations(request.known_revocation_count)) {
+      response.plan = payload_.PlanRead(peer.name, map, range);
+    }
+    return response.plan ? std::optional(response.plan->length) : std::nullopt;
+  };
+  ROWAN_CO_ASSIGN_OR_RETURN(response.read, co_await ResolveRouteAndRead(peer, request.read, &plan));
+  co_return response;
+}
+
+Task<Result<UploadReservation>> GatewayWorker::HandleReserveUploads(const PeerIdentity& peer,
+                                                                    ReserveUploadsRequest request) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kWrite));
+  if (!KnowsAllRevocations(request.known_revocation_count)) {
+    co_return MakeError(ErrorCode::kUnavailable, "{:?} knows only {} revoked certificates", peer.name,
+                        request.known_revocation_count);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(UploadReservation reservation, route.link->writes.ReserveUploads(peer, request));
+  reservation.min_object_bytes = shared_.options.payload.min_coded_object_bytes;
+  co_return reservation;
 }
 
 Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& peer, MutateRequest request) {
@@ -161,7 +194,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   if (mutation.privilege > Privilege::kNobody) mutation.privilege = Privilege::kNobody;
   // Leased answers would bypass CheckSquashedQuery.
   if (route.is_root_squashed) mutation.requests_leases = false;
-  co_return co_await route.link->writes.Apply(std::move(request));
+  co_return co_await route.link->writes.Apply(peer, std::move(request));
 }
 
 Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request) {

@@ -26,6 +26,7 @@ class GatewayWorker final : public Worker {
     std::shared_ptr<SharedBlockCache> block_cache;
     // Set by the main loop's worker, before any other exists.
     std::optional<Remote<GatewayWorker>> main_worker;
+    UploadTable uploads;
     std::mutex mutex;  // Guards `generation_states`.
     std::map<GroupId, std::shared_ptr<GenerationState>> generation_states;
   };
@@ -55,6 +56,8 @@ class GatewayWorker final : public Worker {
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request);
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<PlanReadResponse>> HandlePlanRead(const PeerIdentity& peer, PlanReadRequest request);
+  Task<Result<UploadReservation>> HandleReserveUploads(const PeerIdentity& peer, ReserveUploadsRequest request);
   Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request);
   Task<Result<Version>> HandleRenewSession(const PeerIdentity& peer, RenewSessionRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request);
@@ -67,7 +70,9 @@ class GatewayWorker final : public Worker {
   // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
   Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);
-  Task<Result<ReadResponse>> ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<ReadResponse>> ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request,
+                                                 const FileReader::Delegate* delegate = nullptr);
+  bool KnowsAllRevocations(uint64_t known_count) const;
 
   NodeContext context_;
   Shared& shared_;

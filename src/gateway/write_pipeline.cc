@@ -3,23 +3,24 @@
 namespace rowan {
 
 WritePipeline::WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                             const PackingOptions& packing, WriteCounters counters)
+                             UploadTable& uploads, const PackingOptions& packing, WriteCounters counters)
     : context_(context),
       payload_(payload),
       attachment_(attachment),
       leases_(leases),
+      uploads_(uploads),
       packing_(packing),
       counters_(counters) {
   attachment.SetLeaseReturnSource([&leases] { return leases.TakeReturn(); });
 }
 
-Task<Result<MutationResult>> WritePipeline::Apply(MutateRequest request) {
+Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, MutateRequest request) {
   const VolumeId volume = request.mutation.volume;
   leases_.HandleReturn(request.lease_return);
   // It keeps the object from being collected until the commit has an outcome (I13).
   PackedData packed;
   if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await StoreData(volume, request.generation, std::move(request.data)));
+    ROWAN_CO_ASSIGN_OR_RETURN(packed, co_await StoreData(peer, request));
     write->payload = packed.payload;
   }
   Result<MutationResult> result = co_await attachment_.Commit(request.generation, std::move(request.mutation));
@@ -33,7 +34,7 @@ Task<Result<MutationResult>> WritePipeline::Apply(MutateRequest request) {
   co_return result;
 }
 
-Task<Result<PackedData>> WritePipeline::StoreData(VolumeId volume, Generation generation, BufferList data) {
+Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, MutateRequest& request) {
   // A generation of this gateway's previous process stays current until the next attachment fences it.
   if (!attachment_.generation()) {
     const Status attached = (co_await attachment_.GetGeneration()).status();
@@ -41,12 +42,55 @@ Task<Result<PackedData>> WritePipeline::StoreData(VolumeId volume, Generation ge
       co_return Status{ErrorCode::kUnavailable, attached.message};
     }
   }
-  if (!generation || generation != attachment_.generation()) co_return PackedData();
-  Result<PackedData> stored = co_await GetPacker(volume).Store(std::move(data));
-  if (stored.code() == ErrorCode::kNoSpace && (co_await attachment_.ReclaimSpace()).code != ErrorCode::kNoSpace) {
-    co_return MakeError(ErrorCode::kUnavailable, "the stores are full, and space is being freed");
+  if (!request.generation || request.generation != attachment_.generation()) {
+    co_return PackedData();
+  }
+  if (request.uploaded_range) {
+    co_return co_await StoreUpload(peer, *request.uploaded_range);
+  }
+  Result<PackedData> stored = co_await GetPacker(request.mutation.volume).Store(std::move(request.data));
+  if (stored.code() == ErrorCode::kNoSpace) {
+    uploads_.RemoveAllReservations();
+    if ((co_await attachment_.ReclaimSpace()).code != ErrorCode::kNoSpace) {
+      co_return MakeError(ErrorCode::kUnavailable, "the stores are full, and space is being freed");
+    }
   }
   co_return stored;
+}
+
+Task<Result<PackedData>> WritePipeline::StoreUpload(const PeerIdentity& peer, ObjectRange range) {
+  PackedData packed{{range, range.length}, uploads_.ClaimObject(range.object, peer.name)};
+  if (packed.reservation == nullptr || range.object.generation != attachment_.generation()) {
+    co_return MakeError(ErrorCode::kStaleEpoch, "object {} is not reserved for {:?}", range.object, peer.name);
+  }
+  if (const Status status = co_await payload_.PutUploadedObject(range, peer.name); !status.ok()) {
+    co_return Status{ErrorCode::kStaleEpoch, status.ToString()};
+  }
+  co_return packed;
+}
+
+Result<UploadReservation> WritePipeline::ReserveUploads(const PeerIdentity& peer,
+                                                        const ReserveUploadsRequest& request) {
+  if (attachment_.GetRedundancy(request.volume) != Redundancy::kAuto) {
+    return MakeError(ErrorCode::kNotSupported, "volume {} is not coded", request.volume);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const PlacementGroupId group, payload_.ChooseUploadGroup(request.connected_group));
+  ROWAN_ASSIGN_OR_RETURN(const Attachment::ObjectReservation first,
+                         attachment_.ReserveObject(request.volume, {group}, kObjectsPerUploadReservation));
+  ROWAN_RETURN_IF_ERROR(uploads_.AddReservation(first, peer.name));
+  expiries_.Spawn(ExpireReservation(*first));
+  UploadReservation reservation{first->generation, first->sequence, group};
+  const Topology& topology = context_.cluster.topology();
+  for (const NodeId store : FindPlacementGroup(topology, group)->stores) {
+    const NodeInfo& node = *FindStore(topology, store);
+    reservation.stores.push_back({node.name, node.address});
+  }
+  return reservation;
+}
+
+Task<> WritePipeline::ExpireReservation(ObjectId first) {
+  co_await context_.runtime.Sleep(kUploadReservationDuration);
+  uploads_.RemoveReservation(first);
 }
 
 // A block volume is read by the host that wrote it. A large write to a file is read through other gateways.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "commit/object_packer.h"
+#include "gateway/upload_table.h"
 #include "lease/lease_relay.h"
 #include "rpc/schema/gateway.h"
 
@@ -25,24 +26,30 @@ struct WriteCounters {
 class WritePipeline {
  public:
   WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                const PackingOptions& packing, WriteCounters counters);
+                UploadTable& uploads, const PackingOptions& packing, WriteCounters counters);
 
   // The caller has checked the client's grant, and has set the mutation's principal and privilege.
-  Task<Result<MutationResult>> Apply(MutateRequest request);
+  Task<Result<MutationResult>> Apply(const PeerIdentity& peer, MutateRequest request);
+  // The caller has checked the client's grant.
+  Result<UploadReservation> ReserveUploads(const PeerIdentity& peer, const ReserveUploadsRequest& request);
 
  private:
-  // The payload is empty unless `generation` is the attachment's; the shard then only deduplicates or refuses the
-  // write.
-  Task<Result<PackedData>> StoreData(VolumeId volume, Generation generation, BufferList data);
+  // The payload is empty unless the request's generation is the attachment's; the shard then only deduplicates or
+  // refuses the write.
+  Task<Result<PackedData>> StoreData(const PeerIdentity& peer, MutateRequest& request);
+  Task<Result<PackedData>> StoreUpload(const PeerIdentity& peer, ObjectRange range);
+  Task<> ExpireReservation(ObjectId first);
   ObjectPacker& GetPacker(VolumeId volume_id);
 
   NodeContext context_;
   PayloadClient& payload_;
   Attachment& attachment_;
   LeaseRelay& leases_;
+  UploadTable& uploads_;
   const PackingOptions& packing_;
   std::map<VolumeId, ObjectPacker> packers_;
   WriteCounters counters_;
+  TaskGroup expiries_;
 };
 
 }  // namespace rowan

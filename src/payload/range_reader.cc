@@ -38,12 +38,10 @@ ReadPlan PlanRead(const ExtentMap& map, ByteRange range) {
   uint64_t position = range.offset;
   auto extent = std::ranges::upper_bound(map.extents, position, {}, &Extent::GetEndOffset);
   for (; extent != map.extents.end() && extent->file_offset < end; ++extent) {
-    const uint64_t clipped_begin = std::max(position, extent->file_offset);
-    const uint64_t clipped_end = std::min(end, extent->GetEndOffset());
-    if (clipped_begin >= clipped_end) continue;
-    const ObjectRange source{extent->source.object,
-                             static_cast<uint32_t>(extent->source.offset + (clipped_begin - extent->file_offset)),
-                             static_cast<uint32_t>(clipped_end - clipped_begin)};
+    const auto [clipped_begin, source] = ClipExtent(*extent, position, end);
+    if (source.length == 0) {
+      continue;
+    }
     ObjectRange* last = plan.pieces.empty() ? nullptr : &plan.pieces.back().source;
     if (last && clipped_begin == position && last->object == source.object &&
         last->offset + last->length == source.offset) {
@@ -51,19 +49,10 @@ ReadPlan PlanRead(const ExtentMap& map, ByteRange range) {
     } else {
       plan.pieces.push_back({clipped_begin - position, source});
     }
-    position = clipped_end;
+    position = clipped_begin + source.length;
   }
   plan.trailing_hole_size = end - position;
   return plan;
-}
-
-void AppendZeros(BufferList& list, uint64_t size) {
-  static const Buffer zeros = Buffer::AllocateZeroed(256 * kKiB);
-  while (size > 0) {
-    const size_t slice_size = std::min<uint64_t>(size, zeros.size());
-    list.Append(zeros.Slice(0, slice_size));
-    size -= slice_size;
-  }
 }
 
 BufferList JoinPieces(const ReadPlan& plan) {
@@ -104,6 +93,23 @@ Task<Result<BufferList>> ExecutePlan(RangeReader& reader, ReadPlan plan) {
 }
 
 }  // namespace
+
+Extent ClipExtent(const Extent& extent, uint64_t begin, uint64_t end) {
+  begin = std::clamp(begin, extent.file_offset, extent.GetEndOffset());
+  end = std::clamp(end, begin, extent.GetEndOffset());
+  return {begin,
+          {extent.source.object, static_cast<uint32_t>(extent.source.offset + (begin - extent.file_offset)),
+           static_cast<uint32_t>(end - begin)}};
+}
+
+void AppendZeros(BufferList& list, uint64_t size) {
+  static const Buffer zeros = Buffer::AllocateZeroed(256 * kKiB);
+  while (size > 0) {
+    const size_t slice_size = std::min<uint64_t>(size, zeros.size());
+    list.Append(zeros.Slice(0, slice_size));
+    size -= slice_size;
+  }
+}
 
 Task<Result<BufferList>> ReadFileRange(RangeReader& reader, const ExtentMap& map, ByteRange range) {
   ReadPlan plan = PlanRead(map, range);

@@ -42,8 +42,8 @@ FileReader::FileReader(Runtime& runtime, RangeReader& payload, size_t map_cache_
       restart_count_(runtime.metrics().GetValue(role_name + "_read_restarts_total")),
       fragmented_read_count_(runtime.metrics().GetValue(role_name + "_fragmented_reads_total")) {}
 
-Task<Result<ReadResponse>> FileReader::Read(MapSource& source, ReadRequest request) {
-  Operation read{source, source.GetLeaseRelay(), request};
+Task<Result<ReadResponse>> FileReader::Read(MapSource& source, ReadRequest request, const Delegate* delegate) {
+  Operation read{source, source.GetLeaseRelay(), request, delegate};
   Step step = BeginAttempt(read);
   while (step == Step::kQueryMap || step == Step::kReadPayload) {
     if (step == Step::kQueryMap) step = AcceptMap(read, co_await ByReference(QueryMap(read)));
@@ -143,6 +143,10 @@ Task<Result<BufferList>> FileReader::ReadPayload(Operation& read) {
     co_return std::move(speculation.data);
   };
   if (read.speculation != nullptr) return finish_speculation(*read.speculation);
+  if (const auto length = read.delegate ? (*read.delegate)(read.map->extents, read.request.range) : std::nullopt) {
+    read_bytes_ += *length;
+    return []() -> Task<Result<BufferList>> { co_return BufferList(); }();
+  }
   return ReadFileRange(payload_, read.map->extents, read.request.range);
 }
 

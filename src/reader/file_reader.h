@@ -5,6 +5,7 @@
 // cached map is only a guess, which lets the payload fetch of a long read overlap its validation.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <tuple>
 
@@ -16,11 +17,15 @@ namespace rowan {
 
 class FileReader {
  public:
+  // Is offered the validated map of a read. If it returns the read's length, the client will get the bytes elsewhere.
+  using Delegate = std::function<std::optional<size_t>(const ExtentMap& map, ByteRange range)>;
+
   // `role_name` is the prefix of the metrics' names.
   FileReader(Runtime& runtime, RangeReader& payload, size_t map_cache_bytes, const std::string& role_name);
 
-  // `source` must outlive the task. Payload that cannot be read is kUnavailable, since another server may reach it.
-  Task<Result<ReadResponse>> Read(MapSource& source, ReadRequest request);
+  // `source` and `delegate` must outlive the task. Payload that cannot be read is kUnavailable, since another server
+  // may reach it.
+  Task<Result<ReadResponse>> Read(MapSource& source, ReadRequest request, const Delegate* delegate = nullptr);
 
  private:
   struct FileMap {
@@ -42,6 +47,7 @@ class FileReader {
     MapSource& source;
     LeaseRelay* leases;
     ReadRequest& request;
+    const Delegate* delegate;
     uint32_t attempt_count = 0;
     // Of the range whose map is cached; 0 if the map is not cached.
     uint32_t cache_alignment = 0;

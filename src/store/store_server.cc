@@ -3,6 +3,7 @@
 #include "cluster/worker_group.h"
 #include "runtime/space_reserve.h"
 #include "store/garbage_sweeper.h"
+#include "store/host_service.h"
 #include "store/replicator.h"
 #include "store/scrubber.h"
 #include "store_client/range_rewrite.h"
@@ -96,6 +97,9 @@ class StoreService {
   }
 
   Task<Result<PutObjectResponse>> PutObject(const PeerIdentity&, PutObjectRequest request) {
+    if (!request.uploader.empty()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(request.blocks, co_await hosts_.ClaimUpload(request.uploader, request.object));
+    }
     Status epoch_status = CheckEpoch(request);
     for (const TimePoint start_time = context_.runtime.Now(); epoch_status.code == ErrorCode::kWouldBlock;) {
       context_.cluster.RequestHeartbeat();
@@ -200,6 +204,7 @@ class StoreService {
   ObjectRepairer repairer_{context_};
   GroupReplicator replicator_{context_, repairer_};
   GarbageSweeper sweeper_{context_};
+  HostService hosts_{context_};
   PayloadClient payload_{context_, kRewritePayloadOptions};
   Semaphore rewrite_buffer_space_{4 * kMaxObjectBytes};
   TaskGroup tasks_;

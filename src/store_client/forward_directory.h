@@ -15,7 +15,11 @@ class ForwardDirectory {
  public:
   explicit ForwardDirectory(NodeContext context) : context_(context) {}
 
-  bool IsCached(const ObjectId& object) { return cache_.size() > 0 && cache_.Find(object) != nullptr; }
+  // Valid until the next co_await.
+  const ObjectRange* FindCachedTarget(const ObjectId& object) {
+    return cache_.size() > 0 ? cache_.Find(object) : nullptr;
+  }
+  bool IsCached(const ObjectId& object) { return FindCachedTarget(object) != nullptr; }
   void Forget(const ObjectId& object) { cache_.Erase(object); }
   // The target of `object`, from the cache or else its shard. Errors: kNotFound if it has none, kUnavailable.
   Task<Result<ObjectRange>> FindTarget(ObjectId object);

@@ -13,6 +13,8 @@ constexpr size_t kComparedGroups = 4;
 constexpr uint64_t kFractionResolution = 1 << 20;
 // Between two searches while no group can take an object.
 constexpr Duration kSearchRetryDelay = 20ms;
+// Up to this many stores, a host keeps links to all of them, and so can change its group for free.
+constexpr size_t kMaxFullyConnectedStoreCount = 16;
 
 }  // namespace
 
@@ -44,6 +46,22 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
   }
   copied_cursor_.assigned_bytes += object_bytes;
   return PlacementChoice{copied_cursor_.group};
+}
+
+Result<PlacementGroupId> GroupChooser::ChooseUploadGroup(PlacementGroupId connected_group) {
+  const Topology& topology = context_.cluster.topology();
+  const PlacementGroup* group = FindPlacementGroup(topology, connected_group);
+  const auto is_store = [](const auto& entry) { return entry.second.kind == NodeKind::kStore; };
+  if (group != nullptr && group->is_coded() && RateGroup(*group) == GroupRating::kHealthy &&
+      std::cmp_greater(std::ranges::count_if(topology.nodes, is_store), kMaxFullyConnectedStoreCount)) {
+    return connected_group;
+  }
+  Cursor cursor;
+  UpdateCursor(cursor, /*is_coded=*/true);
+  if (cursor.rating != GroupRating::kHealthy) {
+    return MakeError(ErrorCode::kUnavailable, "no coded group has all its stores available");
+  }
+  return cursor.group;
 }
 
 GroupChooser::GroupRating GroupChooser::RateGroup(const PlacementGroup& group) {

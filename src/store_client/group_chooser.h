@@ -14,6 +14,8 @@ class GroupChooser {
 
   // As PayloadClient::ChoosePlacement.
   Result<PlacementChoice> ChoosePlacement(size_t object_bytes, Coding coding);
+  // As PayloadClient::ChooseUploadGroup.
+  Result<PlacementGroupId> ChooseUploadGroup(PlacementGroupId connected_group);
 
  private:
   // In ascending order of preference.

@@ -3,6 +3,7 @@
 #include "payload/erasure_code.h"
 #include "store_client/cached_reader.h"
 #include "store_client/group_chooser.h"
+#include "store_client/read_planner.h"
 #include "store_client/replica_reader.h"
 #include "store_client/replica_writer.h"
 
@@ -40,6 +41,7 @@ struct PayloadClient::State {
   GroupChooser chooser;
   ReplicaWriter writer;
   CachedReader cached_reader;
+  ReadPlanner planner{context, options, health, reader};
 };
 
 PayloadClient::PayloadClient(NodeContext context, PayloadOptions options, std::shared_ptr<SharedBlockCache> cache)
@@ -53,6 +55,27 @@ Result<PlacementChoice> PayloadClient::ChoosePlacement(size_t object_bytes, Codi
 Task<Status> PayloadClient::PutObject(ObjectId object, BufferList data, PutOptions options) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<Buffer> member_blocks, EncodeForMembers(object, std::move(data)));
   co_return co_await state_->writer.Put(object, std::move(member_blocks), options);
+}
+
+Result<PlacementGroupId> PayloadClient::ChooseUploadGroup(PlacementGroupId connected_group) {
+  return state_->chooser.ChooseUploadGroup(connected_group);
+}
+
+Task<Status> PayloadClient::PutUploadedObject(ObjectRange range, std::string uploader) {
+  const Placement placement = range.object.placement;
+  const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), placement.group());
+  if (group == nullptr || !group->is_coded() || range.offset != 0 ||
+      placement != MakeCodedPlacement(placement.group(), group->data_fragment_count, range.length)) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "{} bytes at offset {} are not all of the coded object {}",
+                        range.length, range.offset, range.object);
+  }
+  co_return co_await state_->writer.Put(range.object, std::vector<Buffer>(group->stores.size()), {},
+                                        std::move(uploader));
+}
+
+std::optional<DirectReadPlan> PayloadClient::PlanRead(const std::string& client_name, const ExtentMap& map,
+                                                      ByteRange range) {
+  return state_->planner.PlanRead(client_name, map, range);
 }
 
 Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {

@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "payload/placement.h"
 #include "payload/range_reader.h"
+#include "rpc/schema/direct_path.h"
 #include "rpc/schema/store.h"
 
 namespace rowan {
@@ -56,6 +57,13 @@ class PayloadClient : public RangeReader {
   // Succeeds once a write quorum has made the object durable (I2); the last member continues in the background. After a
   // failure (within 2 s) the id is never used again. Errors: kUnavailable, kNoSpace.
   Task<Status> PutObject(ObjectId object, BufferList data, PutOptions options = {});
+  // A coded group with all its stores available, for a host's uploads. In a large cluster it prefers `connected_group`.
+  Result<PlacementGroupId> ChooseUploadGroup(PlacementGroupId connected_group);
+  // As PutObject, for the whole coded object `range` whose fragments the client `uploader` sends to the stores.
+  Task<Status> PutUploadedObject(ObjectRange range, std::string uploader);
+  // Permits with which `client_name` reads `range` of a file from the stores. `map` covers the range. Nothing if
+  // ReadRange should get the bytes, because they are read often or one of their stores is not usable.
+  std::optional<DirectReadPlan> PlanRead(const std::string& client_name, const ExtentMap& map, ByteRange range);
   // Sends `request` to a member of its target's group.
   Task<Status> RewriteOnStore(RewriteRangesRequest request);
   std::vector<StoreSpace> ListMemberSpace(PlacementGroupId id);

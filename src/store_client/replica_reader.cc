@@ -64,6 +64,26 @@ NodeId ReplicaReader::PlanFirstCall(const PlacementGroup& group, ReadBlocksReque
   return health_.FindUsableHolder(group, index);
 }
 
+std::pair<NodeId, ObjectRange> ReplicaReader::LocatePrefix(ObjectRange range) {
+  if (const ObjectRange* target = forwards_.FindCachedTarget(range.object)) {
+    range = {target->object, target->offset + range.offset, range.length};
+  }
+  const Placement placement = range.object.placement;
+  const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), placement.group());
+  ReadBlocksRequest first_block{range.object, Epoch(), static_cast<uint32_t>(range.offset / kChecksumBlockBytes), 1};
+  const NodeId store = group != nullptr ? PlanFirstCall(*group, first_block) : NodeId();
+  if (!store || !health_.IsUsable(store)) {
+    return {};
+  }
+  range.object = first_block.object;
+  range.offset = first_block.first_block * kChecksumBlockBytes + range.offset % kChecksumBlockBytes;
+  if (placement.is_coded()) {
+    range.length =
+        std::min<uint32_t>(range.length, placement.fragment_block_count() * kChecksumBlockBytes - range.offset);
+  }
+  return {store, range};
+}
+
 void ReplicaReader::PrepareFirstCall(Read& read) {
   const Topology& topology = context_.cluster.topology();
   const PlacementGroup* group = FindPlacementGroup(topology, read.request.object.placement.group());

@@ -18,6 +18,9 @@ class ReplicaReader {
   Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
     return ReadObject({object, Epoch(), first_block, block_count}, /*is_forward_target=*/false);
   }
+  // The store that a read of `range` would ask first, and as much of the range's start as it has, under the id of its
+  // copy or fragment. NodeId() if no such store is usable.
+  std::pair<NodeId, ObjectRange> LocatePrefix(ObjectRange range);
 
  private:
   struct Attempt;

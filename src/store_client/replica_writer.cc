@@ -21,7 +21,8 @@ struct ReplicaWriter::Attempt {
   WaitQueue call_completed;
 };
 
-Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_blocks, PutOptions put_options) {
+Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_blocks, PutOptions put_options,
+                                std::string uploader) {
   const TimePoint deadline = context_.runtime.Now() + options_.timeout;
   for (Epoch tried_epoch;;) {
     const PlacementGroup* group = FindPlacementGroup(context_.cluster.topology(), object.placement.group());
@@ -38,10 +39,13 @@ Task<Status> ReplicaWriter::Put(ObjectId object, std::vector<Buffer> member_bloc
       for (size_t index = 0; index < member_blocks.size(); ++index) {
         attempt->members.push_back({group->stores[index],
                                     {GetStoredId(object, index), group->epoch, member_blocks[index],
-                                     put_options.uses_reserve, put_options.leaves_headroom}});
+                                     put_options.uses_reserve, put_options.leaves_headroom, uploader}});
       }
       const Status status = co_await PutInEpoch(attempt);
-      if (status.code != ErrorCode::kStaleEpoch) co_return status;
+      // An upload can be claimed only once.
+      if (status.code != ErrorCode::kStaleEpoch || !uploader.empty()) {
+        co_return status;
+      }
       continue;
     }
     context_.cluster.RequestHeartbeat();

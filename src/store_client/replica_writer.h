@@ -13,8 +13,9 @@ class ReplicaWriter {
   ReplicaWriter(NodeContext context, const PayloadOptions& options, StoreHealth& health)
       : context_(context), options_(options), health_(health) {}
 
-  // `member_blocks` is the result of EncodeForMembers.
-  Task<Status> Put(ObjectId object, std::vector<Buffer> member_blocks, PutOptions put_options);
+  // `member_blocks` is the result of EncodeForMembers, or with an `uploader` (PutObjectRequest) as many empty buffers.
+  Task<Status> Put(ObjectId object, std::vector<Buffer> member_blocks, PutOptions put_options,
+                   std::string uploader = {});
 
  private:
   struct Attempt;

@@ -13,13 +13,17 @@ Task<Result<MutationResult>> SendMutation(ServerPool& pool, Mutation mutation) {
   co_return co_await pool.Call(MutateRequest{generation, std::move(mutation)});
 }
 
-TEST_F(AccessTest, ClientCanCallNothingOnStoresAndMetaServers) {
+TEST_F(AccessTest, ClientCanCallOnlyTheDirectPathOnStoresAndNothingOnMetaServers) {
   StartCluster();
   RpcClient rpc_client(cluster_->AddClientHost("host").runtime());
   for (const char* name : {"meta-0", "store-0"}) {
     size_t refusal_count = 0;
     for (uint16_t id = 0; id < kMethodIdLimit; ++id) {
-      if (id == ListServersRequest::kMethod.id) continue;
+      const bool is_direct_path = id == UploadFragmentRequest::kMethod.id || id == ProbeStoreRequest::kMethod.id ||
+                                  id == ReadWithPermitRequest::kMethod.id;
+      if (id == ListServersRequest::kMethod.id || (is_direct_path && name == std::string_view("store-0"))) {
+        continue;
+      }
       // A handler that ran would report the empty request as corrupt.
       const ErrorCode code = Run(rpc_client.CallEncoded(cluster_->GetNode(name).address, {{id, "any"}}, 1s)).code();
       EXPECT_THAT(code, testing::AnyOf(ErrorCode::kPermissionDenied, ErrorCode::kUnavailable)) << name << " " << id;
@@ -45,6 +49,8 @@ TEST_F(AccessTest, ClientWithoutGrantCannotUseAKnownVolumeId) {
   EXPECT_THAT(call(QueryRequest{{.view = {volume_.id}, .query = GetExtentsQuery{file, kRange}}}), is_refused);
   EXPECT_THAT(call(MutateRequest{.mutation = {.volume = volume_.id, .operation = OpenSession{}}}), is_refused);
   EXPECT_THAT(call(SyncClientLeasesRequest{volume_.id}), is_refused);
+  EXPECT_THAT(call(PlanReadRequest{{{volume_.id}, {}, file, kRange}}), is_refused);
+  EXPECT_THAT(call(ReserveUploadsRequest{volume_.id}), is_refused);
 }
 
 TEST_F(AccessTest, ClientCannotUseOrEndAnotherClientsSession) {

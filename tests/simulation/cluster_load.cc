@@ -61,6 +61,9 @@ SimulatedClientOptions ClusterLoad::DrawClientOptions(const std::vector<std::str
   RandomSource& random = context_.random();
   if (options_.uses_default_clients) return {};
   SimulatedClientOptions options{.io_timeout = random.DrawDuration(1s, 60s)};
+  options.direct_path = {.is_enabled = random.DrawBoolean(0.7),
+                         .min_transfer_bytes = random.DrawLogUniform(1, 128 * kKiB),
+                         .min_stream_bytes = random.DrawLogUniform(1, kMiB)};
   if (random.DrawBoolean()) {
     options.preferred_server = random.Choose(server_names);
     options.allows_failover = random.DrawBoolean();

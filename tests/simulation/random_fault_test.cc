@@ -27,6 +27,10 @@ constexpr unsigned kMaxSeedSeconds = 1200;
 constexpr std::array kRareMetrics = {
     "attachment_fences_total",
     "catalog_abandoned_publish_attempts_total",
+    "client_direct_read_bytes_total",
+    "client_direct_read_fallbacks_total",
+    "client_direct_write_failures_total",
+    "client_direct_written_bytes_total",
     "client_expired_sessions_total",
     "client_failovers_total",
     "client_leased_answers_total",

@@ -10,13 +10,13 @@ SimulatedClient::SimulatedClient(SimulatedCluster& cluster, SimulatedHost& host,
     : cluster_(cluster), host_(host), options_(std::move(options)), rpc_client_(host.runtime()) {}
 
 Task<Status> SimulatedClient::ConnectPool(NodeKind kind) {
-  pool_.emplace(rpc_client_,
-                ServerPoolOptions{.kind = kind,
-                                  .servers = cluster_.ListEndpoints(kind),
-                                  .preferred_server = options_.preferred_server,
-                                  .allows_failover = options_.allows_failover,
-                                  .io_timeout = options_.io_timeout,
-                                  .hypervisor_clock = [this] { return cluster_.runtime().GetWallTime(); }});
+  pool_.emplace(rpc_client_, ServerPoolOptions{.kind = kind,
+                                               .servers = cluster_.ListEndpoints(kind),
+                                               .preferred_server = options_.preferred_server,
+                                               .allows_failover = options_.allows_failover,
+                                               .io_timeout = options_.io_timeout,
+                                               .hypervisor_clock = [this] { return cluster_.runtime().GetWallTime(); },
+                                               .direct_path = options_.direct_path});
   return pool_->Connect();
 }
 

@@ -14,6 +14,7 @@ struct SimulatedClientOptions {
   Duration io_timeout = 60s;
   Duration renewal_interval = 1s;
   bool uses_write_back = false;
+  DirectPathOptions direct_path;
 };
 
 // One client process. Destroying it is a crash; another object on the same host is a restart.

@@ -91,6 +91,13 @@ struct MutateRequest {
   BufferList data;  // Of WriteData: from 1 to kMaxIoBytes bytes.
   LeaseClaim claim;
   LeaseReturn lease_return;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // Instead of `data`: a whole object whose fragments the client is uploading (direct_path.h). kStaleEpoch if its id is
+  // not reserved or too few fragments arrive; the client then sends `data`.
+  std::optional<ObjectRange> uploaded_range;
+
+  size_t GetDataSize() const { return uploaded_range ? uploaded_range->length : data.size(); }
 };
 
 // Returns the gateway to which the session should move, if any. An active session asks about once per second.

@@ -1,0 +1,45 @@
+// A host's end of direct writes to one volume (rpc/schema/direct_path.h). It never makes a write wait: object ids and
+// links are prepared in the background, and until they are ready the data goes through the gateway.
+#pragma once
+
+#include <deque>
+
+#include "client/server_pool.h"
+
+namespace rowan {
+
+class DirectWriter {
+ public:
+  DirectWriter(ServerPool& pool, VolumeId volume) : pool_(pool), volume_(volume) {}
+
+  // Starts to upload `data`, if it can, and returns MutateRequest::uploaded_range for the pool's current gateway.
+  std::optional<ObjectRange> TryUpload(const BufferList& data);
+  // The gateway could not claim an upload.
+  void RecordFailure();
+
+ private:
+  struct Reservation {
+    UploadReservation ids;
+    Address gateway;
+    TimePoint request_time;
+    uint32_t used_count = 0;
+  };
+
+  // Drops the reservations that are of no more use, and requests the next one in time.
+  void RenewReservations(size_t write_bytes);
+  Task<> RequestReservation();
+
+  ServerPool& pool_;
+  const VolumeId volume_;
+  std::deque<Reservation> reservations_;
+  // Of the large writes since the last pause between them.
+  uint64_t stream_bytes_ = 0;
+  TimePoint last_write_time_;
+  PlacementGroupId connected_group_;
+  // Written since `connected_group_` was chosen.
+  uint64_t group_bytes_ = 0;
+  Cooldown cooldown_;
+  TaskGroup request_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,73 @@
+// A host's links to stores, for the direct path (rpc/schema/direct_path.h). There are at most kMaxLinkCount, and an
+// idle one is closed, so a store has links only from the hosts that are using it. Their sockets and TLS run on threads
+// of their own, if the host has the cores.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "rpc/rpc_client.h"
+#include "rpc/schema/direct_path.h"
+
+namespace rowan {
+
+struct DirectPathOptions {
+  // Turn it off on a host whose own network link is the bottleneck, because it also sends the parity of what it writes
+  // (journal/direct-path.md).
+  bool is_enabled = true;
+  // Shorter reads and writes cost more in messages than in bytes.
+  size_t min_transfer_bytes = 128 * kKiB;
+  // Writes go through the gateway until a stream has had this many bytes, which pays for the handshakes.
+  size_t min_stream_bytes = kMiB;
+};
+
+// The time for which something that has failed is not tried again. It doubles while failures recur soon after it.
+class Cooldown {
+ public:
+  bool IsActive(TimePoint now) const { return now < end_time_; }
+  void RecordFailure(TimePoint now);
+
+ private:
+  Duration duration_{};
+  TimePoint end_time_ = TimePoint::min();
+};
+
+class StoreLinks {
+ public:
+  static constexpr size_t kMaxLinkCount = 64;
+  static constexpr Duration kIdleTimeout = 20s;
+
+  // The links have the options and the revocations of `rpc_client`.
+  explicit StoreLinks(RpcClient& rpc_client);
+  ~StoreLinks();
+
+  // True if the link is open and the store keeps up with it. It opens and probes the link in the background.
+  bool PrepareLink(const Endpoint& store);
+  // Requires that PrepareLink has returned true in this turn of the loop.
+  void SendUpload(const Endpoint& store, const UploadFragmentRequest& upload);
+  // Fails at once if the link has failed lately.
+  Task<Result<BufferList>> Read(Endpoint store, ReadWithPermitRequest request);
+
+  uint64_t GetRevocationCount() const;
+
+ private:
+  class Connections;
+  struct Thread;
+  struct Link;
+
+  // Null if all kMaxLinkCount links are in use.
+  std::shared_ptr<Link> GetLink(const Endpoint& store);
+  Thread& ChooseThread();
+  Task<Result<Buffer>> CallStore(Link& link, EncodedRequest request);
+  Task<> ProbeStore(Link& link);
+  Task<> CloseIdleLinks();
+
+  RpcClient& rpc_client_;
+  Runtime& runtime_ = rpc_client_.runtime();
+  std::vector<std::unique_ptr<Thread>> threads_;
+  uint64_t last_link_id_ = 0;
+  std::map<Address, std::shared_ptr<Link>> links_;
+  TaskGroup idle_check_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,165 @@
+// Bulk data between hosts and stores, its fallback to the gateways, and what a host cannot do with it.
+#include "payload/erasure_code.h"
+#include "payload/placement.h"
+#include "simulation/scenario.h"
+
+namespace rowan {
+namespace {
+
+class DirectPathTest : public ScenarioTest {
+ protected:
+  // Not a multiple of the block size.
+  static constexpr uint32_t kCallBytes = 200'000;
+  static constexpr uint64_t kCallCount = 20;
+
+  DirectPathTest() {
+    StartCluster({.store_count = 7, .gateway_count = 1, .configure = [](NodeConfig& config) {
+                    config.gateway.payload.cache_bytes = 0;
+                  }});
+    writer_ = &MountVolume();
+    file_ = *Run(writer_->CreateFile("frame"));
+  }
+
+  // Each range is followed by a hole of the same size.
+  static ByteRange GetRange(uint64_t index) { return {2 * index * kCallBytes, kCallBytes}; }
+  void WriteFile(uint64_t first_write_id = 1) {
+    for (uint64_t index = 0; index < kCallCount; ++index) {
+      ASSERT_THAT(Run(writer_->WritePattern(file_, GetRange(index), first_write_id + index)), IsOk());
+    }
+  }
+  void ExpectContent(SimulatedClient& client, uint64_t first_write_id = 1) {
+    for (uint64_t index = 0; index < kCallCount; ++index) {
+      if (index > 0) {
+        ASSERT_THAT(Read(client, file_, {GetRange(index).offset - kCallBytes, kCallBytes}), IsOkAndHolds(0));
+      }
+      ASSERT_THAT(Read(client, file_, GetRange(index)), IsOkAndHolds(first_write_id + index));
+    }
+  }
+
+  template <typename Request>
+  Result<typename Request::Response> Call(SimulatedClient& client, const Address& address, const Request& request) {
+    return Run(client.pool().rpc_client().Call(address, request, 5s));
+  }
+  const Address& GetGatewayAddress() { return cluster_->GetNode("gateway-0").address; }
+  UploadReservation Reserve() { return *Call(*writer_, GetGatewayAddress(), ReserveUploadsRequest{volume_.id}); }
+
+  // Uploads the first `fragment_count` fragments of zeros as the reservation's first object, and commits a write of it.
+  Result<MutationResult> UploadAndCommit(SimulatedClient& client, const UploadReservation& reservation,
+                                         size_t fragment_count = 6) {
+    const ObjectId object{volume_.id, reservation.generation, reservation.first_sequence,
+                          MakeCodedPlacement(reservation.placement_group, 4, kCallBytes)};
+    const std::vector<Buffer> fragments = *EncodeForMembers(object, Buffer::AllocateZeroed(kCallBytes));
+    for (size_t index = 0; index < fragment_count; ++index) {
+      client.pool().rpc_client().Send(reservation.stores[index].address,
+                                      UploadFragmentRequest{GetStoredId(object, index), fragments[index]});
+    }
+    ++last_sequence_;
+    const Mutation write{volume_.id, {}, client.volume().session(), last_sequence_, last_sequence_, WriteData{file_}};
+    return Call(client, GetGatewayAddress(),
+                MutateRequest{.generation = reservation.generation,
+                              .mutation = write,
+                              .uploaded_range = ObjectRange{object, 0, kCallBytes}});
+  }
+
+  SimulatedClient* writer_ = nullptr;
+  InodeId file_;
+  uint64_t last_sequence_ = 100;
+};
+
+TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
+  WriteFile();
+  EXPECT_GT(cluster_->GetMetric("client_direct_written_bytes_total"), kCallCount * kCallBytes / 2);
+  const uint64_t sent_bytes = cluster_->GetMetric("payload_sent_bytes_total", "gateway-0");
+  EXPECT_LT(sent_bytes, kCallCount * kCallBytes);
+  ExpectContent(MountVolume());
+  EXPECT_GT(cluster_->GetMetric("client_direct_read_bytes_total"), kCallCount * kCallBytes / 2);
+
+  cluster_->RunFor(2 * StoreLinks::kIdleTimeout);
+  const uint64_t opened_count = cluster_->GetMetric("rpc_connections_opened_total", "client-0");
+  WriteFile();
+  EXPECT_GE(cluster_->GetMetric("rpc_connections_opened_total", "client-0"), opened_count + 6);
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(DirectPathTest, DataThatSeveralHostsReadGoesThroughTheGateway) {
+  WriteFile();
+  ExpectContent(MountVolume());
+  ExpectContent(MountVolume());
+  const uint64_t direct_bytes = cluster_->GetMetric("client_direct_read_bytes_total");
+  ExpectContent(MountVolume());
+  EXPECT_EQ(cluster_->GetMetric("client_direct_read_bytes_total"), direct_bytes);
+}
+
+TEST_F(DirectPathTest, HostThatLosesTheStoresUsesItsGatewayUntilTheyReturn) {
+  WriteFile();
+  SetLinksBlocked("client-0", NodeKind::kStore, true);
+  WriteFile(/*first_write_id=*/100);
+  ExpectContent(*writer_, /*first_write_id=*/100);
+  EXPECT_EQ(cluster_->GetMetric("client_direct_write_failures_total"), 1);
+  EXPECT_GT(cluster_->GetMetric("client_direct_read_fallbacks_total"), 0);
+  EXPECT_EQ(cluster_->GetMetric("client_failovers_total"), 0);
+
+  cluster_->simulator().UnblockAllLinks();
+  cluster_->RunFor(10s);
+  const uint64_t direct_bytes = cluster_->GetMetric("client_direct_written_bytes_total");
+  WriteFile();
+  EXPECT_GT(cluster_->GetMetric("client_direct_written_bytes_total"), direct_bytes);
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(DirectPathTest, UploadedDataSurvivesAPowerLossAndAWipedStore) {
+  WriteFile();
+  GetHost("store-2").CutPower();
+  GetHost("store-2").WipeDisk();
+  CutPowerAndRestart(cluster_->ListNodes());
+  ExpectContent(MountVolume());
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(DirectPathTest, CommitNeedsAWriteQuorumOfUploads) {
+  EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/4), HasCode(ErrorCode::kStaleEpoch));
+  EXPECT_EQ(Run(writer_->reader().Ask(GetAttributesQuery{file_}))->size, 0);
+  EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/5), IsOk());
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(DirectPathTest, ReservedIdServesOnlyItsClientOnceAndInTime) {
+  SimulatedClient& other = MountVolume();
+  const auto is_refused = HasCode(ErrorCode::kStaleEpoch);
+  UploadReservation reservation = Reserve();
+  EXPECT_THAT(UploadAndCommit(other, reservation), is_refused);
+  EXPECT_THAT(UploadAndCommit(*writer_, reservation), IsOk());
+  EXPECT_THAT(UploadAndCommit(*writer_, reservation), is_refused);
+  reservation.first_sequence += kObjectsPerUploadReservation;
+  EXPECT_THAT(UploadAndCommit(*writer_, reservation), is_refused);
+  reservation = Reserve();
+  cluster_->RunFor(2 * kUploadReservationDuration);
+  EXPECT_THAT(UploadAndCommit(*writer_, reservation), is_refused);
+}
+
+TEST_F(DirectPathTest, PermitCoversOnlyItsClientItsRangesAndItsTime) {
+  WriteFile();
+  SimulatedClient& other = MountVolume();
+  std::optional<DirectReadPlan> plan;
+  ASSERT_TRUE(cluster_->WaitUntil([&] {
+    plan = Call(*writer_, GetGatewayAddress(), PlanReadRequest{{{volume_.id}, {}, file_, {10, 100}}})->plan;
+    return plan.has_value();
+  }));
+  const StoreRead read = plan.value_or(DirectReadPlan()).store_reads.at(0);
+  const Address& store = read.store.address;
+  EXPECT_EQ(Call(*writer_, store, read.request)->size(), 100);
+
+  const auto is_refused = HasCode(ErrorCode::kPermissionDenied);
+  EXPECT_THAT(Call(other, store, read.request), is_refused);
+  ReadWithPermitRequest longer = read.request;
+  ++longer.ranges.front().length;
+  EXPECT_THAT(Call(*writer_, store, longer), is_refused);
+  cluster_->RunFor(kPermitDuration);
+  EXPECT_THAT(Call(*writer_, store, read.request), is_refused);
+  ReadWithPermitRequest extended = read.request;
+  extended.expiry_time += 1h;
+  EXPECT_THAT(Call(*writer_, store, extended), is_refused);
+}
+
+}  // namespace
+}  // namespace rowan
