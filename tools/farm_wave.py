@@ -5,6 +5,7 @@
   serve    on every machine: starts its servers in the background
   prepare  on the first host, before each wave: writes the asset version that the wave will publish
   run      on every machine, with one --start-at: prints its report, for tools/merge_wave_reports.py
+  programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark_programs.py
 """
 
 import argparse
@@ -12,11 +13,13 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from benchmark_programs import WORKLOADS, Programs, create_user_directory
 from harness import ROWAN_BINARY, CommandError
 from harness.farm import CachedMooseFsMachine, Layout, Machine, MooseFsMachine, RowanMachine
 
@@ -32,15 +35,15 @@ MAX_OVERRUN_SECONDS = 4
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     steps = parser.add_subparsers(dest="step", required=True)
-    init, serve, prepare, run = (steps.add_parser(name) for name in ("init", "serve", "prepare", "run"))
-    for step in (init, serve, prepare, run):
+    init, serve, prepare, run, programs = map(steps.add_parser, ("init", "serve", "prepare", "run", "programs"))
+    for step in (init, serve, prepare, run, programs):
         step.add_argument("directory", type=Path, metavar="DIRECTORY")
     for role in ("meta", "stores", "gateways", "hosts"):
         init.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
     init.add_argument("--port", type=int, default=7100, help="the first of Rowan's four ports (default: 7100)")
     init.add_argument("--program", default=str(ROWAN_BINARY), help="the build under test (default: $ROWAN_BINARY)")
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Rowan's nodes")
-    for step in (serve, prepare, run):
+    for step in (serve, prepare, run, programs):
         step.add_argument("address", metavar="ADDRESS", help="of this machine, as given to init")
         step.add_argument("--system", choices=SYSTEMS, default="rowan",
                           help="moosefs-cached uses the servers of moosefs, with hour-long asset caches")
@@ -50,8 +53,11 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--duration", type=int, default=20, metavar="SECONDS")
     run.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT", help="each has its own mounts")
     run.add_argument("--tasks-per-host", type=int, default=8, metavar="COUNT")
+    programs.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
+    programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in benchmark_programs.py")
     for step, name, target in [(prepare, "assets", "`rowan bench assets`"), (run, "render", "`rowan bench render`"),
-                               (run, "mount", "the shot mounts"), (run, "release", "the asset mounts")]:
+                               (run, "mount", "the shot mounts"), (run, "release", "the asset mounts"),
+                               (programs, "mount", "both mounts")]:
         step.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                           help=f"more options for {target}, as in --{name}-options='--NAME VALUE'")
     return parser.parse_args()
@@ -110,6 +116,20 @@ def run_wave(machine: Machine, arguments: argparse.Namespace) -> Report:
     return report
 
 
+def time_programs(machine: Machine, arguments: argparse.Namespace) -> Report:
+    mounts = machine.mount_host(arguments.mount_options, [])
+    input_directory = Path(machine.cleanup.enter_context(tempfile.TemporaryDirectory()))
+    input_directory.chmod(0o755)
+    programs = Programs(input_directory / "inputs", arguments.files)
+    report = {}
+    for name in arguments.only:
+        directory_name = f"{name}-{time.time_ns()}"
+        create_user_directory(mounts.shots / directory_name)
+        report[name] = round(WORKLOADS[name](programs, mounts.shots / directory_name,
+                                             mounts.compositor / directory_name), 3)
+    return report
+
+
 def run_step(arguments: argparse.Namespace) -> None:
     if arguments.step == "init":
         layout = Layout(arguments.meta, arguments.stores, arguments.gateways, arguments.hosts, arguments.program)
@@ -125,6 +145,8 @@ def run_step(arguments: argparse.Namespace) -> None:
                 machine.write_next_assets(arguments.assets_options)
                 machine.publish_assets()
             machine.write_next_assets(arguments.assets_options)
+        elif arguments.step == "programs":
+            print(json.dumps(time_programs(machine, arguments)))
         else:
             print(json.dumps(run_wave(machine, arguments)))
 

@@ -110,6 +110,7 @@ class Machine(ABC):
         """Its parent directory is free for the client's state."""
         mount_point = Path(tempfile.mkdtemp(prefix="client-", dir=self.state_directory), "mount")
         mount_point.mkdir()
+        mount_point.parent.chmod(0o755)
         self.cleanup.callback(shutil.rmtree, mount_point.with_name("state") / "cache", ignore_errors=True)
         unmount_command = ["umount", "-l"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
         self.cleanup.callback(run_command, *unmount_command, mount_point)
