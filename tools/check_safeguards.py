@@ -61,6 +61,15 @@ SAFEGUARDS = {
         Edit("src/store_client/replica_writer.cc", "group->GetWriteQuorum()",
              "group->GetWriteQuorum() - group->is_coded()"),
     ],
+    "upload-claim": [
+        Edit("src/gateway/upload_table.cc", "entry.is_claimed.set(index);", ""),
+    ],
+    "upload-quorum": [
+        Edit("src/gateway/write_pipeline.cc", "peer.name); !status.ok())", "peer.name); !status.ok() && false)"),
+    ],
+    "read-permit": [
+        Edit("src/store/host_service.cc", "!HasValidSignature(permit_secret_, peer.name, request)", "false"),
+    ],
     "fragment-index": [
         return_early("src/object_log/object_log.cc", "GetObjectSize(const ObjectId& object) {",
                      "for (int index = 0; index < 10 && object.placement.is_fragment(); ++index) { "

@@ -72,6 +72,10 @@ void MutationJournal::FinishMutation(Handle handle, const Result<MutationResult>
   }
   StoredEntry& stored = handle->second;
   stored.is_running = false;
+  // A buffered write begins with its result, and a resumed mutation may have it.
+  if (stored.entry.result) {
+    return;
+  }
   stored.entry.result = ConvertResult<RecordedResult>(result);
   stored.record.Store(stored.entry);
 }

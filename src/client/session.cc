@@ -138,8 +138,17 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
   const bool allows_failover = pool_.options().allows_failover;
   bool has_refreshed_generation = false;
   Status fence_error;
+  // Only the first attempt can use an upload.
+  request.uploaded_range = direct_writer_.TryUpload(request.data);
+  BufferList uploaded_data = request.uploaded_range ? std::exchange(request.data, {}) : BufferList();
+  const auto finish_upload = [&] {
+    if (std::exchange(request.uploaded_range, std::nullopt)) {
+      request.data = std::exchange(uploaded_data, {});
+    }
+  };
+  const absl::Cleanup restore_data = finish_upload;
 
-  for (ServerPool::Attempts attempts(pool_, spread_bytes);;) {
+  for (ServerPool::Attempts attempts(pool_, request.uploaded_range ? 0 : spread_bytes);; finish_upload()) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
@@ -150,6 +159,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
       Result<MutationResult> result = co_await SendAttempt(attempts, request);
       if (result.ok()) co_return result;
       error = result.status();
+      if (request.uploaded_range && error.code == ErrorCode::kStaleEpoch) {
+        direct_writer_.RecordFailure();
+        continue;
+      }
       is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
       if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved) {
         generations_.erase(attempts.address());

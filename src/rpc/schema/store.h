@@ -35,6 +35,8 @@ struct PutObjectRequest {
   static constexpr size_t kBaseFieldCount = 4;
   // Fails well before the store is full, because the put only converts data that is safe already.
   bool leaves_headroom = false;
+  // If set, `blocks` is empty, and the store takes them from this client's upload of the fragment (direct_path.h).
+  std::string uploader;
 };
 
 struct PutOptions {
