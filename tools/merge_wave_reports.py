@@ -27,7 +27,7 @@ def sum_role_usage(reports: list[Report], wave_seconds: float) -> Report:
     """For each role: its machines' CPU seconds and bytes from the start of the wave until its last task ended."""
     usage: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     for report in reports:
-        sample = min(report["samples"], key=lambda sample: abs(sample["seconds"] - wave_seconds))
+        sample = min(report["samples"], key=lambda sample: abs(float(sample["seconds"]) - wave_seconds))
         for name in ("cpu_seconds", "sent_bytes", "received_bytes"):
             usage["+".join(report["roles"])][name] += sample[name]
     return usage

@@ -43,6 +43,19 @@ class DirectPathTest : public ScenarioTest {
   const Address& GetGatewayAddress() { return cluster_->GetNode("gateway-0").address; }
   UploadReservation Reserve() { return *Call(*writer_, GetGatewayAddress(), ReserveUploadsRequest{volume_.id}); }
 
+  PlanReadResponse PlanRead(SimulatedClient& client) {
+    return *Call(client, GetGatewayAddress(), PlanReadRequest{{{volume_.id}, {}, file_, {10, 100}}});
+  }
+  // The gateway fetches a store's key when it first needs it.
+  StoreRead WaitForPermit() {
+    std::vector<StoreRead> reads;
+    EXPECT_TRUE(cluster_->WaitUntil([&] {
+      reads = PlanRead(*writer_).plan.value_or(DirectReadPlan()).store_reads;
+      return !reads.empty();
+    }));
+    return reads.at(0);
+  }
+
   // Uploads the first `fragment_count` fragments of zeros as the reservation's first object, and commits a write of it.
   Result<MutationResult> UploadAndCommit(SimulatedClient& client, const UploadReservation& reservation,
                                          size_t fragment_count = 6) {
@@ -83,11 +96,10 @@ TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
 
 TEST_F(DirectPathTest, DataThatSeveralHostsReadGoesThroughTheGateway) {
   WriteFile();
-  ExpectContent(MountVolume());
-  ExpectContent(MountVolume());
-  const uint64_t direct_bytes = cluster_->GetMetric("client_direct_read_bytes_total");
-  ExpectContent(MountVolume());
-  EXPECT_EQ(cluster_->GetMetric("client_direct_read_bytes_total"), direct_bytes);
+  WaitForPermit();
+  const PlanReadResponse repeated = PlanRead(MountVolume());
+  EXPECT_FALSE(repeated.plan.has_value());
+  EXPECT_EQ(repeated.read.data.size(), 100);
 }
 
 TEST_F(DirectPathTest, HostThatLosesTheStoresUsesItsGatewayUntilTheyReturn) {
@@ -140,12 +152,7 @@ TEST_F(DirectPathTest, ReservedIdServesOnlyItsClientOnceAndInTime) {
 TEST_F(DirectPathTest, PermitCoversOnlyItsClientItsRangesAndItsTime) {
   WriteFile();
   SimulatedClient& other = MountVolume();
-  std::optional<DirectReadPlan> plan;
-  ASSERT_TRUE(cluster_->WaitUntil([&] {
-    plan = Call(*writer_, GetGatewayAddress(), PlanReadRequest{{{volume_.id}, {}, file_, {10, 100}}})->plan;
-    return plan.has_value();
-  }));
-  const StoreRead read = plan.value_or(DirectReadPlan()).store_reads.at(0);
+  const StoreRead read = WaitForPermit();
   const Address& store = read.store.address;
   EXPECT_EQ(Call(*writer_, store, read.request)->size(), 100);
 
