@@ -15,10 +15,16 @@ struct TransferArguments {
   std::string location;  // VOLUME[@SNAPSHOT][:PATH]
   TransferOptions transfer;
   ServerPoolOptions pool;
+  bool keeps_going = false;
 
   void DeclareOptions(Command& command) {
-    command.AddFlag("--ignore-times", transfer.ignores_times,
+    command.AddFlag("--ignore-times", transfer.copy.ignores_times,
                     "Copy also the files whose size, modification time and other metadata match");
+    command.AddFlag("--delete", transfer.copy.deletes_extraneous, "Remove the target's entries that the source lacks");
+    command.AddParameter("--exclude PATTERN", transfer.copy.exclude_patterns,
+                         "Neither copy nor delete what matches, such as '*.log' or '/cache/'");
+    command.AddFlag("--dry-run", transfer.copy.is_dry_run, "List the changes without making them");
+    command.AddFlag("--keep-going", keeps_going, "Report each entry that fails, and copy the others");
     command.AddParameter("--gateway NAME", pool.preferred_server, "The gateway to try first");
     command.AddParameter("--io-timeout SECONDS", pool.io_timeout,
                          "How long a request keeps trying (default 60; 0 is forever)");
@@ -49,13 +55,11 @@ std::string FormatProgress(const CopyProgress& progress, Duration elapsed_time) 
                      static_cast<double>(progress.copied_file_count) / seconds,
                      FormatSize(static_cast<uint64_t>(static_cast<double>(progress.copied_bytes) / seconds)),
                      progress.unchanged_file_count,
-                     progress.removed_entry_count > 0
-                         ? fmt::format(", {} removed with replaced directories", progress.removed_entry_count)
-                         : "");
+                     progress.removed_entry_count > 0 ? fmt::format(", {} removed", progress.removed_entry_count) : "");
 }
 
-Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint start_time) {
-  for (ProgressLine line;;) {
+Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint start_time, ProgressLine& line) {
+  while (true) {
     co_await runtime.Sleep(kProgressInterval);
     line.Update("Copied " + FormatProgress(progress, runtime.Now() - start_time));
   }
@@ -82,8 +86,26 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
                                                                 .is_writer = is_import})));
   CopyProgress progress;
   const TimePoint start_time = runtime.Now();
+  ProgressLine progress_line;
   TaskGroup progress_task;
-  progress_task.Spawn(ShowProgress(runtime, progress, start_time));
+  CopyOptions& copy = arguments.transfer.copy;
+  Json changes = Json::array();
+  if (copy.is_dry_run) {
+    copy.report_change = [&](TargetChange change, const std::string& path) {
+      const std::string action = change == TargetChange::kCopy ? "copy" : "delete";
+      const std::string shown_path = path.empty() ? "." : path;
+      if (options.is_json) return changes.push_back({{"action", action}, {"path", shown_path}});
+      fmt::print("{} {:?}\n", action, shown_path);
+    };
+  } else {
+    progress_task.Spawn(ShowProgress(runtime, progress, start_time, progress_line));
+  }
+  if (arguments.keeps_going) {
+    copy.report_failure = [&](const Status& error) {
+      progress_line.Update("");
+      fmt::print(stderr, "rowan: {}\n", error);
+    };
+  }
   const auto run_copy = [&]() -> Result<Version> {
     if (!is_import) return runtime.Run(ExportTree(runtime, *client, *pool, arguments.transfer, progress));
     ROWAN_RETURN_IF_ERROR(runtime.Run(ImportTree(runtime, *client, arguments.transfer, progress)));
@@ -96,16 +118,22 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
   ROWAN_RETURN_IF_ERROR(version);
 
   const Duration elapsed_time = runtime.Now() - start_time;
-  PrintResult(options,
-              {{"volume", reference.volume_name},
-               {"version", version->value()},
-               {"directory_count", progress.directory_count},
-               {"copied_file_count", progress.copied_file_count},
-               {"unchanged_file_count", progress.unchanged_file_count},
-               {"removed_entry_count", progress.removed_entry_count},
-               {"copied_bytes", progress.copied_bytes},
-               {"seconds", ConvertToSeconds(elapsed_time)}},
-              fmt::format("{} {}.", is_import ? "Imported" : "Exported", FormatProgress(progress, elapsed_time)));
+  Json result{{"volume", reference.volume_name},
+              {"version", version->value()},
+              {"directory_count", progress.directory_count},
+              {"copied_file_count", progress.copied_file_count},
+              {"unchanged_file_count", progress.unchanged_file_count},
+              {"removed_entry_count", progress.removed_entry_count},
+              {"copied_bytes", progress.copied_bytes},
+              {"seconds", ConvertToSeconds(elapsed_time)}};
+  std::string text = fmt::format("{} {}.", is_import ? "Imported" : "Exported", FormatProgress(progress, elapsed_time));
+  if (copy.is_dry_run) {
+    result["changes"] = std::move(changes);
+    text = fmt::format("Nothing was changed. Files to copy: {} ({}); unchanged: {}; entries to remove: {}.",
+                       progress.copied_file_count, FormatSize(progress.copied_bytes), progress.unchanged_file_count,
+                       progress.removed_entry_count);
+  }
+  PrintResult(options, result, text);
   return {};
 }
 

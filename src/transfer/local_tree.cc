@@ -113,7 +113,7 @@ class LocalTree::Inode final : public TreeInode {
   Task<Status> Remove(std::string name, bool is_directory) override {
     ROWAN_CO_RETURN_IF_ERROR(ValidateName(name));
     co_return co_await RunJob([&] {
-      return CheckCall(unlinkat(descriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0), "cannot replace");
+      return CheckCall(unlinkat(descriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0), "cannot remove");
     });
   }
 
@@ -211,8 +211,8 @@ class LocalTree::Inode final : public TreeInode {
         if (name == "." || name == "..") continue;
         Result<InodeMetadata> metadata = ReadLocalMetadata(descriptor(), name);
         if (metadata.code() == ErrorCode::kNotFound) continue;  // Removed since it was listed.
-        if (!metadata.ok()) return MakeError(metadata.code(), "entry {:?}: {}", name, metadata.status());
-        entries.push_back({name, MakeChild(name, *std::move(metadata))});
+        entries.push_back(
+            {name, metadata.ok() ? Result<Pointer>(MakeChild(name, *std::move(metadata))) : metadata.status()});
       }
     }
     return {};

@@ -13,7 +13,7 @@ namespace {
 
 using PathComponents = std::vector<std::string>;
 
-bool IsDirectory(const Result<TreeInode::Pointer>& inode) { return inode.ok() && S_ISDIR((*inode)->attributes().mode); }
+bool IsDirectory(const Result<TreeInode::Pointer>& inode) { return inode.ok() && (*inode)->is_directory(); }
 
 std::string JoinPath(const PathComponents& components) { return fmt::format("/{}", fmt::join(components, "/")); }
 
@@ -75,7 +75,7 @@ Task<Status> CheckNoOtherSession(VolumeClient& client) {
                       client.volume().name, usage.session_count - 1);
 }
 
-Task<Status> ImportImage(VolumeClient& client, TreeInode& image, CopyProgress& progress) {
+Task<Status> ImportImage(VolumeClient& client, TreeInode& image, const CopyOptions& options, CopyProgress& progress) {
   const std::string& name = client.volume().name;
   if (!S_ISREG(image.attributes().mode)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, so the source must be a regular file",
@@ -87,12 +87,25 @@ Task<Status> ImportImage(VolumeClient& client, TreeInode& image, CopyProgress& p
                         "the image has {} bytes, but volume {:?} has {}; use `rowan volume resize`",
                         image.attributes().size, name, device->attributes().size);
   }
+  if (options.is_dry_run) co_return co_await CopyTree(image, nullptr, name, options, progress);
   co_return co_await RunMarkedImport(client, "/", OverwriteBlocks(client, image, *device, progress));
 }
 
 Status CheckDirectoryTarget(const Result<TreeInode::Pointer>& target, const std::string& path) {
   if (!target.ok() || IsDirectory(target)) return {};
   return MakeError(ErrorCode::kNotDirectory, "the source is a directory, but {:?} is not", path);
+}
+
+// `open_source` opens the source again, because a listing cannot be rewound.
+Task<Status> CheckTreeOptions(Task<Result<TreeInode::Pointer>> open_source, const CopyOptions& options) {
+  if (!options.deletes_extraneous && options.exclude_patterns.empty()) co_return Status();
+  ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer source, co_await open_source);
+  if (!source->is_directory()) {
+    co_return MakeError(ErrorCode::kNotDirectory, "--delete and --exclude need a directory as the source");
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto entries, co_await source->ListNextEntries());
+  if (!entries.empty() || !options.deletes_extraneous) co_return Status();
+  co_return MakeError(ErrorCode::kInvalidArgument, "the source is empty, so --delete would remove all of the target");
 }
 
 // CopyTree would replace a directory `name` with the single source file, which is more likely a mistake than intended.
@@ -108,9 +121,10 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/false));
   const Result<TreeInode::Pointer> source = co_await tree->parent_directory().LookUp(tree->root_name());
   if (!source.ok()) co_return MakeError(source.code(), "{:?}: {}", options.local_path, source.status());
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(tree->parent_directory().LookUp(tree->root_name()), options.copy));
   if (client.volume().is_block) {
     if (!options.is_forced) ROWAN_CO_RETURN_IF_ERROR(co_await CheckNoOtherSession(client));
-    co_return co_await ImportImage(client, **source, progress);
+    co_return co_await ImportImage(client, **source, options.copy, progress);
   }
 
   const Result<TreeInode::Pointer> target = co_await WalkPath(client, client.reader(), path);
@@ -126,10 +140,15 @@ Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOpt
   if (!path.empty()) path.pop_back();
   const Attributes& owner = (*source)->attributes();
   const InodeMetadata new_directory{{.mode = S_IFDIR | 0755, .user_id = owner.user_id, .group_id = owner.group_id}};
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto parent, co_await WalkPath(client, client.reader(), path, &new_directory));
-  if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(*parent, name));
-  co_return co_await RunMarkedImport(client, target_path,
-                                     CopyTree(**source, *parent, name, {options.ignores_times}, progress));
+  const bool is_dry_run = options.copy.is_dry_run;
+  const auto parent = co_await WalkPath(client, client.reader(), path, is_dry_run ? nullptr : &new_directory);
+  if (is_dry_run && parent.code() == ErrorCode::kNotFound) {
+    co_return co_await CopyTree(**source, nullptr, name, options.copy, progress);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(parent);
+  if (!IsDirectory(source)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckFileTarget(**parent, name));
+  Task<Status> copy = CopyTree(**source, parent->get(), name, options.copy, progress);
+  co_return co_await (is_dry_run ? std::move(copy) : RunMarkedImport(client, target_path, std::move(copy)));
 }
 
 Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, ServerPool& pool, TransferOptions options,
@@ -146,16 +165,24 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   ViewReader reader(pool, view);
   const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(client, reader, path), options.copy));
 
-  if (options.local_path.ends_with('/')) {
+  // A block volume is always copied, because several writes can have the same modification time.
+  options.copy.ignores_times |= client.volume().is_block;
+  options.copy.adapt_metadata = AdaptMetadataToProcess;
+  const bool is_writable = !options.copy.is_dry_run;
+  if (is_writable && options.local_path.ends_with('/')) {
     ROWAN_CO_RETURN_IF_ERROR(CreateLocalDirectory(options.local_path, ACCESSPERMS));
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, LocalTree::Open(runtime, options.local_path, /*is_writable=*/true));
+  auto opened_tree = LocalTree::Open(runtime, options.local_path, is_writable);
+  if (!is_writable && opened_tree.code() == ErrorCode::kNotFound) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, nullptr, "", options.copy, progress));
+    co_return view.snapshot;
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto tree, std::move(opened_tree));
   const Result<TreeInode::Pointer> target = co_await tree->parent_directory().LookUp(tree->root_name());
   TreeInode* parent = &tree->parent_directory();
   std::string name = tree->root_name();
-  // A block volume is always copied, because several writes can have the same modification time.
-  const CopyOptions copy_options{options.ignores_times || client.volume().is_block, AdaptMetadataToProcess};
   if (IsDirectory(source)) {
     ROWAN_CO_RETURN_IF_ERROR(CheckDirectoryTarget(target, options.local_path));
   } else if (IsDirectory(target)) {
@@ -165,8 +192,8 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   } else if (target.ok() && !S_ISREG((*target)->attributes().mode)) {
     co_return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a regular file or directory", options.local_path);
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, *parent, name, copy_options, progress));
-  ROWAN_CO_RETURN_IF_ERROR(co_await tree->Sync());
+  ROWAN_CO_RETURN_IF_ERROR(co_await CopyTree(**source, parent, name, options.copy, progress));
+  if (is_writable) ROWAN_CO_RETURN_IF_ERROR(co_await tree->Sync());
   co_return view.snapshot;
 }
 

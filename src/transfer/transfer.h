@@ -15,8 +15,8 @@ namespace rowan {
 struct TransferOptions {
   std::string local_path;
   std::string volume_path;
-  bool ignores_times = false;  // See CopyOptions.
-  bool is_forced = false;      // Imports an image even into a block volume that is in use.
+  CopyOptions copy;
+  bool is_forced = false;  // Imports an image even into a block volume that is in use.
 };
 
 // Releases of the volume are refused from the first change until an import of the same `volume_path` has succeeded.

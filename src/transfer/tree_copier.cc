@@ -5,20 +5,24 @@
 
 #include "base/checksum.h"
 #include "runtime/synchronization.h"
+#include "transfer/tree_remover.h"
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxConcurrentFiles = 2048;
 constexpr size_t kMaxConcurrentDirectories = 256;
-constexpr size_t kMaxConcurrentRemovals = 8;  // Of directory trees.
 constexpr size_t kMaxBufferedBytes = 48 * kMiB;
 constexpr uint64_t kChunkBytes = 1 * kMiB;
 // A file of at most this size is written and finished in one step. It is small because the file's buffer stays
 // allocated during that step, which may wait for a flush of the target's file system.
 constexpr uint64_t kSmallFileBytes = 64 * kKiB;
 
-bool IsDirectory(const TreeInode& inode) { return S_ISDIR(inode.attributes().mode); }
+// Whether the following entries would fail in the same way.
+bool AffectsAllEntries(ErrorCode code) {
+  return IsRetryable(code) || code == ErrorCode::kSessionExpired || code == ErrorCode::kNoSpace ||
+         code == ErrorCode::kQuotaExceeded || code == ErrorCode::kReadOnly;
+}
 
 bool IsCompleteCopy(const InodeMetadata& source, const InodeMetadata& target) {
   const auto get_fields = [](const InodeMetadata& metadata) {
@@ -34,7 +38,7 @@ std::string GetTemporaryName(std::string_view name) { return fmt::format(".rowan
 
 // One name in the target tree.
 struct Destination {
-  TreeInode& directory;
+  TreeInode* directory = nullptr;  // Null if a dry run has not created it.
   bool is_directory_new = false;
   std::string name;
   std::string path;  // Relative to the root of the copy.
@@ -47,10 +51,8 @@ class TreeCopier {
   const Status& first_error() const { return first_error_; }
 
   Task<> CopyInode(TreeInode& source, Destination destination) {
-    const Status status = co_await (IsDirectory(source) ? CopyDirectory(source, destination)  //
-                                                        : CopyFileOrLink(source, destination));
-    if (status.ok() || !first_error_.ok()) co_return;
-    first_error_ = destination.path.empty() ? status : MakeError(status.code, "{:?}: {}", destination.path, status);
+    RecordResult(destination.path, co_await (source.is_directory() ? CopyDirectory(source, destination)  //
+                                                                   : CopyFileOrLink(source, destination)));
   }
 
   Task<Status> CopyData(TreeInode& source, TreeInode& target) {
@@ -84,6 +86,22 @@ class TreeCopier {
     uint32_t unvisited_link_count = 0;
   };
 
+  void RecordResult(const std::string& path, const Status& status) {
+    if (status.ok() || !first_error_.ok()) return;
+    Status error = path.empty() ? status : MakeError(status.code, "{:?}: {}", path, status);
+    if (options_.report_failure && !path.empty() && !AffectsAllEntries(status.code)) {
+      ++progress_.failed_entry_count;
+      options_.report_failure(error);
+    } else {
+      first_error_ = std::move(error);
+    }
+  }
+
+  void RecordCopiedFile(const Destination& destination) {
+    ++progress_.copied_file_count;
+    if (options_.report_change) options_.report_change(TargetChange::kCopy, destination.path);
+  }
+
   InodeMetadata GetExpectedMetadata(const TreeInode& source) const {
     InodeMetadata metadata = source.metadata();
     if (options_.adapt_metadata) options_.adapt_metadata(metadata);
@@ -92,8 +110,8 @@ class TreeCopier {
 
   // Null if the name is absent.
   static Task<Result<TreeInode::Pointer>> FindExisting(const Destination& destination) {
-    if (destination.is_directory_new) co_return TreeInode::Pointer();
-    Result<TreeInode::Pointer> existing = co_await destination.directory.LookUp(destination.name);
+    if (destination.is_directory_new || destination.directory == nullptr) co_return TreeInode::Pointer();
+    Result<TreeInode::Pointer> existing = co_await destination.directory->LookUp(destination.name);
     if (existing.code() == ErrorCode::kNotFound) co_return TreeInode::Pointer();
     co_return existing;
   }
@@ -105,39 +123,73 @@ class TreeCopier {
   Task<Status> CopyDirectory(TreeInode& source, const Destination& destination) {
     const InodeMetadata metadata = GetExpectedMetadata(source);
     ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer target, co_await FindExisting(destination));
-    const bool is_new = !target || !IsDirectory(*target);
+    const bool is_new = !target || !target->is_directory();
     if (is_new) {
-      if (target) ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory.Remove(destination.name, false));
-      ROWAN_CO_ASSIGN_OR_RETURN(target, co_await destination.directory.Create(destination.name, metadata));
+      if (options_.is_dry_run) {
+        target = nullptr;
+      } else {
+        if (target) ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory->Remove(destination.name, false));
+        ROWAN_CO_ASSIGN_OR_RETURN(target, co_await destination.directory->Create(destination.name, metadata));
+      }
+      if (options_.report_change) options_.report_change(TargetChange::kCopy, destination.path);
     }
     TaskGroup children;
-    const Status status = co_await StartChildren(source, {*target, is_new, "", destination.path}, children);
+    const Status status = co_await StartChildren(source, {target.get(), is_new, "", destination.path}, children);
     co_await children.Join();
     if (!status.ok() || !first_error_.ok()) co_return status;
+    if (options_.deletes_extraneous && !is_new) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await DeleteExtraneousEntries(source, *target, destination.path));
+    }
     ++progress_.directory_count;
-    co_return co_await target->Finish(metadata);
+    co_return options_.is_dry_run ? Status() : co_await target->Finish(metadata);
   }
 
   Task<Status> StartChildren(TreeInode& source, Destination parent, TaskGroup& children) {
     while (first_error_.ok()) {
       ROWAN_CO_ASSIGN_OR_RETURN(std::vector<TreeInode::Entry> entries, co_await source.ListNextEntries());
       if (entries.empty()) break;
-      for (auto& [name, inode] : entries) {
+      for (TreeInode::Entry& entry : entries) {
         if (!first_error_.ok()) break;
-        Destination child{parent.directory, parent.is_directory_new, name,
-                          parent.path.empty() ? name : parent.path + "/" + name};
-        if (!IsDirectory(*inode)) {
+        Destination child{parent.directory, parent.is_directory_new, entry.name, GetChildPath(parent.path, entry.name)};
+        if (options_.IsExcluded(child.path, entry)) continue;
+        if (!entry.inode.ok()) {
+          RecordResult(child.path, entry.inode.status());
+        } else if (!entry.is_directory()) {
           Semaphore::Permit permit = co_await file_slots_.Acquire();
-          children.Spawn(CopyEntry(std::move(inode), std::move(child), std::move(permit)));
+          children.Spawn(CopyEntry(*std::move(entry.inode), std::move(child), std::move(permit)));
         } else if (std::optional<Semaphore::Permit> permit = directory_slots_.TryAcquire()) {
-          children.Spawn(CopyEntry(std::move(inode), std::move(child), *std::move(permit)));
+          children.Spawn(CopyEntry(*std::move(entry.inode), std::move(child), *std::move(permit)));
         } else {
           // Waiting for a slot could deadlock, because ancestors hold theirs.
-          co_await CopyEntry(std::move(inode), std::move(child), {});
+          co_await CopyEntry(*std::move(entry.inode), std::move(child), {});
         }
       }
     }
     co_return Status();
+  }
+
+  Task<Status> DeleteExtraneousEntries(TreeInode& source, TreeInode& target, const std::string& path) {
+    while (first_error_.ok()) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<TreeInode::Entry> entries, co_await target.ListNextEntries());
+      if (entries.empty()) break;
+      TaskGroup deletions;
+      for (const TreeInode::Entry& entry : entries) {
+        std::string child_path = GetChildPath(path, entry.name);
+        if (options_.IsExcluded(child_path, entry)) continue;
+        Semaphore::Permit permit = co_await file_slots_.Acquire();
+        deletions.Spawn(DeleteIfExtraneous(source, target, entry, std::move(child_path), std::move(permit)));
+      }
+      co_await deletions.Join();
+    }
+    co_return Status();
+  }
+
+  // Only a lookup that proves the name absent deletes it, so an error on the source's side loses nothing.
+  Task<> DeleteIfExtraneous(TreeInode& source, TreeInode& target, const TreeInode::Entry& entry, std::string path,
+                            Semaphore::Permit /*permit*/) {
+    Status status = (co_await source.LookUp(entry.name)).status();
+    if (status.code == ErrorCode::kNotFound) status = co_await remover_.RemoveTree(target, entry, path);
+    if (status.code != ErrorCode::kNotEmpty || options_.exclude_patterns.empty()) RecordResult(path, status);
   }
 
   // Copies anything but a directory; the later names of a hard-linked inode become links.
@@ -155,20 +207,27 @@ class TreeCopier {
 
   Task<Result<LinkTarget>> CopyFile(TreeInode& source, const Destination& destination) {
     const InodeMetadata metadata = GetExpectedMetadata(source);
-    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer existing, co_await FindExisting(destination));
+    ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer existing, co_await FindExisting(destination));
     if (existing && !options_.ignores_times && IsCompleteCopy(metadata, existing->metadata())) {
       ++progress_.unchanged_file_count;
       co_return LinkTarget{existing->attributes().inode, destination.path};
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
-    Result<TreeInode::Pointer> created = co_await destination.directory.Create(name, metadata);
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, std::move(existing)));
+    if (options_.is_dry_run) {
+      RecordCopiedFile(destination);
+      if (S_ISREG(metadata.attributes.mode)) {
+        progress_.copied_bytes += std::min(metadata.attributes.size, metadata.attributes.allocated_bytes);
+      }
+      co_return LinkTarget{InodeId(), destination.path};
+    }
+    Result<TreeInode::Pointer> created = co_await destination.directory->Create(name, metadata);
     if (co_await RemoveStaleTemporaryFile(destination, name, created.status())) {
-      created = co_await destination.directory.Create(name, metadata);
+      created = co_await destination.directory->Create(name, metadata);
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer target, std::move(created));
     if (const Status status = co_await FillFile(source, *target, metadata); !status.ok()) {
       // An unreachable cluster would only time out again. A rerun replaces the partial file in any case.
-      if (!IsRetryable(status.code)) std::ignore = co_await destination.directory.Remove(name, false);
+      if (!IsRetryable(status.code)) std::ignore = co_await destination.directory->Remove(name, false);
       co_return status;
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await RenameToDestination(destination, name));
@@ -190,15 +249,19 @@ class TreeCopier {
   }
 
   Task<Status> CopyLink(LinkTarget target, const Destination& destination) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const TreeInode::Pointer existing, co_await FindExisting(destination));
+    ROWAN_CO_ASSIGN_OR_RETURN(TreeInode::Pointer existing, co_await FindExisting(destination));
     if (existing && existing->attributes().inode == target.inode) {
       ++progress_.unchanged_file_count;
       co_return Status();
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, existing.get()));
-    Status status = co_await destination.directory.Link(name, target);
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::string name, co_await PrepareName(destination, std::move(existing)));
+    if (options_.is_dry_run) {
+      RecordCopiedFile(destination);
+      co_return Status();
+    }
+    Status status = co_await destination.directory->Link(name, target);
     if (co_await RemoveStaleTemporaryFile(destination, name, status)) {
-      status = co_await destination.directory.Link(name, target);
+      status = co_await destination.directory->Link(name, target);
     }
     ROWAN_CO_RETURN_IF_ERROR(status);
     co_return co_await RenameToDestination(destination, name);
@@ -206,56 +269,26 @@ class TreeCopier {
 
   // Returns the name under which to create the copy: a temporary one if a file is to be replaced. A directory cannot be
   // replaced by a rename, so it is removed first.
-  Task<Result<std::string>> PrepareName(const Destination& destination, TreeInode* existing) {
+  Task<Result<std::string>> PrepareName(const Destination& destination, TreeInode::Pointer existing) {
     if (existing == nullptr) co_return destination.name;
-    if (!IsDirectory(*existing)) co_return GetTemporaryName(destination.name);
-    const Semaphore::Permit permit = co_await removal_slots_.Acquire();
-    ROWAN_CO_RETURN_IF_ERROR(co_await RemoveTree(destination.directory, destination.name, *existing));
+    if (!existing->is_directory()) co_return GetTemporaryName(destination.name);
+    const TreeInode::Entry entry{destination.name, std::move(existing)};
+    ROWAN_CO_RETURN_IF_ERROR(co_await remover_.RemoveTree(*destination.directory, entry, destination.path));
     co_return destination.name;
-  }
-
-  // Removes `inode`, which is `name` in `parent`, with everything below it. It enters a directory only after that has
-  // been refused as not empty, and so never enters a mount point, which is refused as busy.
-  Task<Status> RemoveTree(TreeInode& parent, std::string name, TreeInode& inode) {
-    ROWAN_CO_RETURN_IF_ERROR(first_error_);
-    Status status = co_await parent.Remove(name, IsDirectory(inode));
-    if (status.code == ErrorCode::kNotEmpty) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await RemoveEntries(inode));
-      status = co_await parent.Remove(name, /*is_directory=*/true);
-    }
-    if (status.ok()) ++progress_.removed_entry_count;
-    co_return status.code == ErrorCode::kNotFound ? Status() : status;
-  }
-
-  Task<Status> RemoveEntries(TreeInode& directory) {
-    while (true) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<TreeInode::Entry> entries, co_await directory.ListNextEntries());
-      if (entries.empty()) co_return Status();
-      std::vector<Task<Status>> file_removals;
-      for (const auto& [name, inode] : entries) {
-        // One subdirectory at a time bounds the requests in flight.
-        if (IsDirectory(*inode)) {
-          ROWAN_CO_RETURN_IF_ERROR(co_await RemoveTree(directory, name, *inode));
-        } else {
-          file_removals.push_back(RemoveTree(directory, name, *inode));
-        }
-      }
-      for (const Status& status : co_await RunAll(std::move(file_removals))) ROWAN_CO_RETURN_IF_ERROR(status);
-    }
   }
 
   // Returns true if `name` could not be created because of an interrupted run's temporary file, which is now gone.
   static Task<bool> RemoveStaleTemporaryFile(const Destination& destination, const std::string& name,
                                              const Status& creation) {
     co_return creation.code == ErrorCode::kAlreadyExists&& name != destination.name &&
-        (co_await destination.directory.Remove(name, /*is_directory=*/false)).ok();
+        (co_await destination.directory->Remove(name, /*is_directory=*/false)).ok();
   }
 
   Task<Status> RenameToDestination(const Destination& destination, const std::string& name) {
     if (name != destination.name) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory.Rename(name, destination.name));
+      ROWAN_CO_RETURN_IF_ERROR(co_await destination.directory->Rename(name, destination.name));
     }
-    ++progress_.copied_file_count;
+    RecordCopiedFile(destination);
     co_return Status();
   }
 
@@ -272,9 +305,9 @@ class TreeCopier {
   CopyOptions options_;
   CopyProgress& progress_;
   Status first_error_;
+  TreeRemover remover_{options_, progress_, first_error_};
   Semaphore file_slots_{kMaxConcurrentFiles};
   Semaphore directory_slots_{kMaxConcurrentDirectories};
-  Semaphore removal_slots_{kMaxConcurrentRemovals};
   Semaphore buffer_bytes_{kMaxBufferedBytes};
   // An inode is forgotten at its last link.
   absl::flat_hash_map<std::pair<uint64_t, InodeId>, HardLinkedInode> hard_linked_inodes_;
@@ -282,11 +315,13 @@ class TreeCopier {
 
 }  // namespace
 
-Task<Status> CopyTree(TreeInode& source, TreeInode& target_directory, std::string name, CopyOptions options,
+Task<Status> CopyTree(TreeInode& source, TreeInode* target_directory, std::string name, CopyOptions options,
                       CopyProgress& progress) {
   TreeCopier copier(std::move(options), progress);
   co_await copier.CopyInode(source, {.directory = target_directory, .name = std::move(name)});
-  co_return copier.first_error();
+  if (!copier.first_error().ok() || progress.failed_entry_count == 0) co_return copier.first_error();
+  co_return MakeError(ErrorCode::kIoError, "{} of the entries failed; the others were copied",
+                      progress.failed_entry_count);
 }
 
 Task<Status> CopyFileData(TreeInode& source, TreeInode& target, CopyProgress& progress) {

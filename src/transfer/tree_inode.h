@@ -3,6 +3,8 @@
 // No operation follows a symlink. A task must run to completion, because a worker thread may be using its frame.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -33,7 +35,9 @@ class TreeInode {
 
   struct Entry {
     std::string name;
-    Pointer inode;
+    Result<Pointer> inode;  // An error if its metadata cannot be read.
+
+    bool is_directory() const { return inode.ok() && (*inode)->is_directory(); }
   };
 
   virtual ~TreeInode() = default;
@@ -41,6 +45,7 @@ class TreeInode {
   // The values at the time of the lookup or creation.
   const InodeMetadata& metadata() const { return metadata_; }
   const Attributes& attributes() const { return metadata_.attributes; }
+  bool is_directory() const { return S_ISDIR(attributes().mode); }
 
   // Directories.
 

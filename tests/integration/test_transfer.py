@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import run_rowan, wait_until
 from harness.processes import ROWAN_BINARY
 
 MIB = 1 << 20
@@ -188,6 +188,77 @@ def test_ignore_times_copies_file_with_equal_size_and_time(cluster, source):
         assert (cluster.root / "file").read_bytes() == content
 
 
+def create_files(root, *paths):
+    for path in paths:
+        (root / path).parent.mkdir(parents=True, exist_ok=True)
+        (root / path).write_text(path)
+
+
+def list_files(root):
+    return sorted(str(path.relative_to(root)) for path in root.rglob("*") if not path.is_dir())
+
+
+def test_delete_makes_the_target_equal_and_dry_run_predicts_it(cluster, source):
+    destination = cluster.root / "new/destination"
+    commands = [("import", source, "assets:show/shot"), ("export", "assets:show/shot", destination)]
+
+    def copy_with_dry_runs():
+        for command in commands:
+            old_tree = destination.parent.exists() and describe_tree(destination)
+            expected = cluster.run_json(*command, "--delete", "--dry-run")
+            assert old_tree == (destination.parent.exists() and describe_tree(destination))
+            result = cluster.run_json(*command, "--delete")
+            assert all(result[key] == expected[key] for key in result if key.endswith("_count"))
+        assert describe_tree(destination) == describe_tree(source)
+        return sorted((change["action"], change["path"]) for change in expected["changes"])
+
+    create_varied_tree(source)
+    create_files(source, "old/deep/file")
+    copy_with_dry_runs()
+    shutil.rmtree(source / "old")
+    (source / "directory-symlink").unlink()
+    (source / "size-0").write_text("changed")
+    assert copy_with_dry_runs() == [("copy", "size-0"), ("delete", "directory-symlink"), ("delete", "old"),
+                                    ("delete", "old/deep"), ("delete", "old/deep/file")]
+
+
+def test_excluded_entries_are_neither_copied_nor_deleted(cluster, source):
+    destination = cluster.root / "destination"
+    options = ["--delete", "--exclude", "*.log", "--exclude", "/cache", "--exclude", "tmp/", "--exclude", "a/*.bak"]
+    create_files(source, "x.log", "a/y.log", "cache/f", "a/cache/f", "a/tmp/f", "tmp", "a/1.bak", "a/b/2.bak")
+    cluster.run("import", source, "assets", *options)
+    cluster.run("export", "assets", destination)
+    expected_paths = ["a/b/2.bak", "a/cache/f", "tmp"]
+    assert list_files(destination) == expected_paths
+    create_files(destination, "extra/deep/z.log", "extra/deep/f", "extra/other/f")
+    cluster.run("export", "assets", destination, *options)
+    assert list_files(destination) == sorted([*expected_paths, "extra/deep/z.log"])
+
+
+def test_keep_going_copies_all_but_a_growing_file(cluster, source):
+    create_files(source, "a/frame", "a/render.log", "b/frame")
+    # Appends to the log whenever the import opens it.
+    (cluster.root / "append.c").write_text("""
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int openat(int directory, const char* name, int flags, int mode) {
+          if (!strcmp(name, "render.log")) write(syscall(SYS_openat, directory, name, APPEND_FLAGS), "line", 4);
+          return syscall(SYS_openat, directory, name, flags, mode);
+        }""")
+    subprocess.run(["gcc", "-shared", "-fPIC", f"-DAPPEND_FLAGS={os.O_WRONLY | os.O_APPEND}", "-o", "append.so",
+                    "append.c"], cwd=cluster.root, check=True)
+    result = run_rowan("import", source, "assets", "--keep-going", config=cluster.config, check=False,
+                       command_prefix=["env", f"LD_PRELOAD={cluster.root}/append.so"])
+    assert result.returncode == 1 and '"a/render.log": the file changed' in result.stderr
+    assert "1 of the entries failed" in result.stderr
+    cluster.run("export", "assets", cluster.root / "destination")
+    assert list_files(cluster.root / "destination") == ["a/frame", "b/frame"]
+    assert [entry["kind"] for entry in cluster.run_json("volume", "unfinished", "assets")] == ["import"]
+    cluster.run("import", source, "assets", "--exclude", "*.log")
+    assert cluster.run_json("volume", "unfinished", "assets") == []
+
+
 def test_killed_import_blocks_releases_and_resumes(cluster, source):
     create_many_files(source, 20_000)
     process = start_rowan(cluster, "import", source, "assets")
@@ -320,12 +391,16 @@ def test_errors_name_their_cause(cluster, source):
     cluster.run("import", source, "assets")
     cluster.run("volume", "create", "small", "--quota", "1M")
     os.mkfifo(cluster.root / "fifo")
+    (cluster.root / "empty").mkdir()
     for arguments, expected in [
         (("import", cluster.root / "absent", "assets"), "absent"),
         (("import", source, "assets@snapshot"), "read-only"),
         (("import", source, "assets:../x"), '".."'),
         (("import", source, "assets:large"), "is not"),
         (("import", source, "small"), "quota"),
+        (("import", source, "small", "--keep-going"), "quota"),
+        (("import", cluster.root / "empty", "assets", "--delete"), "the source is empty"),
+        (("import", source / "large", "assets", "--delete"), "need a directory"),
         (("export", "assets:absent", cluster.root / "output"), "/absent"),
         (("export", "assets@absent", cluster.root / "output"), "no snapshot"),
         (("export", "assets", source / "large"), "is not"),
