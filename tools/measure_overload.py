@@ -15,7 +15,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, wait_until
+import benchmark
+from harness import Cluster, CommandError, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
 LIGHT_HOST = ("--threads=1", "--sessions=1", "--rate=200")
@@ -23,12 +24,13 @@ LIGHT_HOST = ("--threads=1", "--sessions=1", "--rate=200")
 
 @contextmanager
 def start_cluster(gateway_count: int) -> Iterator[Cluster]:
-    cluster = Cluster()
-    try:
-        cluster.start("--gateways", gateway_count, "--stores", 5, "--sites", 0, "--set", "cache_size=128M")
+    """Raises CommandError at the end if a node has logged a crash, or has ended without one."""
+    options = (f"--gateways={gateway_count}", "--stores=5", "--sites=0", "--set", "cache_size=128M")
+    with benchmark.start_cluster(*options) as cluster:
         yield cluster
-    finally:
-        cluster.destroy()
+        for name in cluster.list_nodes():
+            if not cluster.find_pid(name):
+                raise CommandError("\n".join([f"{name} has ended after logging:", *cluster.read_logs()[name][-20:]]))
 
 
 def run_load(cluster: Cluster, *options: object) -> Any:
