@@ -5,13 +5,14 @@ namespace rowan {
 bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_time) {
   const TimePoint now = context_.runtime.Now();
   const bool is_late = now - start_time >= options_.max_hedge_delay;
+  const bool is_silent = IsSilentSince(store, now - options_.max_hedge_delay);
   if (budget_ >= 1 && (is_late || IsSilentSince(store, wait_time))) {
     --budget_;
-  } else if (!(is_late && IsSilentSince(store, start_time)) && now - start_time < options_.timeout / 3) {
+  } else if (!(is_late && is_silent) && now - start_time < options_.timeout / 3) {
     return false;
   }
   // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
-  if (IsSilentSince(store, now - options_.max_hedge_delay)) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
+  if (is_silent) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
   ++hedge_count_;
   return true;
 }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kFullStoreRetryDelay = 500ms;
 constexpr Duration kMaxFillAge = 5s;
+// A store that runs in short bursts answers one probe, but is late with the next.
+constexpr Duration kConfirmationDelay = 40ms;
 
 }  // namespace
 
@@ -54,11 +56,15 @@ void StoreHealth::RecordFailure(NodeId store, ErrorCode code) {
 Task<> StoreHealth::ProbeUntilResponsive(NodeId store) {
   ++context_.runtime.metrics().GetValue("payload_suspected_stores_total");
   Backoff backoff(context_.runtime, 20ms, 500ms);
-  while (true) {
-    co_await backoff.Wait();
+  for (bool has_answered = false;;) {
+    co_await (has_answered ? context_.runtime.Sleep(kConfirmationDelay) : backoff.Wait());
     const NodeInfo* node = FindStore(context_.cluster.topology(), store);
     if (node == nullptr) break;
-    if ((co_await context_.rpc_client.Call(node->address, InspectObjectsRequest{}, options_.timeout)).ok()) break;
+    RpcClient& client = context_.rpc_client;
+    const Duration timeout =
+        has_answered ? options_.max_hedge_delay + 2 * client.GetRoundTripTime(node->address) : options_.timeout;
+    const bool is_answered = (co_await client.Call(node->address, InspectObjectsRequest{}, timeout)).ok();
+    if (std::exchange(has_answered, is_answered) && is_answered) break;
   }
   records_[store].is_suspect = false;
 }
