@@ -20,7 +20,8 @@ Result<std::unique_ptr<ClusterConnection>> ClusterConnection::Create(ClientConfi
   auto connection = std::make_unique<ClusterConnection>(std::move(config));
   ROWAN_ASSIGN_OR_RETURN(connection->runtime,
                          PosixRuntime::Create({.data_directory = state_directory, .tls = connection->config.tls}));
-  connection->rpc_client = std::make_unique<RpcClient>(*connection->runtime);
+  connection->rpc_client =
+      std::make_unique<RpcClient>(*connection->runtime, RpcClientOptions{.host_name = GetHostName()});
   return connection;
 }
 

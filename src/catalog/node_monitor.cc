@@ -42,6 +42,9 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
   if (nodes.at(node).kind == NodeKind::kGateway) response.gateway_loads = gateway_loads_;
+  if (const NodeKind kind = nodes.at(node).kind; kind == NodeKind::kGateway || kind == NodeKind::kSite) {
+    response.rate_usages = rate_usages_.ExchangeUsage(node, std::move(request.rate_usages), replica_.runtime().Now());
+  }
   if (const NodeKind kind = nodes.at(node).kind; kind == NodeKind::kGateway || kind == NodeKind::kStore) {
     response.shard_commit_points = shard_commit_points_;
   }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "catalog/catalog_replica.h"
+#include "catalog/rate_usage_table.h"
 
 namespace rowan {
 
@@ -51,6 +52,7 @@ class NodeMonitor {
   TimePoint start_time_;
   std::map<NodeId, NodeHeartbeat> heartbeats_;
   GatewayLoads gateway_loads_;
+  RateUsageTable rate_usages_;
   std::optional<uint64_t> available_bytes_;
   std::map<GroupId, CommitPoint> shard_commit_points_;
   WaitQueue group_status_received_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/slow_servers.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -9,16 +10,15 @@ namespace {
 
 // The first includes the handshake. The shortest counts, because load adds to a round trip but never subtracts.
 constexpr size_t kProbeCount = 4;
-constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinGracePeriod = 50ms;
 // Wide enough that all servers of one location count as near, so that its hosts spread over them.
 constexpr Duration kRoundTripTolerance = 3ms;
 
-Task<> MeasureRoundTrip(RpcClient& rpc_client, Address address, Duration& round_trip, WaitQueue& measured) {
+Task<> FindShortestRoundTrip(RpcClient& rpc_client, Address address, Duration& round_trip, WaitQueue& measured) {
   for (size_t index = 0; index < kProbeCount; ++index) {
-    const TimePoint start_time = rpc_client.runtime().Now();
-    if (!(co_await rpc_client.Call(address, ListServersRequest{}, kProbeTimeout)).ok()) co_return;
-    round_trip = std::min(round_trip, rpc_client.runtime().Now() - start_time);
+    const Duration response_time = co_await MeasureResponseTime(rpc_client, address);
+    if (response_time >= kProbeTimeout) co_return;
+    round_trip = std::min(round_trip, response_time);
   }
   measured.NotifyAll();
 }
@@ -32,7 +32,7 @@ Task<std::vector<Address>> FindNearServers(RpcClient& rpc_client, std::vector<En
   WaitQueue measured;
   TaskGroup probes;
   for (size_t index = 0; index < servers.size(); ++index) {
-    probes.Spawn(MeasureRoundTrip(probe_client, servers[index].address, round_trips[index], measured));
+    probes.Spawn(FindShortestRoundTrip(probe_client, servers[index].address, round_trips[index], measured));
   }
   const TimePoint start_time = runtime.Now();
   co_await WaitUntil(runtime, measured, start_time + kProbeTimeout);

@@ -9,37 +9,37 @@ namespace rowan {
 namespace {
 
 constexpr int kProbeCount = 5;
-constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kProbeInterval = 60ms;
 constexpr int kMinSlowdownFactor = 8;
 
-Task<Duration> MeasureMedianResponseTime(RpcClient& rpc_client, Address address) {
-  std::vector<Task<Duration>> probes;
-  probes.reserve(kProbeCount);
-  for (int index = 0; index < kProbeCount; ++index) {
-    probes.push_back(MeasureResponseTime(rpc_client, address, index * kProbeInterval));
-  }
-  std::vector<Duration> response_times = co_await RunAll(std::move(probes));
-  std::ranges::sort(response_times);
-  co_return response_times[kProbeCount / 2];
+// It waits for `address` only until that is certain.
+Task<bool> IsProbeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address, Duration delay) {
+  std::optional<Duration> response_time;
+  TaskGroup probe;
+  probe.Spawn(internal::StoreResult(MeasureResponseTime(rpc_client, std::move(address), delay), response_time));
+  const Duration reference_time = co_await MeasureResponseTime(rpc_client, std::move(reference_address), delay);
+  const Duration threshold = std::max(kMinSlowResponseTime, kMinSlowdownFactor * reference_time);
+  co_await JoinWithTimeout(rpc_client.runtime(), probe, threshold - reference_time);
+  co_return response_time.value_or(threshold) >= threshold;
 }
 
 }  // namespace
 
-Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay) {
+Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay, Duration timeout) {
   Runtime& runtime = rpc_client.runtime();
-  co_await runtime.Sleep(delay);
+  if (delay > Duration::zero()) co_await runtime.Sleep(delay);
   const TimePoint start_time = runtime.Now();
-  const bool has_answered = (co_await rpc_client.Call(address, ListServersRequest{}, kProbeTimeout)).ok();
-  co_return has_answered ? runtime.Now() - start_time : kProbeTimeout;
+  const bool has_answered = (co_await rpc_client.Call(address, ListServersRequest{}, timeout)).ok();
+  co_return has_answered ? runtime.Now() - start_time : timeout;
 }
 
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
-  std::vector<Task<Duration>> measurements;
-  measurements.push_back(MeasureMedianResponseTime(rpc_client, std::move(address)));
-  measurements.push_back(MeasureMedianResponseTime(rpc_client, std::move(reference_address)));
-  const std::vector<Duration> medians = co_await RunAll(std::move(measurements));
-  co_return medians[0] >= std::max(kMinSlowResponseTime, kMinSlowdownFactor * medians[1]);
+  std::vector<Task<bool>> comparisons;
+  comparisons.reserve(kProbeCount);
+  for (int index = 0; index < kProbeCount; ++index) {
+    comparisons.push_back(IsProbeMuchSlower(rpc_client, address, reference_address, index * kProbeInterval));
+  }
+  co_return std::ranges::count(co_await RunAll(std::move(comparisons)), true) > kProbeCount / 2;
 }
 
 }  // namespace rowan

@@ -10,9 +10,12 @@ namespace rowan {
 // A server that answers sooner than this is never left for being slow.
 inline constexpr Duration kMinSlowResponseTime = 50ms;
 
-// Sends one probe after `delay`. A failure counts as 1 s.
-Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay);
-// Probes both servers at the same times for about 0.4 s, so that a slow client or uplink affects both.
+inline constexpr Duration kProbeTimeout = 1s;
+
+// Sends one probe after `delay`. A failure counts as `timeout`.
+Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay = {},
+                                   Duration timeout = kProbeTimeout);
+// Probes both servers at the same times for about 0.3 s, so that a slow client or uplink affects both.
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
 
 }  // namespace rowan

@@ -34,6 +34,13 @@ void TransferPaths::Reservation::Reset() {
 TransferPaths::TransferPaths(RpcClient& rpc_client)
     : rpc_client_(rpc_client), can_start_threads_(rpc_client.runtime().GetCoreCount() >= kMinCoreCount) {}
 
+void TransferPaths::AbandonCalls(const Address& address) {
+  rpc_client_.AbandonCalls(address);
+  for (const Path& path : paths_) {
+    if (path.thread != nullptr) path.thread->AbandonCalls(address);
+  }
+}
+
 size_t TransferPaths::ChoosePath(size_t byte_count) const {
   if (byte_count < kMinSpreadBytes) return 0;
   // Every request passes through the client's own loop, so that loop takes bulk data only if it is otherwise idle.

@@ -47,6 +47,9 @@ class TransferPaths {
 
   explicit TransferPaths(RpcClient& rpc_client);
 
+  // As RpcClient::AbandonCalls, on every path.
+  void AbandonCalls(const Address& address);
+
  private:
   struct Path {
     // Of its reservations.

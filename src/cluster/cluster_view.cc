@@ -9,6 +9,7 @@
 #include "cluster/record_saver.h"
 #include "cluster/topology_change.h"
 #include "cluster/volume_directory.h"
+#include "rpc/client_throttle.h"
 #include "rpc/schema/gateway.h"
 
 namespace rowan {
@@ -35,6 +36,7 @@ struct ReplicatedState {
   TimePoint topology_expiry_time;
   uint64_t available_bytes = 0;
   GatewayLoads gateway_loads;
+  std::shared_ptr<ClientThrottle> client_throttle = std::make_shared<ClientThrottle>();
 };
 
 }  // namespace
@@ -223,11 +225,13 @@ Task<Status> ClusterView::State::SendHeartbeat() {
   HeartbeatRequest request{.topology_version = topology.version, .needs_confirmation = !is_topology_confirmed};
   const TimePoint send_time = runtime.Now();
   request.report = CreateReport();
+  request.rate_usages = client_throttle->MeasureUsage(send_time);
   ROWAN_CO_ASSIGN_OR_RETURN(const HeartbeatResponse response,
                             co_await GetGroupClient(kCatalogGroup).Call(request, kHeartbeatTimeout));
   ObserveCommitPoint(kCatalogGroup, response.commit_point);
   for (const auto& [group, commit_point] : response.shard_commit_points) ObserveCommitPoint(group, commit_point);
   const Status status = ApplyHeartbeatResponse(response, send_time);
+  client_throttle->UpdateShares(response.rate_usages);
   if (topology.version != request.topology_version) {
     topology_saver.ScheduleSave();
     // The catalog waits for the acknowledgement of a version, and the report may depend on it.
@@ -311,6 +315,8 @@ Status ClusterView::State::ApplyTopologyUpdate(const HeartbeatResponse& response
 void ClusterView::State::IndexTopology() {
   for (auto& [group, client] : group_clients) client.SetMembers(GetGroupAddresses(group));
   grants = GrantTable(topology.grants);
+  if (seed == nullptr) client_throttle->SetLimits(topology.rate_limits);
+  rpc_server.SetClientThrottle(client_throttle);
   const auto is_removed = [](const auto& entry) { return entry.second.state == NodeState::kRemoved; };
   const size_t version = topology.nodes.size() + std::ranges::count_if(topology.nodes, is_removed) +
                          topology.revoked_certificate_serials.size() + (topology.feature_version - kFeatureVersion1);
@@ -369,6 +375,7 @@ NodeReport ClusterView::CreateReport() const { return state_->CreateReport(); }
 void ClusterView::SetHttpAddress(Address address) { state_->http_address = std::move(address); }
 bool ClusterView::HasCatalogContact() const { return state_->runtime.Now() < state_->topology_expiry_time; }
 LoadMeter& ClusterView::load_meter() { return state_->load_meter; }
+ClientThrottle& ClusterView::client_throttle() { return *state_->client_throttle; }
 const GatewayLoads& ClusterView::gateway_loads() const { return state_->gateway_loads; }
 uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
 GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }

@@ -16,6 +16,7 @@
 
 namespace rowan {
 
+class ClientThrottle;
 class LoadMeter;
 struct LoadReport;
 
@@ -72,6 +73,8 @@ class ClusterView {
   // Of this loop, and the sum over all loops.
   LoadMeter& load_meter();
   Task<LoadReport> CollectLoad();
+  // All loops share it.
+  ClientThrottle& client_throttle();
   // Logical bytes that the stores can still take, as of the last heartbeat.
   uint64_t GetAvailableBytes() const;
   // As of the last heartbeat; empty except on a gateway.

@@ -19,6 +19,10 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
   for (const NodeInfo& node : change.nodes) topology.nodes[node.id] = node;
   for (const GroupInfo& group : change.groups) topology.groups[group.id] = group;
   if (change.grants) topology.grants = *change.grants;
+  for (const auto& [client_name, limit] : change.rate_limits) {
+    topology.rate_limits.erase(client_name);
+    if (limit != RateLimit()) topology.rate_limits.emplace(client_name, limit);
+  }
   std::ranges::copy(change.added_revoked_serials, std::back_inserter(topology.revoked_certificate_serials));
   topology.deleted_volumes.insert(change.added_deleted_volumes.begin(), change.added_deleted_volumes.end());
   for (const VolumeId volume : change.removed_deleted_volumes) topology.deleted_volumes.erase(volume);

@@ -31,12 +31,16 @@ bool ShouldSpreadShortRequests(const WorkerOptions& options, size_t core_count);
 struct SessionLoad {
   uint64_t link_id = 0;
   double utilization = 0;
+  // Requests per second, with bytes converted to requests.
+  double work_rate = 0;
+  bool has_host_io = false;
 };
 
 struct WorkerLoad {
   double utilization = 0;
   // Those that can move.
   std::vector<SessionLoad> sessions;
+  bool has_waiting_requests = false;
 };
 
 struct SessionMove {

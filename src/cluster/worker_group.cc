@@ -30,25 +30,28 @@ class WorkerGroup::Member {
   ~Member() { server().Stop(); }
 
   RpcServer& server() const { return context_.rpc_server; }
+  const Worker& worker() const { return *worker_; }
 
   // Since the previous call. A session's utilization is the share that would move with it, estimated from its traffic.
   Task<Result<WorkerLoad>> MeasureLoad(bool spreads_short_requests) {
     const bool counts_only_bulk = !spreads_short_requests || worker_->ForwardsAllRequests();
     const TimePoint start_time = std::exchange(measurement_time_, context_.runtime.Now());
     const Duration initial_busy_time = std::exchange(busy_time_, context_.runtime.GetBusyTime());
-    WorkerLoad load{ConvertToSeconds(std::max(busy_time_ - initial_busy_time, Duration::zero())) /
-                    ConvertToSeconds(std::max(measurement_time_ - start_time, kBalancingInterval))};
+    const double seconds = ConvertToSeconds(std::max(measurement_time_ - start_time, kBalancingInterval));
+    WorkerLoad load{ConvertToSeconds(std::max(busy_time_ - initial_busy_time, Duration::zero())) / seconds};
     absl::flat_hash_map<uint64_t, Traffic> initial_traffic = std::exchange(traffic_by_link_, {});
+    load.has_waiting_requests = server().GetWaitingRequestCount() > 0;
     double total_work = 1;
     for (const RpcServer::SessionInfo& session : server().ListSessions()) {
       if (session.link_id == 0) continue;
-      traffic_by_link_[session.link_id] = {session.request_count, session.byte_count};
+      traffic_by_link_[session.link_id] = {session.request_count, session.byte_count, session.host_io_count};
       const Traffic initial = initial_traffic[session.link_id];
       const auto request_work = static_cast<double>(session.request_count - initial.request_count);
       const double byte_work = static_cast<double>(session.byte_count - initial.byte_count) / kBytesPerWorkUnit;
       total_work += byte_work + request_work;
       const double movable_work = counts_only_bulk ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
-      load.sessions.push_back({session.link_id, movable_work});
+      load.sessions.push_back({session.link_id, movable_work, (byte_work + request_work) / seconds,
+                               session.host_io_count > initial.host_io_count});
     }
     for (SessionLoad& session : load.sessions) session.utilization *= load.utilization / total_work;
     co_return load;
@@ -65,6 +68,7 @@ class WorkerGroup::Member {
   struct Traffic {
     uint64_t request_count = 0;
     uint64_t byte_count = 0;
+    uint64_t host_io_count = 0;
   };
 
   // Null on the main loop.
@@ -81,11 +85,11 @@ WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerF
     : main_(main),
       create_worker_(std::move(create_worker)),
       balancer_(options, main.runtime.GetCoreCount()),
+      light_sessions_(options),
       spreads_short_requests_(ShouldSpreadShortRequests(options, main.runtime.GetCoreCount())),
       main_member_(std::make_unique<Member>(main, create_worker_)),
       main_receiver_(main.runtime, *main_member_),
-      members_{main_receiver_.remote()},
-      servers_{main.rpc_server.remote()} {
+      workers_{{0, {main_receiver_.remote(), main.rpc_server.remote()}}} {
   main.runtime.metrics().GetValue("node_active_workers") = 1;
   if (balancer_.max_count() == 1) return;
   main.rpc_server.SetConnectionRouter(
@@ -98,17 +102,20 @@ WorkerGroup::~WorkerGroup() = default;
 Task<> WorkerGroup::Drain() {
   tasks_.Cancel();
   std::vector<Task<Status>> drains;
-  for (const Remote<Member>& member : members_) {
-    drains.push_back(member.CallOrRun(main_.runtime, std::mem_fn(&Member::Drain)));
+  for (const auto& [index, worker] : workers_) {
+    drains.push_back(worker.member.CallOrRun(main_.runtime, std::mem_fn(&Member::Drain)));
   }
   co_await RunAll(std::move(drains));
 }
 
 std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const Hello& hello) {
-  const auto move = move_targets_.extract(hello.previous_link_id);
-  const size_t index = move ? move.mapped() : balancer_.AssignSession();
+  const auto move = moves_.extract(hello.previous_link_id);
+  if (move && move.mapped().source_index == kLightWorkerIndex) {
+    light_sessions_.ExcludeSession(hello.link_id, main_.runtime.Now());
+  }
+  const size_t index = move ? move.mapped().target_index : balancer_.AssignSession();
   // A worker that is still starting has no server yet.
-  return index > 0 && index < servers_.size() ? std::optional(servers_[index]) : std::nullopt;
+  return index > 0 && workers_.contains(index) ? std::optional(workers_.at(index).server) : std::nullopt;
 }
 
 Task<> WorkerGroup::BalanceLoad() {
@@ -118,43 +125,63 @@ Task<> WorkerGroup::BalanceLoad() {
     metrics.GetValue("node_active_workers") = balancer_.active_count();
     co_await main_.runtime.Sleep(is_idle ? kIdleBalancingInterval : kBalancingInterval);
     std::vector<WorkerLoad> loads = co_await MeasureLoads();
-    is_idle = balancer_.active_count() == 1 && loads.front().utilization < kMaxIdleUtilization;
-    const std::vector<SessionMove> moves = balancer_.Update(main_.runtime.Now(), std::move(loads));
+    WorkerLoad light_load;
+    if (workers_.contains(kLightWorkerIndex)) {
+      light_load = std::move(loads.back());
+      loads.pop_back();
+      metrics.GetValue("node_light_sessions") = light_load.sessions.size();
+    }
+    is_idle = balancer_.active_count() == 1 && loads.front().utilization + light_load.utilization < kMaxIdleUtilization;
+    const TimePoint now = main_.runtime.Now();
+    std::vector<SessionMove> moves;
+    if (!main_member_->worker().ForwardsAllRequests()) moves = light_sessions_.Update(now, loads, light_load);
+    if (!moves.empty()) co_await TryStartWorker(kLightWorkerIndex);
+    std::ranges::copy(balancer_.Update(now, std::move(loads)), std::back_inserter(moves));
     co_await StartActiveWorkers();
-    if (!moves.empty()) move_targets_.clear();
+    if (!moves.empty()) moves_.clear();
     for (const SessionMove& move : moves) {
-      if (move.target_index >= servers_.size()) continue;
+      if (!workers_.contains(move.target_index) || !moves_.emplace(move.link_id, move).second) continue;
       ++metrics.GetValue("node_session_moves_total");
-      move_targets_[move.link_id] = move.target_index;
-      members_[move.source_index].Post([move](Member& member) { member.server().RequestReconnect(move.link_id); });
+      workers_.at(move.source_index).member.Post([move](Member& member) {
+        member.server().RequestReconnect(move.link_id);
+      });
     }
   }
 }
 
 Task<> WorkerGroup::StartActiveWorkers() {
-  const auto get_server = [](Member& member) -> Task<Result<Remote<RpcServer>>> { co_return member.server().remote(); };
-  for (size_t index = members_.size(); index < balancer_.active_count(); ++index) {
-    auto create_member = [seed = LoopContext::CreateSeed(main_), create_worker = create_worker_,
-                          index](Runtime& runtime) mutable {
-      return std::make_unique<Member>(runtime, std::move(seed), create_worker, index);
-    };
-    auto loop = LoopOwner<Member>::Start(main_.runtime, fmt::format("worker-{}", index), std::move(create_member));
-    if (!loop.ok()) {
-      LogWarning("cannot start worker {}: {}", index, loop.status());
-      co_return balancer_.LimitActiveCount(index);
-    }
-    const Remote<Member> member = loops_.emplace_back(*std::move(loop))->remote();
-    servers_.push_back(*co_await member.Call(main_.runtime, get_server));
-    members_.push_back(member);
+  for (size_t index = 1; index < balancer_.active_count(); ++index) {
+    if (!co_await TryStartWorker(index)) balancer_.LimitActiveCount(index);
   }
+}
+
+Task<bool> WorkerGroup::TryStartWorker(size_t index) {
+  if (workers_.contains(index)) co_return true;
+  auto create_member = [seed = LoopContext::CreateSeed(main_), create_worker = create_worker_,
+                        index](Runtime& runtime) mutable {
+    return std::make_unique<Member>(runtime, std::move(seed), create_worker, index);
+  };
+  const std::string name = index == kLightWorkerIndex ? "light-worker" : fmt::format("worker-{}", index);
+  auto loop = LoopOwner<Member>::Start(main_.runtime, name, std::move(create_member));
+  if (!loop.ok()) {
+    LogWarning("cannot start {}: {}", name, loop.status());
+    co_return false;
+  }
+  const Remote<Member> member = loops_.emplace_back(*std::move(loop))->remote();
+  const auto get_server = [](Member& started) -> Task<Result<Remote<RpcServer>>> {
+    co_return started.server().remote();
+  };
+  const Remote<RpcServer> server = *co_await member.Call(main_.runtime, get_server);
+  workers_.emplace(index, Handle{member, server});
+  co_return true;
 }
 
 // No call fails, because the members last as long as the group.
 Task<std::vector<WorkerLoad>> WorkerGroup::MeasureLoads() {
   const auto measure = [spreads = spreads_short_requests_](Member& member) { return member.MeasureLoad(spreads); };
   std::vector<Task<Result<WorkerLoad>>> calls;
-  for (const Remote<Member>& member : members_) {
-    calls.push_back(member.CallOrRun(main_.runtime, measure));
+  for (const auto& [index, worker] : workers_) {
+    calls.push_back(worker.member.CallOrRun(main_.runtime, measure));
   }
   std::vector<WorkerLoad> loads;
   for (Result<WorkerLoad>& load : co_await RunAll(std::move(calls))) loads.push_back(*std::move(load));

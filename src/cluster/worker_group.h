@@ -1,5 +1,6 @@
 // The workers of a gateway, site or store. A worker is an event loop with its own connections, to clients and to other
 // nodes. The main loop is the first one; the others start when the load first needs them, and later only sleep.
+// An overloaded gateway or site has one more for its light sessions.
 //
 // A worker registers handlers for the frequent requests, and the others are forwarded to the main loop. All connections
 // of one client reach the same worker, and a client moves by reconnecting, which fails none of its calls.
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "cluster/light_sessions.h"
 #include "cluster/worker_balancer.h"
 
 namespace rowan {
@@ -45,23 +47,30 @@ class WorkerGroup {
  private:
   class Member;
 
+  struct Handle {
+    Remote<Member> member;
+    Remote<RpcServer> server;
+  };
+
   std::optional<Remote<RpcServer>> RouteConnection(const Hello& hello);
   Task<> BalanceLoad();
   Task<> StartActiveWorkers();
+  Task<bool> TryStartWorker(size_t index);
+  // In the order of `workers_`.
   Task<std::vector<WorkerLoad>> MeasureLoads();
 
   const NodeContext main_;
   const WorkerFactory create_worker_;
   WorkerBalancer balancer_;
+  LightSessionSelector light_sessions_;
   const bool spreads_short_requests_;
   const std::unique_ptr<Member> main_member_;
   CallReceiver<Member> main_receiver_;
   std::vector<std::unique_ptr<LoopOwner<Member>>> loops_;
-  // Both by worker index.
-  std::vector<Remote<Member>> members_;
-  std::vector<Remote<RpcServer>> servers_;
-  // The targets of the latest moves, by link id.
-  std::map<uint64_t, size_t> move_targets_;
+  // By worker index, so the light worker is last.
+  std::map<size_t, Handle> workers_;
+  // The latest ones, by link id.
+  std::map<uint64_t, SessionMove> moves_;
   TaskGroup tasks_;
 };
 

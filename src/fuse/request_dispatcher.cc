@@ -101,8 +101,12 @@ void RequestDispatcher::HandleRequest(RequestSlot& request) {
     HandleInterrupt(header.unique, reinterpret_cast<const fuse_interrupt_in*>(request.arguments)->unique);
   } else {
     const uint64_t previous_context = std::exchange(current_task_context, header.unique);
+    // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
+    const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;
+    const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);
     ProcessMessage(request.GetMessage());
     current_task_context = previous_context;
+    current_task_user_id = previous_user_id;
   }
   if (!ExpectsReply(header.opcode)) slots_.Free(request);
 }

@@ -15,6 +15,11 @@ CallRelay::CallRelay(NodeContext context, RaftHost& raft_host) : context_(contex
   context_.rpc_server.Register(this, &CallRelay::HandleRelay);
   context_.rpc_server.Register(this, &CallRelay::HandleRelayed);
   context_.rpc_server.Register(this, &CallRelay::HandleUnreachableReport);
+  context_.rpc_server.Register<IsLeaderRequest>(
+      [this](const PeerIdentity&, IsLeaderRequest request) -> Task<Result<bool>> {
+        const RaftGroup* group = raft_host_.FindGroup(request.group);
+        co_return group != nullptr && group->GetLeaderTerm() != Term();
+      });
 }
 
 Task<Result<Buffer>> CallRelay::HandleRelay(const PeerIdentity& peer, RelayRequest request) {

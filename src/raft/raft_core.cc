@@ -84,6 +84,8 @@ RaftOutput RaftCore::TakeOutput() {
     ContinueTransfer();
     output.confirmed_round = replicator_->GetConfirmedRound();
     output.snapshot_receivers = replicator_->TakeSnapshotReceivers();
+    // A slow leader may be descheduled before it hears of the new term, and its successor would wait for its leases.
+    if (transfer_target_ && is_transfer_request_sent_ && host_condition_.is_slow) StepDown();
   } else if (leader_.node && !follower_.is_diverged) {
     const AppendResponse response = MakeAppendResponse();
     if (std::exchange(follower_.is_response_due, false) || response.durable_index > follower_.reported_durable_index) {

@@ -167,6 +167,12 @@ void ClientChannel::ExpireCall(PendingCall& call, std::string_view awaited, Dura
                                "no {} from {} within {:g} s", awaited, address_, ConvertToSeconds(timeout)));
 }
 
+void ClientChannel::AbandonCalls() {
+  const auto has_silence_timeout = [](const PendingCall& call) { return call.silence_timeout_ != Duration::max(); };
+  const TimePoint now = runtime_.Now();
+  for (PendingCall* call : ListCalls(has_silence_timeout)) ExpireCall(*call, "response", now - call->start_time_);
+}
+
 Task<> ClientChannel::MaintainLink() {
   Duration connect_timeout = RpcClientOptions::kConnectTimeout;
   Duration reconnect_delay = RpcClientOptions::kReconnectDelay;
@@ -201,8 +207,8 @@ Task<Result<NegotiatedConnection>> ClientChannel::Connect() {
   std::optional<bool> has_received;
   TaskGroup silence_monitor;
   silence_monitor.Spawn(internal::StoreResult(WaitForReceive(0s, Duration::max()), has_received));
-  const Hello hello{
-      .link_id = runtime_.GetRandom() | 1, .previous_link_id = previous_link_id_, .route_key = route_key_};
+  Hello hello{.link_id = runtime_.GetRandom() | 1, .previous_link_id = previous_link_id_, .route_key = route_key_};
+  options_.host_name.copy(hello.host_name.data(), hello.host_name.size());
   co_return co_await OpenConnection(runtime_.network(), address_, hello, options_.max_wire_version);
 }
 
@@ -309,6 +315,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
       call->needs_cancellation_ = request.method.kind == MethodKind::kHostIo && link.wire_version() > kWireVersion1;
       CountBulkBytes(request.body.size());
       header.call_id = call->id_;
+      header.user_id = request.user_id;
       header.time = server_clock_.ConvertDeadline(call->deadline_, call->start_time_);
     }
     const bool uses_old_body = request.wire_version_1_body && link.wire_version() == kWireVersion1;

@@ -39,6 +39,7 @@ class ClientChannel final : private Link::Owner {
   // After an error, the call has not started.
   Status StartCall(EncodedRequest request, Duration timeout, Duration silence_timeout, PendingCall& call);
   void RemoveCall(PendingCall& call);
+  void AbandonCalls();
   void Send(EncodedRequest message);
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }

@@ -1,5 +1,7 @@
 #include "rpc/group_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "rpc/schema/relay.h"
@@ -10,6 +12,9 @@ namespace {
 
 constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 1s;
+// A leader that runs answers a ping before this much silence.
+constexpr Duration kSuspiciousSilence = 200ms;
+constexpr Duration kSuccessorPollInterval = 40ms;
 
 bool IsRoutingError(ErrorCode code) {
   return code == ErrorCode::kNotLeader || code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown ||
@@ -34,6 +39,9 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
   Backoff backoff(runtime, 4ms, 50ms);
   Status error = MakeError(ErrorCode::kUnavailable, "no member is known");
   bool is_outcome_unknown = false;
+  ++call_count_;
+  const absl::Cleanup end_call = [this] { --call_count_; };
+  if (successor_watch_.size() == 0) successor_watch_.Spawn(WatchForSuccessor());
   for (size_t attempt = 0; runtime.Now() < deadline; ++attempt) {
     if (const Route route = route_; !route.leader.empty()) {
       const Duration remaining = deadline - runtime.Now();
@@ -94,6 +102,31 @@ Address GroupClient::ChooseNextMember(const Address& failed_member) {
 bool GroupClient::IsUnreachable(const Address& member) const {
   const auto found = failure_times_.find(member);
   return found != failure_times_.end() && rpc_client_.GetLastReceiveTime(GetLoopAddress(member)) < found->second;
+}
+
+Task<> GroupClient::WatchForSuccessor() {
+  Runtime& runtime = rpc_client_.runtime();
+  TaskGroup polls;
+  for (Duration delay = kSuspiciousSilence;;) {
+    co_await runtime.Sleep(delay);
+    if (call_count_ == 0) co_return;
+    const TimePoint receive_time = rpc_client_.GetLastReceiveTime(GetLoopAddress(route_.GetFirstHop()));
+    delay = receive_time + kSuspiciousSilence - runtime.Now();
+    if (delay > Duration::zero()) continue;
+    delay = kSuccessorPollInterval;
+    for (const Address& member : members_) {
+      if (member != route_.leader && !IsUnreachable(member)) polls.Spawn(SwitchIfLeader(member));
+    }
+  }
+}
+
+Task<> GroupClient::SwitchIfLeader(Address member) {
+  const Route route = route_;
+  const Result<bool> is_leader =
+      co_await rpc_client_.Call(GetLoopAddress(member), IsLeaderRequest{group_}, kSilenceTimeout);
+  if (!is_leader.ok() || !*is_leader || route != route_) co_return;
+  route_ = {std::move(member)};
+  rpc_client_.AbandonCalls(GetLoopAddress(route.GetFirstHop()));
 }
 
 Task<> GroupClient::MonitorUnreachableMember(Address member) {

@@ -52,6 +52,10 @@ class GroupClient {
   bool IsUnreachable(const Address& member) const;
   // Probes `member`, and reports it to the others, until it answers.
   Task<> MonitorUnreachableMember(Address member);
+  // While calls wait for a silent leader, asks the other members whether one has succeeded it. A leader that runs in
+  // short bursts never reaches kSilenceTimeout.
+  Task<> WatchForSuccessor();
+  Task<> SwitchIfLeader(Address member);
 
   RpcClient& rpc_client_;
   const GroupId group_;
@@ -60,6 +64,8 @@ class GroupClient {
   size_t next_member_index_ = 0;
   // The members that MonitorUnreachableMember runs for, with the time of their last failure.
   std::map<Address, TimePoint> failure_times_;
+  size_t call_count_ = 0;
+  TaskGroup successor_watch_;
   TaskGroup tasks_;
 };
 

@@ -34,8 +34,10 @@ struct Hello {
   uint32_t route_key = 0;
   // Nonzero if the connection joins an existing link as a bulk connection.
   uint32_t is_bulk = 0;
+  // RpcClientOptions::host_name, padded with zeros.
+  std::array<char, 64> host_name{};
 };
-static_assert(sizeof(Hello) == 24);
+static_assert(sizeof(Hello) == 88);
 
 struct NegotiatedConnection {
   std::unique_ptr<Connection> connection;

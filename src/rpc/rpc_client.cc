@@ -82,6 +82,11 @@ void RpcClient::SendEncoded(const Address& address, EncodedRequest message) {
   channel.Send(std::move(message));
 }
 
+void RpcClient::AbandonCalls(const Address& address) {
+  const auto channel = state_->channels_by_address.find(address);
+  if (channel != state_->channels_by_address.end()) channel->second->AbandonCalls();
+}
+
 void RpcClient::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   state_->context.peers = std::move(peers);
   for (ClientChannel& channel : state_->channels) channel.RecheckIdentity();

@@ -30,6 +30,7 @@ struct EncodedRequest {
   BufferList body;
   // Set if the request has added fields and may go to a server of wire version 1.
   std::shared_ptr<const BufferList> wire_version_1_body;
+  uint32_t user_id = current_task_user_id;
 };
 
 class RpcClient {
@@ -61,6 +62,8 @@ class RpcClient {
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                    Duration silence_timeout = Duration::max());
   void SendEncoded(const Address& address, EncodedRequest message);
+  // Fails the calls to `address` that have a silence timeout, as if it had passed.
+  void AbandonCalls(const Address& address);
 
   // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);

@@ -26,4 +26,8 @@ Task<Result<Buffer>> RpcClientThread::CallEncoded(const Address& address, Encode
   return loop_->remote().Call(parent_.runtime(), std::move(call));
 }
 
+void RpcClientThread::AbandonCalls(const Address& address) {
+  loop_->remote().Post([address](RpcClient& client) { client.AbandonCalls(address); });
+}
+
 }  // namespace rowan

@@ -21,6 +21,7 @@ class RpcClientThread {
   // As RpcClient::CallEncoded, except that a request may still be sent shortly after its task has been cancelled.
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                    Duration silence_timeout);
+  void AbandonCalls(const Address& address);
 
  private:
   RpcClientThread(RpcClient& parent, std::unique_ptr<LoopOwner<RpcClient>> loop);

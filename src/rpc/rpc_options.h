@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "base/units.h"
 #include "rpc/handshake.h"
@@ -28,6 +29,8 @@ struct RpcClientOptions {
   size_t max_queued_bytes = 128 * kMiB;
   // The simulation lowers it to run a node or host as the previous release would.
   uint16_t max_wire_version = kWireVersion;
+  // Names this host in `rowan top`.
+  std::string host_name;
 };
 
 struct RpcServerOptions {

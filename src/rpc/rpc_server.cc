@@ -181,6 +181,10 @@ void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   state_->context.peers = std::move(peers);
 }
 
+void RpcServer::SetClientThrottle(std::shared_ptr<ClientThrottle> throttle) {
+  state_->context.throttle = std::move(throttle);
+}
+
 Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
   return state_->context.peers->CheckSender(node, peer);
 }
@@ -189,7 +193,8 @@ std::vector<RpcServer::SessionInfo> RpcServer::ListSessions() const {
   std::vector<SessionInfo> sessions;
   for (const ServerSession& session : state_->sessions) {
     if (const Link* link = session.link()) {
-      sessions.push_back({link->id(), session.peer(), session.total_request_count(), session.total_byte_count()});
+      sessions.push_back({link->id(), session.peer(), session.total_request_count(), session.total_byte_count(),
+                          session.total_host_io_count()});
     }
   }
   return sessions;

@@ -18,6 +18,7 @@
 
 namespace rowan {
 
+class ClientThrottle;
 struct PeerDirectory;
 
 class RpcServer {
@@ -31,9 +32,10 @@ class RpcServer {
   struct SessionInfo {
     uint64_t link_id = 0;  // Zero for a client of wire version 1.
     PeerIdentity peer;
-    // Both since the link was opened.
+    // All since the link was opened.
     uint64_t request_count = 0;
     uint64_t byte_count = 0;  // Of requests and responses.
+    uint64_t host_io_count = 0;
   };
 
   explicit RpcServer(Runtime& runtime, const RpcServerOptions& options = {});
@@ -47,10 +49,12 @@ class RpcServer {
   void RefuseRequests(Method exempt_method);
   // Completes when no request is in progress, and every response has been sent.
   Task<> WaitUntilIdle();
-  // Requests of MethodKind::kHostIo that have arrived and have not started.
+  // Requests of MethodKind::kHostIo that have arrived and have not started, unless a rate limit delays them.
   size_t GetWaitingRequestCount() const;
   // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
+  // Applies to the requests of MethodKind::kHostIo.
+  void SetClientThrottle(std::shared_ptr<ClientThrottle> throttle);
 
   // For a node with several event loops, each of which has a server.
   Remote<RpcServer> remote() const;

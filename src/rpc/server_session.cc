@@ -13,6 +13,10 @@ constexpr size_t kRequestCost = 32 * kKiB;
 constexpr Duration kMaxDeadlineMargin = 500ms;
 // For a client of wire version 1, which sends no deadline.
 constexpr Duration kMaxAdmissionWait = 9s;
+// The flows of one client name try for its tokens at random times, so that each gets a share. The jitter is below the
+// throttle's burst, so no token is lost. The maximum bounds the wait after a limit has been raised.
+constexpr Duration kThrottleJitter = 50ms;
+constexpr Duration kMaxThrottleDelay = 500ms;
 
 Status CountExpiredRequest(Metrics& metrics) {
   ++metrics.GetValue("rpc_requests_expired_total");
@@ -27,6 +31,8 @@ Buffer EncodeErrorBody(const Status& error) {
 PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
   PeerIdentity identity = negotiated.connection->peer();
   identity.uses_wire_version_1 = negotiated.wire_version == kWireVersion1;
+  const auto& host_name = negotiated.hello.host_name;
+  identity.host_name.assign(host_name.begin(), std::ranges::find(host_name, '\0'));
   return identity;
 }
 
@@ -67,11 +73,30 @@ AdmissionQueue ServerContext::CreateAdmissionQueue(Lane lane) const {
 }
 
 void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
-  if (queue_.CanStartAtOnce(waiting.arrival_time)) return StartRequest(waiting, waiting.arrival_time);
+  const TimePoint now = waiting.arrival_time;
+  if (!is_throttled_ && queue_.CanStartAtOnce(now) && TryPassRateLimit(waiting, now)) return StartRequest(waiting, now);
+  waiting.is_counted = !is_throttled_;
   const uint64_t call_id = waiting.request.header.call_id;
   waiting_requests_.emplace_hint(waiting_requests_.end(), call_id, std::move(waiting));
+  if (is_throttled_) return;
   ++session_.context_.waiting_request_count;
   queue_.Add(*this);
+}
+
+bool ServerSession::HostFlow::TryPassRateLimit(const WaitingRequest& waiting, TimePoint now) {
+  ClientThrottle& throttle = *session_.context_.throttle;
+  if (!throttle.has_limits()) return true;
+  const Duration delay = throttle.TryAcquire(session_.peer().name, waiting.byte_count, now);
+  if (delay == Duration::zero()) return true;
+  Runtime& runtime = session_.context_.runtime;
+  ++runtime.metrics().GetValue("rpc_rate_limit_waits_total");
+  is_throttled_ = true;
+  const TimePoint retry_time = now + std::min(delay, kMaxThrottleDelay) + runtime.GetRandomDuration(kThrottleJitter);
+  throttle_timer_.emplace(runtime, retry_time, [this] {
+    is_throttled_ = false;
+    if (!waiting_requests_.empty()) queue_.Add(*this);
+  });
+  return false;
 }
 
 void ServerSession::HostFlow::CancelRequest(uint64_t call_id) {
@@ -86,8 +111,12 @@ void ServerSession::HostFlow::DropRequests() {
 }
 
 bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
+  const WaitingRequest& first = waiting_requests_.begin()->second;
+  const bool has_time = now + std::min(now - first.arrival_time, kMaxDeadlineMargin) <= first.deadline;
+  if (has_time && !TryPassRateLimit(first, now)) return false;
   WaitingRequest waiting = TakeRequest(waiting_requests_.begin());
-  if (now + std::min(now - waiting.arrival_time, kMaxDeadlineMargin) <= waiting.deadline) {
+  if (has_time) {
+    if (!waiting.is_counted) waiting.arrival_time = now;  // Keeps its wait out of the announced queueing delay.
     StartRequest(waiting, now);
   } else {
     session_.FinishRequest(waiting.request, CountExpiredRequest(session_.context_.runtime.metrics()));
@@ -98,7 +127,7 @@ bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
 ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest(Requests::iterator position) {
   WaitingRequest waiting = std::move(position->second);
   waiting_requests_.erase(position);
-  --session_.context_.waiting_request_count;
+  if (waiting.is_counted) --session_.context_.waiting_request_count;
   return waiting;
 }
 
@@ -108,7 +137,10 @@ void ServerSession::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint no
   request.queue = &queue_;
   request.ticket = queue_.Acquire(*this, size_class << 16 | request.header.method_id, kRequestCost + waiting.byte_count,
                                   waiting.arrival_time, now);
+  const uint32_t user_id = session_.peer().uses_wire_version_1 ? kUnknownUserId : request.header.user_id;
+  const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);
   session_.StartRequest(request, std::move(waiting.body));
+  current_task_user_id = previous_user_id;
 }
 
 ServerSession::ServerSession(ServerContext& context, NegotiatedConnection primary)
@@ -238,7 +270,7 @@ Status ServerSession::AcceptRequest(Frame frame) {
   ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));
   const size_t reply_size = method->get_reply_size ? std::min(method->get_reply_size(frame.body), kMaxMessageBytes)
                                                    : method->recent_reply_size;
-  const Request request{frame.header, method, context_.options.request_overhead_bytes + frame.body.size() + reply_size};
+  Request request{frame.header, method, context_.options.request_overhead_bytes + frame.body.size() + reply_size};
   ++total_request_count_;
   total_byte_count_ += frame.body.size();
   ++request_count_;
@@ -247,7 +279,9 @@ Status ServerSession::AcceptRequest(Frame frame) {
     StartRequest(request, std::move(frame.body));
     return {};
   }
-  const size_t byte_count = frame.body.size() + (method->get_reply_size ? reply_size : 0);
+  ++total_host_io_count_;
+  request.max_reply_size = method->get_reply_size ? reply_size : 0;
+  const size_t byte_count = frame.body.size() + request.max_reply_size;
   HostFlow& flow = SelectLane(byte_count) == Lane::kShort ? short_flow_ : bulk_flow_;
   flow.AddRequest({request, std::move(frame.body), byte_count, now, std::min(deadline, now + kMaxAdmissionWait)});
   return {};
@@ -265,7 +299,11 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
   } else {
     ++*method.error_count;
   }
-  if (request.queue != nullptr) request.queue->Release(request.ticket, context_.runtime.Now());
+  if (request.queue != nullptr) {
+    request.queue->Release(request.ticket, context_.runtime.Now());
+    const size_t reply_size = result.ok() ? result->size() : 0;
+    context_.throttle->ChargeBytes(peer().name, static_cast<int64_t>(reply_size - request.max_reply_size));
+  }
   SendResponse(request.header, result);
   --request_count_;
   UpdateUsedBytes(0, request.memory_bytes);

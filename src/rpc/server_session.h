@@ -6,6 +6,7 @@
 #include <map>
 
 #include "rpc/admission_queue.h"
+#include "rpc/client_throttle.h"
 #include "rpc/link.h"
 #include "rpc/peer_directory.h"
 #include "rpc/rpc_server.h"
@@ -33,6 +34,7 @@ struct ServerContext {
   RpcServerOptions options;
   absl::node_hash_map<uint16_t, RegisteredMethod> methods;
   std::shared_ptr<const PeerDirectory> peers = std::make_shared<PeerDirectory>();
+  std::shared_ptr<ClientThrottle> throttle = std::make_shared<ClientThrottle>();
   // The used parts of the two memory budgets.
   size_t client_bytes = 0;
   size_t server_bytes = 0;
@@ -56,6 +58,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   const PeerIdentity& peer() const { return peer_; }
   uint64_t total_request_count() const { return total_request_count_; }
   uint64_t total_byte_count() const { return total_byte_count_; }
+  uint64_t total_host_io_count() const { return total_host_io_count_; }
   bool IsIdle() const { return request_count_ == 0 && unsent_bytes_ == 0; }
   void RequestReconnect();
 
@@ -69,6 +72,8 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     // Set once a request of MethodKind::kHostIo has started.
     AdmissionQueue* queue = nullptr;
     ConcurrencyLimit::Ticket ticket;
+    // What the ClientThrottle is charged in advance for the reply.
+    size_t max_reply_size = 0;
   };
 
   struct WaitingRequest {
@@ -78,6 +83,8 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     size_t byte_count;
     TimePoint arrival_time;
     TimePoint deadline;
+    // Whether it is in `waiting_request_count`. A wait for a rate limit is no load on the server.
+    bool is_counted = false;
   };
 
   // This session's requests of MethodKind::kHostIo in one lane.
@@ -94,12 +101,16 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     using Requests = std::multimap<uint64_t, WaitingRequest>;
 
     bool DequeueRequest(TimePoint now) override;
+    // Unless the client's rate limit admits `waiting`, returns false and keeps this flow out of the queue for a while.
+    bool TryPassRateLimit(const WaitingRequest& waiting, TimePoint now);
     WaitingRequest TakeRequest(Requests::iterator position);
     void StartRequest(WaitingRequest& waiting, TimePoint now);
 
     ServerSession& session_;
     AdmissionQueue& queue_;
     Requests waiting_requests_;
+    bool is_throttled_ = false;
+    std::optional<Timer> throttle_timer_;
   };
 
   void PrepareWrite(Link& link, Lane lane) override;
@@ -132,6 +143,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
 
   uint64_t total_request_count_ = 0;
   uint64_t total_byte_count_ = 0;
+  uint64_t total_host_io_count_ = 0;
   size_t request_count_ = 0;
   // The memory of the requests in progress plus the unsent bytes: of this session, and of all that share its budget.
   size_t used_bytes_ = 0;

@@ -24,6 +24,8 @@ struct PeerIdentity {
   std::string certificate_serial;
   // Set by the RpcServer for a caller of the previous release, which knows no later alternative or enumerator.
   bool uses_wire_version_1 = false;
+  // Set by the RpcServer to what a host claims. It is not verified, and is only for statistics.
+  std::string host_name;
 };
 
 class Network;

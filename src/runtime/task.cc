@@ -45,10 +45,12 @@ void RunReadyTasks() {
     if (prefetched_count == 0) prefetched_count = PrefetchReadyTasks();
     const std::coroutine_handle<> handle = ready_queue.front().handle;
     current_task_context = ready_queue.front().context;
+    current_task_user_id = ready_queue.front().user_id;
     ready_queue.pop_front();
     handle.resume();
   }
   current_task_context = 0;
+  current_task_user_id = kUnknownUserId;
 }
 
 // The root coroutine of a spawned task. It destroys itself when the task completes.

@@ -136,6 +136,9 @@ Task<> StoreResult(Task<T> task, std::optional<T>& result) {
 // A value that follows the running task: the tasks that it spawns inherit it, and it is restored after each suspension.
 // It is 0 outside tasks.
 inline thread_local uint64_t current_task_context = 0;
+// The user for whom the running task works, which follows it in the same way. It is only for statistics.
+inline constexpr uint32_t kUnknownUserId = UINT32_MAX;
+inline thread_local uint32_t current_task_user_id = kUnknownUserId;
 
 // A suspended coroutine, linked into a WaitQueue, into the ready queue, or into neither.
 struct Waiter : internal::ListHook {
@@ -151,6 +154,7 @@ struct Waiter : internal::ListHook {
   // For prefetching; it may be null.
   const internal::FrameLink* frame = nullptr;
   uint64_t context = current_task_context;
+  uint32_t user_id = current_task_user_id;
 };
 
 // Resumes ready coroutines until none is left. The event loop calls it after each event.

@@ -27,6 +27,7 @@ struct TopologyChange {
 
   static constexpr size_t kBaseFieldCount = 9;
   FeatureVersion feature_version;  // Zero if it does not change.
+  RateLimits rate_limits;          // RateLimit() removes one.
 };
 
 // At most one of `topology` and `changes` is set; neither if the sender's version is current.
@@ -39,6 +40,9 @@ struct HeartbeatResponse {
   // For gateways and stores: the highest that a member of each shard has reported. So every witness has all but the
   // last second of commits, including those that did not pass through it (I15).
   std::map<GroupId, CommitPoint> shard_commit_points;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  RateUsages rate_usages;  // For a gateway or site: the sums over all others.
 };
 
 struct HeartbeatRequest {
@@ -49,6 +53,9 @@ struct HeartbeatRequest {
   LogIndex topology_version;
   // Makes the response a fresh read, at the cost of a quorum round.
   bool needs_confirmation = false;
+
+  static constexpr size_t kBaseFieldCount = 3;
+  RateUsages rate_usages;
 
   NodeId GetSender() const { return report.node; }
 };

@@ -57,6 +57,10 @@ struct LoadReport {
   static constexpr size_t kBaseFieldCount = 6;
   // The requests that wait for admission at present. That wait is in no latency.
   uint64_t waiting_request_count = 0;
+  // By PeerIdentity::host_name and user id. At a limit on their number, a loop discards its counters, and adds 1 to
+  // `host_reset_count`.
+  std::map<std::string, std::map<uint32_t, LoadCounters>> hosts;
+  uint64_t host_reset_count = 0;
 };
 
 struct GetLoadRequest {

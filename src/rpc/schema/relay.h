@@ -39,6 +39,14 @@ struct ProbeRequest {
   using Response = Empty;
 };
 
+// Whether the receiver leads `group`, as far as it knows.
+struct IsLeaderRequest {
+  static constexpr Method kMethod{735, "IsLeader", Role::kServer};
+  using Response = bool;
+
+  GroupId group;
+};
+
 // One-way, and repeated while `member` is unreachable. Another member forwards it to `member`.
 struct UnreachableReport {
   static constexpr Method kMethod{723, "UnreachableReport", Role::kServer};

@@ -10,6 +10,7 @@
 #include "base/feature_version.h"
 #include "rpc/schema/group_status.h"
 #include "rpc/schema/problem.h"
+#include "rpc/schema/rate_limit.h"
 
 namespace rowan {
 
@@ -91,6 +92,7 @@ struct Topology {
 
   static constexpr size_t kBaseFieldCount = 7;
   FeatureVersion feature_version = kFeatureVersion1;
+  RateLimits rate_limits;
 
   // True once the log entries and stored forms of `required` may be written.
   bool HasFeatureVersion(FeatureVersion required) const { return feature_version >= required; }
