@@ -44,10 +44,21 @@ another host rewrote a file for 25 to 30 s, about 3,000 times, one run each:
 The first three came from reading the source and did not show in this test; traces found the last two. A wrong guess: that
 `FUSE_NOTIFY_RETRIEVE` tells the kernel's size during a read. Recent kernels skip a page that is not up to date.
 
-## What remains
+## Preempted splices
 
-By reading, and never seen: a splice that is preempted between finding its page and reading the size, for as long as the
-mount needs to drop that page and raise the size. No request or notification waits for such a thread. A splice that races
+A splice finds its page and then reads the size. If it is preempted in between while the mount drops that page and raises
+the size, it returns the padding. This was first taken for a theoretical race: 30 million splices beside an appender gave no
+zero. But that kernel ran with `preempt=none`. Debian's 6.12.100 with `preempt=full`, under QEMU with one processor and three
+readers, gave 145 wrong results in 1,750 appends. Linux fixed the cause in 2026, by splicing such handles through a direct read.
+
+| Option | Outcome |
+|---|---|
+| Fill the old page instead of dropping it | Reasoned. A store raises the size before it copies, which is a wider race. |
+| `POSIX_FADV_DONTNEED`, which drops only unreferenced pages | Reasoned. The mount would have to open its own files, and a pipe can keep a reference for ever. |
+| Wait until every runnable thread with the file open has run | No wrong result in 390 appends. Finding them among 2,700 threads took 150 ms per append. |
+| The same among the openers and their descendants | Built. It costs one read of `/proc` per process, and only when a file grows whose last page has been spliced or mapped. |
+
+A process that has received the descriptor through a socket is not found while the opener lives. A splice that races
 with a truncation to the middle of a page can see the zeroed remainder, as it can on a local disk.
 
 ## Keeping pages

@@ -56,7 +56,8 @@ class LiveFileSystem::PendingHandle {
 
   // Replies to CREATE if `has_entry`, and otherwise to OPEN.
   Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
-    const bool keeps_pages = co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags);
+    const bool keeps_pages =
+        co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
     const fuse_entry_param entry = MakeEntry(attributes, inode_.value(), 0);
     owner_.session().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
                                            has_entry ? &entry : nullptr);

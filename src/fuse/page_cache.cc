@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "fuse/file_users.h"
 #include "fuse/system_call.h"
 
 namespace rowan {
@@ -40,9 +41,15 @@ struct PageCache::File {
   bool NeedsSizePolling() const {
     return HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
   }
+  Task<> WaitForSplices(PosixRuntime& runtime) const {
+    std::set<pid_t> thread_ids;
+    for (const auto& [handle, thread_id] : opener_ids) thread_ids.insert(thread_id);
+    return WaitForPreemptedFileUsers(runtime, inode, std::move(thread_ids));
+  }
 
   InodeId inode;
   std::map<uint64_t, int> handle_flags;
+  std::map<uint64_t, pid_t> opener_ids;  // By handle; 0 if unknown.
   std::optional<Attributes> attributes;
   KernelSize size;
   uint64_t min_size = 0;   // Of the kernel's size, and of the data behind every cached page.
@@ -54,6 +61,9 @@ struct PageCache::File {
   uint64_t page_end_offset = 0;
   uint64_t started_read_count = 0;
   uint64_t finished_read_count = 0;
+  // Of the reads that have left a padded page, and of those whose page no thread can still use.
+  uint64_t short_read_count = 0;
+  uint64_t retired_short_read_count = 0;
   // Held while the kernel is notified.
   Semaphore mutex{1};
   // After a refused read: nothing may touch the kernel's attributes until this time.
@@ -96,9 +106,10 @@ std::shared_ptr<PageCache::File> PageCache::AddHandle(InodeId inode, uint64_t ha
 
 void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) {
   const auto file = AddHandle(inode, handle, is_writable ? O_RDWR : O_RDONLY);
+  file->opener_ids[handle] = 0;
   file->size.may_be_smaller = file->was_readable = true;
   file->page_end_offset = kMaxFileBytes;
-  file->started_read_count = file->finished_read_count = 1;
+  file->started_read_count = file->finished_read_count = file->short_read_count = 1;
   StartPolling();
 }
 
@@ -108,6 +119,7 @@ void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
     file->quiet_end_time = TimePoint::min();
     file->quiet_end_changed.NotifyAll();
   }
+  if (file) file->opener_ids.erase(handle);
   if (!file || file->handle_flags.erase(handle) == 0 || !file->handle_flags.empty()) return;
   notification_waits_.Spawn(ForgetFile(file));
 }
@@ -175,9 +187,10 @@ Task<Result<Attributes>> PageCache::FetchAfterPartialReply(InodeId inode) {
   co_return MakeError(ErrorCode::kStale);
 }
 
-Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags) {
+Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id) {
   const bool is_first_handle = !open_files_.contains(attributes.inode);
   const auto file = AddHandle(attributes.inode, handle, flags);
+  if ((flags & O_ACCMODE) != O_WRONLY) file->opener_ids[handle] = thread_id;
   if (is_first_handle) {
     const KernelSize* size = closed_file_sizes_.Find(attributes.inode);
     file->size = size != nullptr ? *size : KernelSize{.bytes = attributes.size, .may_be_smaller = true};
@@ -249,12 +262,18 @@ Task<> PageCache::RaiseSize(File& file, uint64_t size) {
 
 // The kernel locks a page before it sends the read, so the invalidation also covers the reads in progress.
 Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
-  if (file.page_end_offset <= range.offset) co_return;
   const uint64_t read_count = file.started_read_count;
+  const uint64_t short_read_count = file.short_read_count;
   file.next_size = next_size;
   const absl::Cleanup finish = [&] { file.next_size = 0; };
-  co_await session_.InvalidateContent(file.inode.value(), range);
-  if (range.length == 0 && read_count == file.started_read_count) file.page_end_offset = range.offset;
+  if (file.page_end_offset > range.offset) {
+    co_await session_.InvalidateContent(file.inode.value(), range);
+    if (range.length == 0 && read_count == file.started_read_count) file.page_end_offset = range.offset;
+  }
+  if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
+    co_await file.WaitForSplices(session_.runtime());
+    file.retired_short_read_count = short_read_count;
+  }
 }
 
 Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferList>> read) {
@@ -269,6 +288,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
   if (data.size() == range.length) co_return data;
+  ++file->short_read_count;
   file->min_size = std::min(file->min_size, end_offset);
   file->size.may_be_larger |= end_offset < next_size;
   if (!co_await MayAcceptShortRead(*file, part, end_offset)) co_return MakeError(ErrorCode::kInterrupted);
@@ -357,6 +377,7 @@ Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
   TaskGroup drop;
   drop.Spawn(session_.InvalidateContent(inode.value(), {.offset = file->min_size}));
   co_await JoinWithTimeout(session_.runtime(), drop, kTruncationDropTimeout);
+  co_await file->WaitForSplices(session_.runtime());
 }
 
 void PageCache::RecordExactSize(const Attributes& attributes) {

@@ -38,7 +38,7 @@ class PageCache {
   // so if that may be necessary this returns kStale, upon which the kernel repeats the path walk.
   Task<Result<Attributes>> FetchAfterPartialReply(InodeId inode);
   // Call it before the reply that opens `handle` with `flags`. Returns whether the kernel may keep its pages.
-  Task<bool> PrepareOpen(Attributes attributes, uint64_t handle, int flags);
+  Task<bool> PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id);
   // For a handle that a previous process of this mount has opened.
   void RestoreHandle(InodeId inode, uint64_t handle, bool is_writable);
   void RemoveHandle(InodeId inode, uint64_t handle);

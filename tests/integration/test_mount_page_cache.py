@@ -4,11 +4,12 @@ import ctypes
 import errno
 import mmap
 import os
+import subprocess
 
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, expect_errno, start_python
+from mount_support import MIB, expect_errno, run, start_python
 
 PAGE = mmap.PAGESIZE
 RWF_NOAPPEND = 0x20
@@ -39,6 +40,25 @@ while not select.select([sys.stdin], [], [], 0)[0]:
     wrong_count += 0 in data
     sizes.add(len(data))
 print(wrong_count, len(sizes))
+"""
+
+# Splices the end of standard input in a tight loop, until it sees "!". Exits with 1 if it sees a zero byte first.
+TAIL_SOURCE = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+int main() {
+  int ends[2];
+  char data[4096];
+  pipe(ends);
+  for (off_t offset = 0;; --offset) {
+    const ssize_t size = splice(0, &offset, ends[1], NULL, sizeof data, 0);
+    if (size <= 0 || read(ends[0], data, size) != size) return 2;
+    if (memchr(data, 0, size)) return 1;
+    if (data[size - 1] == '!') return 0;
+  }
+}
 """
 
 
@@ -77,6 +97,20 @@ def test_copies_of_a_growing_file_have_no_zeros(mounts, writer_index):
             wrong_count = count_wrong_copies(mounts[0] / method, method,
                                              lambda: [log.write(b"line %d\n" % index) for index in range(600)])
         assert wrong_count == 0, method
+
+
+def test_preempted_splices_return_no_zeros(mounts, tmp_path):
+    """Only a kernel with full preemption interrupts a splice where it matters (journal/page-cache.md)."""
+    run("gcc", "-o", tmp_path / "tail", "-xc", "-", input=TAIL_SOURCE, text=True)
+    command = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0))), tmp_path / "tail"]
+    with open(mounts[1] / "log", "ab", 0) as log:
+        log.write(b"first line\n")
+        with open(mounts[0] / "log", "rb") as file:
+            readers = [subprocess.Popen(command, stdin=file) for _ in range(3)]
+            for line in [b"line\n"] * 150 + [b"!"]:
+                log.write(line)
+                os.fstat(file.fileno())
+    assert [reader.wait() for reader in readers] == [0, 0, 0]
 
 
 def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts):
