@@ -111,7 +111,7 @@ ended with the disk still busy at only 450 MiB/s, for a cause that is not known.
 ## On 23 machines: following the bottleneck
 
 Tasks per second, in single runs of 10 or 15 s. Each group of rows ran on one set of machines. The mounts checked permissions
-themselves from the second row on, which is now `--userspace-permissions`.
+themselves from the second row on, which was later replaced (`permissions.md`).
 
 | Build | 1 task per host | 8 | 32 | What held it with 32 |
 |---|---|---|---|---|

@@ -74,8 +74,6 @@ struct MountArguments {
     command.AddFlag(
         "--kernel-cache", mount.uses_kernel_cache,
         "Let the kernel cache directories: faster deep paths, but not safe on a host that may be suspended");
-    command.AddFlag("--userspace-permissions", mount.checks_permissions,
-                    "Check permissions in the mount: fewer round trips, but not for a host with untrusted users");
     command.AddFlag("--allow-split-io", mount.allows_split_io,
                     "Before Linux 6.13, let processes outside this PID namespace read; their reads may be torn");
   }

@@ -11,34 +11,53 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "fuse/kernel_stack.h"
 #include "fuse/process_status.h"
 #include "fuse/system_call.h"
 
 namespace rowan {
 namespace {
 
+using Entries = std::vector<BusyEntries::Entry>;
+using Outcomes = std::vector<Result<bool>>;
+
 // Neither call sends a FUSE request.
-bool HasWorkingDirectory(const std::filesystem::path& process, const std::string& name, InodeId inode) {
+BusyEntries::Entry ReadWorkingDirectory(const std::filesystem::path& process, const Entries& entries) {
   std::error_code error;
   struct statx status{};
   const std::filesystem::path link = process / "cwd";
-  return std::filesystem::read_symlink(link, error).filename() == name &&
-         statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 && status.stx_ino == inode.value();
+  std::string name = std::filesystem::read_symlink(link, error).filename();
+  if (std::ranges::count(entries, name, &BusyEntries::Entry::name) == 0 ||
+      statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+    return {};
+  }
+  return {std::move(name), InodeId(status.stx_ino)};
 }
 
-bool SearchProcesses(const std::string& name, InodeId inode) {
-  absl::flat_hash_set<std::string> seen_namespaces;
+Outcomes SearchProcesses(const Entries& entries) {
+  absl::flat_hash_set<std::pair<std::string, InodeId>> working_directories;
+  absl::flat_hash_map<std::string, std::string> mount_tables;  // By namespace.
   std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end; process.increment(error)) {
     pid_t process_id = 0;
-    if (!absl::SimpleAtoi(entry->path().filename().native(), &process_id)) continue;
-    if (inode && HasWorkingDirectory(entry->path(), name, inode)) return true;
-    if (seen_namespaces.insert(std::filesystem::read_symlink(entry->path() / "ns/mnt", error)).second &&
-        LeadsToMountPoint(ReadProcessFile(process_id, "mountinfo"), name)) {
-      return true;
+    if (!absl::SimpleAtoi(process->path().filename().native(), &process_id)) continue;
+    if (auto [name, inode] = ReadWorkingDirectory(process->path(), entries); inode) {
+      working_directories.emplace(std::move(name), inode);
     }
+    std::string& mount_table = mount_tables[std::filesystem::read_symlink(process->path() / "ns/mnt", error).native()];
+    if (mount_table.empty()) mount_table = ReadProcessFile(process_id, "mountinfo");
   }
-  return false;
+  Outcomes outcomes;
+  for (const auto& [name, inode] : entries) {
+    outcomes.emplace_back(
+        working_directories.contains({name, inode}) ||
+        std::ranges::any_of(mount_tables, [&](const auto& table) { return LeadsToMountPoint(table.second, name); }));
+  }
+  return outcomes;
+}
+
+Task<Result<Outcomes>> RunScan(PosixRuntime& runtime, Entries entries, Duration timeout) {
+  co_return co_await InspectCaller(runtime, std::bind_front(SearchProcesses, std::move(entries)), timeout);
 }
 
 }  // namespace
@@ -70,8 +89,16 @@ bool LeadsToMountPoint(std::string_view mount_table, std::string_view name) {
   });
 }
 
-Task<bool> IsEntryBusy(PosixRuntime& runtime, std::string name, InodeId inode) {
-  return InspectCaller(runtime, [name = std::move(name), inode] { return SearchProcesses(name, inode); });
+BusyEntries::BusyEntries(PosixRuntime& runtime)
+    : runtime_(runtime),
+      scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
+             std::bind_front(RunScan, std::ref(runtime))) {}
+
+Task<bool> BusyEntries::IsBusy(pid_t thread_id, Entry entry) {
+  // The lookup of a cached name runs below fuse_dentry_revalidate instead.
+  if ((co_await FindStackOfDirectoryRequest(runtime_, thread_id)).Contains("fuse_lookup")) co_return false;
+  const Result<bool> is_busy = co_await scans_.Submit(std::move(entry));
+  co_return is_busy.ok() && *is_busy;
 }
 
 }  // namespace rowan

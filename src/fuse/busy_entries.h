@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "runtime/batcher.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
@@ -15,8 +16,23 @@ namespace rowan {
 // point within it.
 bool LeadsToMountPoint(std::string_view mount_table, std::string_view name);
 
-// Whether `name` leads to a mount point of any process. If `inode` is set, also whether it is a working directory.
-// It reads /proc for every process, so it is only for lookups that have failed.
-Task<bool> IsEntryBusy(PosixRuntime& runtime, std::string name, InodeId inode);
+class BusyEntries {
+ public:
+  struct Entry {
+    std::string name;
+    InodeId directory_inode;  // Set if the name may be that of a working directory.
+  };
+
+  explicit BusyEntries(PosixRuntime& runtime);
+
+  // Whether the failure of the thread's lookup would make the kernel forget a name that leads to a mount point of any
+  // process, or is a working directory. Only a name that the kernel has cached costs a scan of /proc, and concurrent
+  // calls share one.
+  Task<bool> IsBusy(pid_t thread_id, Entry entry);
+
+ private:
+  PosixRuntime& runtime_;
+  Batcher<Entry, Result<bool>> scans_;
+};
 
 }  // namespace rowan

@@ -37,16 +37,10 @@ const Caller::Credentials& Caller::LoadCredentials() {
   const std::string status = ReadProcessFile(thread_id_, "status");
   const std::vector<uint64_t> user_ids = ParseStatusField(status, "Uid", 10);  // Real, effective, saved, file system.
   const std::vector<uint64_t> effective = ParseStatusField(status, "CapEff", 16);
-  const std::vector<uint64_t> permitted = ParseStatusField(status, "CapPrm", 16);
-  if (user_ids.empty() || effective.empty() || permitted.empty()) return credentials;
   // overlayfs, nfsd and io_uring can act with other credentials than those that /proc shows.
-  const bool is_effective = user_ids.back() == user_id_;
-  if (!is_effective && !(may_use_real_ids_ && user_ids.front() == user_id_)) return credentials;
-  credentials = {.is_known = true,
-                 .group_ids = ParseStatusField(status, "Groups", 10),
-                 .capabilities = is_effective    ? effective.front()
-                                 : user_id_ == 0 ? permitted.front()
-                                                 : 0};
+  if (user_ids.empty() || effective.empty() || user_ids.back() != user_id_) return credentials;
+  credentials = {
+      .is_known = true, .group_ids = ParseStatusField(status, "Groups", 10), .capabilities = effective.front()};
   return credentials;
 }
 

@@ -31,11 +31,6 @@ class Caller {
   bool MayActAsOwner(const Attributes& inode);
   // Whether a file of `inode.group_id` may keep its setgid bit when this caller changes it.
   bool MayKeepSetgid(const Attributes& inode);
-  // For access(2), whose requests have the thread's real ids.
-  void AllowRealIds() {
-    may_use_real_ids_ = true;
-    if (!is_squashed_) credentials_.reset();
-  }
 
  private:
   struct Credentials {
@@ -50,7 +45,6 @@ class Caller {
   gid_t group_id_;
   pid_t thread_id_;
   bool is_squashed_;
-  bool may_use_real_ids_ = false;
   std::optional<Credentials> credentials_;
 };
 

@@ -39,15 +39,11 @@ std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) 
   return {{"--read-only", fmt::to_string(options.is_read_only)},
           {"SELinux contexts", FormatSelinuxOptions(options.selinux_contexts)},
           {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
-          {"--userspace-permissions", fmt::to_string(!options.kernel_checks_permissions)},
           {"the FUSE capabilities", fmt::to_string(options.capabilities)}};
 }
 
 // umount(8) examines the mount point first, and ignores an error.
-bool IsUnmountCommand(pid_t thread_id) {
-  std::string name;
-  return std::ifstream(fmt::format("/proc/{}/comm", thread_id)) >> name && name == "umount";
-}
+bool IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(thread_id, "comm") == "umount\n"; }
 
 // INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
 void RaiseReadAhead(dev_t device_number) {
@@ -148,10 +144,9 @@ Status FuseSession::Mount() {
     return {};
   }
   options_record_.Store(fixed_options);
-  ROWAN_ASSIGN_OR_RETURN(
-      KernelMount mount,
-      AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users, options_.is_read_only,
-                   options_.kernel_checks_permissions, options_.selinux_contexts}));
+  ROWAN_ASSIGN_OR_RETURN(KernelMount mount,
+                         AttachMount({options_.mount_point, options_.source_name, options_.allows_other_users,
+                                      options_.is_read_only, options_.selinux_contexts}));
   supervisor_.ReportMount(std::move(mount));
   return {};
 }
@@ -195,15 +190,12 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
   connection.want = connection.capable & (kCommonCapabilities | options_.capabilities);
   // The kernel would send the parts of an asynchronous call all at once.
   if (options_.page_limit < kMaxRequestPages) connection.want &= ~FUSE_CAP_ASYNC_DIO;
-  // FUSE_POSIX_ACL implies default_permissions.
-  if (!options_.kernel_checks_permissions) connection.want &= ~FUSE_CAP_POSIX_ACL;
   connection.max_background = kMaxBackgroundRequestCount;
   connection.congestion_threshold = kMaxBackgroundRequestCount;
   connection.time_gran = 1;
   patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
-    kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.page_limit,
-                                        options_.kernel_checks_permissions);
+    kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.page_limit);
   };
 }
 

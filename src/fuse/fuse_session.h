@@ -33,7 +33,6 @@ struct FuseOptions {
   // FUSE_CAP_* flags, in addition to those of every mount.
   unsigned capabilities = 0;
   unsigned page_limit = kMaxRequestPages;  // Of one request.
-  bool kernel_checks_permissions = true;   // As in MountOptions.
 };
 
 class FuseSession {

@@ -23,11 +23,9 @@ KernelFeatures::KernelFeatures(std::string_view init_request) {
   if ((flags_ & FUSE_INIT_EXT) != 0) flags_ |= uint64_t{arguments.flags2} << 32;
 }
 
-void KernelFeatures::CompleteInitReply(fuse_init_out& reply, unsigned page_limit,
-                                       bool kernel_checks_permissions) const {
-  // Without FUSE_HANDLE_KILLPRIV the kernel clears setuid by a SETATTR that cannot be told from the caller's chmod.
-  const uint64_t flags = flags_ & (FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT | FUSE_PARALLEL_DIROPS |
-                                   kDirectIoAllowMmapFlag | (kernel_checks_permissions ? 0 : FUSE_HANDLE_KILLPRIV));
+void KernelFeatures::CompleteInitReply(fuse_init_out& reply, unsigned page_limit) const {
+  const uint64_t flags =
+      flags_ & (FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT | FUSE_PARALLEL_DIROPS | kDirectIoAllowMmapFlag);
   reply.flags |= static_cast<uint32_t>(flags);
   reply.flags2 |= static_cast<uint32_t>(flags >> 32);
   reply.max_write = kMaxIoBytes;

@@ -20,7 +20,7 @@ class KernelFeatures {
   explicit KernelFeatures(std::string_view init_request);
 
   // Adds the offered flags that libfuse cannot express.
-  void CompleteInitReply(fuse_init_out& reply, unsigned page_limit, bool kernel_checks_permissions) const;
+  void CompleteInitReply(fuse_init_out& reply, unsigned page_limit) const;
 
   // Whether a handle that bypasses the page cache can be mapped with MAP_SHARED (Linux 6.6).
   bool AllowsSharedMappings() const;

@@ -129,13 +129,9 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
 }
 
 Task<Result<Attributes>> LiveFileSystem::FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags) {
-  // A truncation makes the old size irrelevant.
-  const GetAttributesQuery query{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0};
-  if (!query.is_for_traversal && recent_lookups_.HasPartialResult(thread_id, inode)) {
-    co_return co_await page_cache_.FetchAfterPartialReply(inode);
-  }
   if (const auto found = co_await recent_lookups_.FindFileOfCall(thread_id, inode)) co_return *found;
-  co_return co_await AskAboutInode(inode.value(), query);
+  // A truncation makes the old size irrelevant.
+  co_return co_await client_.reader().Ask(GetAttributesQuery{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0});
 }
 
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {

@@ -8,7 +8,6 @@
 #include <cstdio>
 
 #include "base/log.h"
-#include "fuse/busy_entries.h"
 #include "fuse/replies.h"
 
 namespace rowan {
@@ -32,11 +31,12 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const
           options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
           [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
       page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      busy_entries_(session.runtime()),
       directory_checks_(session.runtime(), client.reader()),
-      recent_lookups_(session.runtime(), client.reader(), session.options().kernel_checks_permissions),
+      recent_lookups_(session.runtime(), client.reader()),
       repeated_lookups_(session.runtime(), client.reader()),
       target_lookups_(session.runtime()),
-      permissions_(session.runtime(), client.reader(), recent_lookups_, session.options().kernel_checks_permissions),
+      permissions_(client.reader(), recent_lookups_),
       privileges_(client) {
   InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
@@ -54,7 +54,6 @@ fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
   operations.lookup = kCallback<&Self::Lookup>;
   operations.getattr = kCallback<&Self::GetAttributes>;
   operations.setattr = kCallback<&Self::ChangeAttributes, kMutation>;
-  operations.access = kCallback<&Self::CheckAccess>;
   operations.opendir = kCallback<&Self::OpenDirectory>;
   operations.readdir = kCallback<&Self::ReadDirectory>;
   operations.mknod = kCallback<&Self::MakeNode, kMutation>;
@@ -139,14 +138,11 @@ Task<bool> LiveFileSystem::MayClaimAbsence(Caller& caller, const LookupQuery& lo
       client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory})) {
     co_return false;
   }
-  bool allows_rename = true;
-  if (session().options().kernel_checks_permissions) {
-    const std::optional<Attributes> directory = directory_checks_.FindCheckedPermissions(thread_id, lookup.directory);
-    if (!directory || !co_await permissions_.MayChangeEntries(caller, *directory)) co_return false;
-    // The sticky bit protects a target. So may a security module, unless it lets the source leave the same directory.
-    allows_rename = ((directory->mode & S_ISVTX) == 0 || directory->user_id == caller.user_id()) &&
-                    recent_lookups_.IsLastLookupIn(thread_id, lookup.directory);
-  }
+  const std::optional<Attributes> directory = directory_checks_.FindCheckedPermissions(thread_id, lookup.directory);
+  if (!directory || !co_await permissions_.MayChangeEntries(caller, *directory)) co_return false;
+  // The sticky bit protects a target. So may a security module, unless it lets the source leave the same directory.
+  const bool allows_rename = ((directory->mode & S_ISVTX) == 0 || directory->user_id == caller.user_id()) &&
+                             recent_lookups_.IsLastLookupIn(thread_id, lookup.directory);
   co_return co_await target_lookups_.MayClaimAbsence(thread_id, lookup.name, allows_rename);
 }
 
@@ -161,8 +157,7 @@ Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery l
   Result<Attributes> found =
       repeated_answer ? *std::move(repeated_answer) : co_await repeated_lookups_.RunLookup(caller.thread_id(), lookup);
   if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
-      (caller.thread_id() == 0 || !page_cache_.AllowsPartialReply(found->inode) ||
-       client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
+      (caller.thread_id() == 0 || client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
     found = co_await FetchAttributes(found->inode);
   }
   if (recent_lookups_.RecordLookup(caller.thread_id(), lookup, found) &&
@@ -170,7 +165,6 @@ Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery l
     kernel_cache_.Bypass(lookup.directory);
     co_return MakeError(ErrorCode::kStale);
   }
-  if (found.ok()) ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckFoundEntry(caller, lookup.directory, *found));
   co_return found;
 }
 
@@ -204,7 +198,7 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
   } else if (ConvertToErrno(error.code) != EIO) {
     co_return error;
   }
-  if (!co_await IsEntryBusy(session().runtime(), lookup.name, inode)) co_return error;
+  if (!co_await busy_entries_.IsBusy(fuse_req_ctx(request)->pid, {lookup.name, inode})) co_return error;
   if (error.code != ErrorCode::kPermissionDenied) {
     LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
   }
@@ -212,23 +206,11 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
   co_return Status{};
 }
 
-Task<Status> LiveFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t node, int mask) {
-  Caller caller = GetCaller(request);
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), mask));
-  co_return ReplySuccess(request);
-}
-
 Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
   fuse_reply_open(request, &file);
   co_return Status{};
-}
-
-Task<Status> LiveFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
-  Caller caller = GetCaller(request);
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadSymlink(caller, InodeId(node)));
-  co_return co_await FileSystem::ReadSymlink(request, node);
 }
 
 Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {

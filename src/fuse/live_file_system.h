@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fuse/busy_entries.h"
 #include "fuse/directory_checks.h"
 #include "fuse/file_system.h"
 #include "fuse/kernel_cache.h"
@@ -56,9 +57,7 @@ class LiveFileSystem final : public FileSystem {
   Task<bool> MayClaimAbsence(Caller& caller, const LookupQuery& lookup);
   Task<Result<Attributes>> FindEntry(Caller& caller, LookupQuery lookup);
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
-  Task<Status> CheckAccess(fuse_req_t request, fuse_ino_t node, int mask);
   Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask, fuse_file_info file);
@@ -114,6 +113,7 @@ class LiveFileSystem final : public FileSystem {
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
+  BusyEntries busy_entries_;
   DirectoryChecks directory_checks_;
   RecentLookups recent_lookups_;
   RepeatedLookups repeated_lookups_;

@@ -1,8 +1,5 @@
 #include "fuse/live_mount.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <fstream>
 
 #include "base/log.h"
@@ -14,8 +11,6 @@ namespace {
 
 constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
 constexpr unsigned kFixedPageLimit = 256;
-constexpr ino_t kInitialPidNamespaceInode = 0xeffffffc;
-constexpr ino_t kInitialUserNamespaceInode = 0xeffffffd;
 // With less, the pages of one read could be evicted before their first use.
 constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
 
@@ -26,16 +21,6 @@ unsigned RaisePageLimit() {
   if (limit >= kMaxRequestPages || !(std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush)) return limit;
   LogInfo("raised fs.fuse.max_pages_limit from {} to {}", limit, kMaxRequestPages);
   return kMaxRequestPages;
-}
-
-// The mount's own checks read /proc of every caller, and its ACLs need the initial user namespace.
-bool CanInspectAllCallers() {
-  const auto has_namespace = [](const char* path, ino_t initial_inode) {
-    struct stat status{};
-    return stat(path, &status) == 0 && status.st_ino == initial_inode;
-  };
-  return geteuid() == 0 && has_namespace("/proc/self/ns/pid", kInitialPidNamespaceInode) &&
-         has_namespace("/proc/self/ns/user", kInitialUserNamespaceInode);
 }
 
 void AdaptToKernel(LiveFileSystem& file_system, const KernelFeatures& features, unsigned page_limit) {
@@ -78,15 +63,6 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMou
   if (client.reader().view().snapshot) {
     co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, supervisor);
   }
-  // A name that the kernel caches is passed without a request, so only the kernel can check it.
-  if (options.checks_permissions && options.uses_kernel_cache) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "--userspace-permissions cannot be combined with --kernel-cache");
-  }
-  if (options.checks_permissions && !CanInspectAllCallers()) {
-    co_return MakeError(ErrorCode::kInvalidArgument,
-                        "--userspace-permissions needs root in the host's PID and user namespaces");
-  }
-  fuse_options.kernel_checks_permissions = !options.checks_permissions;
   // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());

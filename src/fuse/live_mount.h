@@ -25,11 +25,6 @@ struct LiveMountOptions {
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
   // programs use deep paths (journal/kernel-cache.md).
   bool uses_kernel_cache = false;
-  // Checks permissions in this process instead of the kernel: `stat a/b/c/f` takes 5 requests instead of 9 to 13, and a
-  // create or rename in a directory that hosts share needs no validation. It is off by default because the kernel then
-  // permits a few accesses without a request, such as an inotify watch on an unreadable directory. Turn it on for a
-  // render host without untrusted local users (journal/permissions.md).
-  bool checks_permissions = false;
   // On a kernel that splits calls, lets processes outside the mount's PID namespace read. It is off by default because
   // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
   // a container that cannot join the host's namespace (journal/old-kernels.md).

@@ -57,10 +57,10 @@ Status CheckMountPoint(const std::string& path) {
 }
 
 std::string FormatMountOptions(const MountOptions& options) {
-  return fmt::format(
-      "-osubtype=rowan{},noatime,fsname={}{}{}", options.kernel_checks_permissions ? ",default_permissions" : "",
-      absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}), options.is_read_only ? ",ro" : "",
-      options.allows_other_users || geteuid() == 0 ? ",allow_other" : "");
+  return fmt::format("-osubtype=rowan,default_permissions,noatime,fsname={}{}{}",
+                     absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}),
+                     options.is_read_only ? ",ro" : "",
+                     options.allows_other_users || geteuid() == 0 ? ",allow_other" : "");
 }
 
 // libfuse frees a mounted session only by unmounting its path, which it skips if its descriptor reports POLLERR. The

@@ -23,8 +23,6 @@ struct MountOptions {
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
   bool is_read_only = false;
-  // If false, the file system checks modes and ACLs and clears setuid bits itself.
-  bool kernel_checks_permissions = true;
   // Ignored on a host without SELinux, as mount(8) does, so that all hosts can have the same fstab.
   SelinuxContexts selinux_contexts;
 };

@@ -74,10 +74,7 @@ struct PageCache::File {
 };
 
 PageCache::PageCache(FuseSession& session, AttributeFetcher fetch_attributes)
-    : session_(session),
-      fetch_attributes_(std::move(fetch_attributes)),
-      closed_file_sizes_(kMaxClosedFileCount),
-      shrinking_files_(kMaxClosedFileCount) {}
+    : session_(session), fetch_attributes_(std::move(fetch_attributes)), closed_file_sizes_(kMaxClosedFileCount) {}
 
 PageCache::~PageCache() = default;
 
@@ -177,16 +174,6 @@ Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
   co_return attributes;
 }
 
-Task<Result<Attributes>> PageCache::FetchAfterPartialReply(InodeId inode) {
-  const auto file = FindFile(inode);
-  const KernelSize* size = file ? &file->size : closed_file_sizes_.Find(inode);
-  const uint64_t max_kernel_size = size != nullptr && !size->may_be_larger ? size->bytes : kMaxFileBytes;
-  const Result<Attributes> attributes = co_await fetch_attributes_(inode);
-  if (!attributes.ok() || attributes->size >= max_kernel_size) co_return attributes;
-  shrinking_files_.Insert(inode, {});
-  co_return MakeError(ErrorCode::kStale);
-}
-
 Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id) {
   const bool is_first_handle = !open_files_.contains(attributes.inode);
   const auto file = AddHandle(attributes.inode, handle, flags);
@@ -220,8 +207,8 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
     return file->attributes && file->attributes->content_version > attributes.content_version;
   };
   if (!is_outdated()) file->attributes = attributes;
-  // A kernel that checks permissions must not be made to ignore this reply.
-  if (has_new_permissions && session_.options().kernel_checks_permissions && !drops_older_pages) co_return;
+  // The kernel checks permissions by this reply, so it must not be made to ignore it.
+  if (has_new_permissions && !drops_older_pages) co_return;
 
   const Semaphore::Permit permit = co_await LockFile(*file);
   if (FindFile(file->inode) != file) co_return co_await PrepareReply(attributes);  // It has been closed meanwhile.

@@ -9,7 +9,6 @@
 
 #include <map>
 #include <memory>
-#include <variant>
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
@@ -30,13 +29,9 @@ class PageCache {
   Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
-  // The same for a LOOKUP whose size may be stale. The kernel asks again for `stat`, and PrepareOpen raises its size.
+  // The same for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.
   // Returns the attributes for the reply.
   Task<Attributes> PreparePartialReply(Attributes attributes);
-  bool AllowsPartialReply(InodeId inode) { return shrinking_files_.Find(inode) == nullptr; }
-  // Returns fresh attributes for an open that follows a partial reply. Only another lookup can lower the kernel's size,
-  // so if that may be necessary this returns kStale, upon which the kernel repeats the path walk.
-  Task<Result<Attributes>> FetchAfterPartialReply(InodeId inode);
   // Call it before the reply that opens `handle` with `flags`. Returns whether the kernel may keep its pages.
   Task<bool> PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id);
   // For a handle that a previous process of this mount has opened.
@@ -90,7 +85,6 @@ class PageCache {
   AttributeFetcher fetch_attributes_;
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   LruCache<InodeId, KernelSize> closed_file_sizes_;
-  LruCache<InodeId, std::monostate> shrinking_files_;
   TaskGroup notification_waits_;
   TaskGroup polling_;
 };

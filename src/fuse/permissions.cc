@@ -8,12 +8,9 @@
 #include <cstring>
 #include <fstream>
 
-#include "fuse/system_call.h"
-
 namespace rowan {
 namespace {
 
-constexpr size_t kMaxThreadCount = 64 * 1024;
 constexpr uint32_t kReadWriteBits = S_IROTH | S_IWOTH;
 constexpr uint32_t kChangeEntryBits = S_IWOTH | S_IXOTH;
 constexpr uint32_t kAllExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
@@ -26,16 +23,13 @@ int ReadProtectionLevel(std::string_view subject) {
   return std::ifstream(fmt::format("/proc/sys/fs/protected_{}", subject)) >> level ? level : 2;
 }
 
-// Whether fs.protected_symlinks forbids following `child`, or protected_regular or protected_fifos forbids O_CREAT.
-bool IsProtected(const Caller& caller, const Attributes& directory, const Attributes& child) {
-  if ((directory.mode & S_ISVTX) == 0 || child.user_id == caller.user_id() || child.user_id == directory.user_id) {
+// Whether fs.protected_regular forbids opening `file` with O_CREAT.
+bool IsProtected(const Caller& caller, const Attributes& directory, const Attributes& file) {
+  if ((directory.mode & S_ISVTX) == 0 || file.user_id == caller.user_id() || file.user_id == directory.user_id) {
     return false;
   }
   const bool is_public = (directory.mode & S_IWOTH) != 0;
-  if (S_ISLNK(child.mode)) return is_public && ReadProtectionLevel("symlinks") > 0;
-  if (!S_ISREG(child.mode) && !S_ISFIFO(child.mode)) return false;
-  return (is_public || (directory.mode & S_IWGRP) != 0) &&
-         ReadProtectionLevel(S_ISREG(child.mode) ? "regular" : "fifos") >= (is_public ? 1 : 2);
+  return (is_public || (directory.mode & S_IWGRP) != 0) && ReadProtectionLevel("regular") >= (is_public ? 1 : 2);
 }
 
 // `acl` is an access ACL as the volume stores it, in canonical order. The caller is not the owner.
@@ -84,14 +78,6 @@ Status RequireAccess(bool is_granted) { return is_granted ? Status{} : MakeError
 
 }  // namespace
 
-PermissionChecker::PermissionChecker(PosixRuntime& runtime, ViewReader& reader, RecentLookups& recent_lookups,
-                                     bool kernel_checks_permissions)
-    : runtime_(runtime),
-      reader_(reader),
-      recent_lookups_(recent_lookups),
-      kernel_checks_permissions_(kernel_checks_permissions),
-      protected_inodes_(kMaxThreadCount) {}
-
 Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
   return reader_.Ask(GetAttributesQuery{inode, /*is_for_traversal=*/true});
 }
@@ -112,69 +98,21 @@ Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode
 
 Task<Status> PermissionChecker::CheckBits(Caller& caller, Attributes inode, uint32_t bits) {
   ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted, co_await IsGranted(caller, inode, bits));
-  if (is_granted) co_return Status{};
-  const bool has_capability = IsGrantedByCapability(caller, inode, bits);
-  if (has_capability ? caller.user_id() == 0 : caller.HasKnownGroups()) co_return RequireAccess(has_capability);
-  // All requests of access(2) have the real ids, and no capabilities for a user other than root.
-  if ((co_await FindSystemCall(runtime_, caller.thread_id())).kind != CallKind::kAccessWithRealIds) {
-    co_return RequireAccess(has_capability);
-  }
-  caller.AllowRealIds();
-  ROWAN_CO_ASSIGN_OR_RETURN(const bool is_granted_to_real_ids, co_await IsGranted(caller, inode, bits));
-  co_return RequireAccess(is_granted_to_real_ids ||
-                          (caller.user_id() == 0 && IsGrantedByCapability(caller, inode, bits)));
+  co_return RequireAccess(is_granted || IsGrantedByCapability(caller, inode, bits));
 }
 
 Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint32_t bits) {
-  if (!IsChecked(caller)) co_return Status{};
+  if (!caller.is_squashed()) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
   co_return co_await CheckBits(caller, attributes, bits);
 }
 
 Task<bool> PermissionChecker::MayChangeEntries(Caller& caller, Attributes directory) {
-  const Result<bool> is_granted = co_await IsGranted(caller, directory, kChangeEntryBits);
-  co_return is_granted.ok() && (*is_granted || IsGrantedByCapability(caller, directory, kChangeEntryBits));
-}
-
-Task<Status> PermissionChecker::CheckFoundEntry(Caller& caller, InodeId directory, Attributes child) {
-  if (kernel_checks_permissions_ || S_ISDIR(child.mode)) co_return Status{};
-  bool is_protected = false;
-  if (child.user_id != caller.user_id()) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
-    is_protected = IsProtected(caller, parent, child);
-  }
-  protected_inodes_.Erase(caller.thread_id());
-  if (is_protected) protected_inodes_.Insert(caller.thread_id(), child.inode);
-  if (!S_ISFIFO(child.mode) && !S_ISSOCK(child.mode)) co_return Status{};
-  co_return co_await CheckSpecialFile(caller, child, is_protected);
-}
-
-// The kernel opens a FIFO and connects to a socket without a request, so the lookup is the last chance to refuse.
-Task<Status> PermissionChecker::CheckSpecialFile(Caller& caller, Attributes file, bool is_protected) {
-  const Status full_access = co_await CheckBits(caller, file, kReadWriteBits);
-  if (full_access.ok() && !is_protected) co_return full_access;
-  const SystemCall call = co_await FindSystemCall(runtime_, caller.thread_id());
-  const bool is_open = call.kind == CallKind::kOpen;
-  if (call.IsUnableToOpen()) co_return Status{};
-  if (is_protected && (!is_open || (call.flags & O_CREAT) != 0)) co_return RequireAccess(false);
-  // Any descriptor can be reopened in another mode through /proc/self/fd, which only the owner may be trusted with.
-  if (file.user_id != caller.user_id()) co_return full_access;
-  if (is_open && (call.flags & O_PATH) != 0) co_return Status{};
-  co_return co_await CheckBits(caller, file,
-                               is_open               ? GetRequiredBits(call.flags)
-                               : S_ISSOCK(file.mode) ? S_IWOTH
-                                                     : kReadWriteBits);
+  co_return (co_await CheckBits(caller, directory, kChangeEntryBits)).ok();
 }
 
 Task<Status> PermissionChecker::CheckOpen(Caller& caller, Attributes file, int flags) {
-  if (!IsChecked(caller)) co_return Status{};
-  // The kernel removes O_CREAT from the request's flags.
-  if (const InodeId* inode = protected_inodes_.Find(caller.thread_id()); inode && *inode == file.inode) {
-    const SystemCall call = co_await FindSystemCall(runtime_, caller.thread_id());
-    const bool may_create =
-        call.kind == CallKind::kOpen ? (call.flags & O_CREAT) != 0 : GetRequiredBits(flags) != S_IXOTH;
-    ROWAN_CO_RETURN_IF_ERROR(RequireAccess(!may_create));
-  }
+  if (!caller.is_squashed()) co_return Status{};
   co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
 }
 
@@ -185,23 +123,16 @@ Task<Status> PermissionChecker::CheckOpenInsteadOfCreation(Caller& caller, Inode
   co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
 }
 
-// The kernel sends the same request to follow a link as for readlink.
-Task<Status> PermissionChecker::CheckReadSymlink(Caller& caller, InodeId symlink) {
-  const InodeId* inode = protected_inodes_.Find(caller.thread_id());
-  if (inode == nullptr || *inode != symlink) co_return Status{};
-  co_return RequireAccess((co_await FindSystemCall(runtime_, caller.thread_id())).kind == CallKind::kReadLink);
-}
-
 Task<Status> PermissionChecker::CheckReadXattr(Caller& caller, InodeId inode, std::string name) {
   if (!IsGovernedByMode(name)) co_return Status{};
   co_return co_await CheckAccess(caller, inode, S_IROTH);
 }
 
 Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation) {
-  // The kernel leaves the setgid bit of these two to the file system, also if it checks permissions.
+  // The kernel leaves the setgid bit of these two to the file system.
   if (auto* change = std::get_if<SetXattr>(&operation)) co_return co_await CheckXattrChange(caller, *change);
   if (auto* change = std::get_if<SetAttributes>(&operation)) co_return co_await CheckAttributeChange(caller, *change);
-  if (!IsChecked(caller)) co_return Status{};
+  if (!caller.is_squashed()) co_return Status{};
   if (auto* creation = std::get_if<CreateInode>(&operation)) co_return co_await CheckCreation(caller, *creation);
   if (const auto* link = std::get_if<CreateLink>(&operation)) co_return co_await CheckLink(caller, *link);
   if (const auto* removal = std::get_if<RemoveEntry>(&operation)) {
@@ -270,7 +201,7 @@ Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link
 
 Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change) {
   const bool changes_owner = change.user_id || change.group_id;
-  if (!IsChecked(caller) && !changes_owner) co_return Status{};
+  if (!caller.is_squashed() && !changes_owner) co_return Status{};
   // A write clears the setuid bit without ending the lease on permissions.
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await reader_.Ask(GetAttributesQuery{
                                                         change.inode, /*is_for_traversal=*/!changes_owner}));
@@ -279,7 +210,7 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
       change.mode = change.mode.value_or(inode.mode & ALLPERMS) & ~bits;
     }
   }
-  if (!IsChecked(caller)) co_return Status{};
+  if (!caller.is_squashed()) co_return Status{};
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
   if (change.mode) {
@@ -298,10 +229,10 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
 
 Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change) {
   const bool sets_access_acl = change.name == kAccessAclName && change.mode != XattrMode::kRemove;
-  if (!IsChecked(caller) && !sets_access_acl) co_return Status{};
+  if (!caller.is_squashed() && !sets_access_acl) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await GetPermissions(change.inode));
   change.clears_setgid = sets_access_acl && !caller.MayKeepSetgid(inode);
-  if (!IsChecked(caller)) co_return Status{};
+  if (!caller.is_squashed()) co_return Status{};
   const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
   if (change.name.starts_with("system.") || (change.name.starts_with("user.") && is_sticky_directory)) {
     ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));

@@ -6,6 +6,9 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxThreadCount = 4096;
+// If the kernel has an old entry for the name, it ignores the first error and looks the name up again. After that it
+// repeats the call, whose first permission check ends the thread's record.
+constexpr int kMaxRefusalCount = 2;
 
 bool HasSameName(const LookupQuery& left, const LookupQuery& right) {
   return left.directory == right.directory && left.name == right.name;
@@ -17,11 +20,8 @@ bool HasSameInode(const Result<Attributes>& left, const Result<Attributes>& righ
 
 }  // namespace
 
-RecentLookups::RecentLookups(PosixRuntime& runtime, ViewReader& reader, bool kernel_checks_permissions)
-    : runtime_(runtime),
-      reader_(reader),
-      kernel_checks_permissions_(kernel_checks_permissions),
-      threads_(kMaxThreadCount) {}
+RecentLookups::RecentLookups(PosixRuntime& runtime, ViewReader& reader)
+    : runtime_(runtime), reader_(reader), threads_(kMaxThreadCount) {}
 
 bool RecentLookups::RecordLookup(pid_t thread_id, const LookupQuery& lookup, const Result<Attributes>& result) {
   if (thread_id == 0) return false;  // Any thread outside this process's namespace.
@@ -40,12 +40,9 @@ Task<bool> RecentLookups::IsRenameRace(pid_t thread_id) {
   const Lookup source = threads_.Find(thread_id)->previous;
   if (HasSameInode(source.result, co_await reader_.Ask(source.query))) co_return false;  // Two hard links.
   const CallKind kind = (co_await FindSystemCall(runtime_, thread_id)).kind;
-  // If the kernel has an old entry for the name, it ignores the first error and looks the name up again. Otherwise it
-  // repeats the call, which may be an innocent stat: only a GETATTR for a permission check tells the two cases apart.
-  const int max_refusal_count = kind == CallKind::kRename || kernel_checks_permissions_ ? 2 : 1;
   ThreadLookups* lookups = threads_.Find(thread_id);
   if (lookups == nullptr || (kind != CallKind::kRename && kind != CallKind::kUnknown)) co_return false;
-  lookups->is_last_refused = lookups->refusal_count++ < max_refusal_count;
+  lookups->is_last_refused = lookups->refusal_count++ < kMaxRefusalCount;
   co_return lookups->is_last_refused;
 }
 
@@ -74,11 +71,6 @@ void RecentLookups::RecordAttributes(pid_t thread_id, const Attributes& attribut
 bool RecentLookups::IsLastLookupIn(pid_t thread_id, InodeId directory) {
   const ThreadLookups* lookups = threads_.Find(thread_id);
   return lookups != nullptr && lookups->last.query.directory == directory;
-}
-
-bool RecentLookups::HasPartialResult(pid_t thread_id, InodeId inode) {
-  const Lookup* last = FindLastLookup(thread_id, inode);
-  return last != nullptr && IsPartial(*last->result);
 }
 
 // A call through /proc/PID/fd, /proc/PID/exe or /dev/stdin sends no lookup, so the last one may be of an earlier call.

@@ -16,7 +16,7 @@ namespace rowan {
 
 class RecentLookups {
  public:
-  RecentLookups(PosixRuntime& runtime, ViewReader& reader, bool kernel_checks_permissions);
+  RecentLookups(PosixRuntime& runtime, ViewReader& reader);
 
   // Returns true if `lookup` has found the same inode as the thread's previous one, under another name.
   bool RecordLookup(pid_t thread_id, const LookupQuery& lookup, const Result<Attributes>& result);
@@ -34,8 +34,6 @@ class RecentLookups {
   // The result of `lookup`, if it is one of the thread's last two. It is valid until the next suspension.
   const Result<Attributes>* Find(pid_t thread_id, const LookupQuery& lookup);
   bool IsLastLookupIn(pid_t thread_id, InodeId directory);
-  // Whether the thread's last lookup has given the kernel partial attributes of `inode`.
-  bool HasPartialResult(pid_t thread_id, InodeId inode);
   // The whole attributes of the file `inode`, if they have been fetched during the open or stat in which the thread
   // now waits.
   Task<std::optional<Attributes>> FindFileOfCall(pid_t thread_id, InodeId inode);
@@ -58,7 +56,6 @@ class RecentLookups {
 
   PosixRuntime& runtime_;
   ViewReader& reader_;
-  bool kernel_checks_permissions_;
   LruCache<pid_t, ThreadLookups> threads_;
 };
 

@@ -29,16 +29,17 @@ SystemCall DescribeTransfer(CallKind kind, const Arguments& arguments, bool is_v
           arguments[1], arguments[2], uses_position ? std::nullopt : std::optional(arguments[3])};
 }
 
-// No number here may open a path as an i386 call, which a 64-bit process can make too.
+// No number here may be a rename as an i386 call, which a 64-bit process can make too.
 bool IsOtherPathCall(int64_t number) {
   constexpr int64_t kFchmodat2 = 452;  // Newer than Debian 12's headers.
   static constexpr auto kNumbers = std::to_array<int64_t>({
-      SYS_statfs,    SYS_unlinkat, SYS_linkat,    SYS_symlinkat, SYS_mkdirat,    SYS_mknodat,     SYS_fchmodat,
-      kFchmodat2,    SYS_fchownat, SYS_utimensat, SYS_truncate,  SYS_bind,       SYS_chdir,       SYS_getxattr,
-      SYS_lgetxattr, SYS_setxattr, SYS_lsetxattr, SYS_listxattr, SYS_llistxattr, SYS_removexattr, SYS_lremovexattr,
+      SYS_statfs,     SYS_unlinkat,    SYS_linkat,       SYS_symlinkat,  SYS_mkdirat,   SYS_mknodat,
+      SYS_fchmodat,   kFchmodat2,      SYS_fchownat,     SYS_utimensat,  SYS_truncate,  SYS_bind,
+      SYS_chdir,      SYS_getxattr,    SYS_lgetxattr,    SYS_setxattr,   SYS_lsetxattr, SYS_listxattr,
+      SYS_llistxattr, SYS_removexattr, SYS_lremovexattr, SYS_readlinkat, SYS_faccessat, SYS_faccessat2,
 #ifdef __x86_64__
-      SYS_unlink,    SYS_rmdir,    SYS_link,      SYS_symlink,   SYS_mkdir,      SYS_mknod,       SYS_chmod,
-      SYS_chown,     SYS_lchown,
+      SYS_unlink,     SYS_rmdir,       SYS_link,         SYS_symlink,    SYS_mkdir,     SYS_mknod,
+      SYS_chmod,      SYS_chown,       SYS_lchown,       SYS_readlink,   SYS_access,
 #endif
   });
   return std::ranges::find(kNumbers, number) != kNumbers.end();
@@ -70,13 +71,6 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
     case SYS_splice:
     case SYS_copy_file_range:
       return {CallKind::kSplice};
-#ifdef __x86_64__
-    case SYS_access:  // The i386 call of this number is mount.
-#endif
-    case SYS_faccessat:
-      return {CallKind::kAccessWithRealIds};
-    case SYS_faccessat2:
-      return {(get_flags(3) & AT_EACCESS) != 0 ? CallKind::kOtherPathCall : CallKind::kAccessWithRealIds};
     case SYS_newfstatat:
     case SYS_statx:
       return {.kind = CallKind::kStat, .address = arguments[1]};
@@ -90,11 +84,6 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
       return {.kind = CallKind::kOpen, .flags = get_flags(1), .address = arguments[0]};
     case SYS_creat:
       return {.kind = CallKind::kOpen, .flags = O_CREAT | O_WRONLY | O_TRUNC, .address = arguments[0]};
-    case SYS_readlink:
-#endif
-    case SYS_readlinkat:
-      return {CallKind::kReadLink};
-#ifdef __x86_64__
     // The i386 rename, renameat and renameat2. The 64-bit calls of these numbers have no path.
     case 38:
     case 302:
@@ -120,12 +109,6 @@ Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) 
 }
 
 }  // namespace
-
-bool SystemCall::IsUnableToOpen() const {
-  return kind == CallKind::kRename || kind == CallKind::kReadLink || kind == CallKind::kStat ||
-         kind == CallKind::kOtherPathCall ||
-         (kind == CallKind::kOpen && (flags & (O_CREAT | O_EXCL | O_PATH)) == (O_CREAT | O_EXCL));
-}
 
 // The text is the decimal number, then the arguments, the stack pointer and the instruction pointer as " 0x...".
 SystemCall ParseSystemCall(std::string_view text) {

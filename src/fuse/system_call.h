@@ -27,9 +27,7 @@ enum class CallKind : uint8_t {
   kSplice,  // Also sendfile and copy_file_range.
   kOpen,
   kRename,
-  kReadLink,
   kStat,
-  kAccessWithRealIds,
   kOtherPathCall,  // Such as unlink and chmod.
 };
 
@@ -44,8 +42,6 @@ struct SystemCall {
   std::optional<uint64_t> offset;  // Empty if the call uses the file position.
   uint64_t source_address = 0;     // Of the source path of kRename.
 
-  // True if the call is known not to open the inode that its path leads to, nor to keep a reference to it.
-  bool IsUnableToOpen() const;
   bool operator==(const SystemCall&) const = default;
 };
 

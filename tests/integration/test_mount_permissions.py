@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from mount_support import RENAME_EXCHANGE, RENAME_NOREPLACE, rename_with_flags, requires_root, run
+from mount_support import RENAME_EXCHANGE, RENAME_NOREPLACE, acquire_leases, rename_with_flags, requires_root, run
 
 pytestmark = requires_root
 
@@ -32,11 +32,6 @@ STEP_COUNT = 40
 INVALID_RENAME_ERRNOS = [errno.ENOENT, errno.EISDIR, errno.ENOTDIR]
 
 Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
-
-
-@pytest.fixture(params=[[], ["--userspace-permissions"]], ids=["default", "userspace"])
-def mounts(shots_cluster, request):
-    return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", *request.param).path for index in range(2)]
 
 
 def call_as(identity, directory, function):
@@ -198,13 +193,20 @@ def test_default_mount_refuses_accesses_that_send_no_request(shots_cluster):
         assert [call_as(Identity(1001, 2001), root, call) for call in calls] == expected_errnos, oct(mode)
 
 
-def test_userspace_permissions_cannot_change_in_a_takeover_or_use_the_kernel_cache(shots_cluster):
-    client = shots_cluster.mount("shots")
-    for options, expected_text in (([], "--userspace-permissions"), (["--kernel-cache"], "with --kernel-cache")):
-        result = shots_cluster.run(*client.arguments, "--state-directory", client.state_directory,
-                                   "--userspace-permissions", *options, check=False)
-        assert result.returncode != 0 and expected_text in result.stderr
-        assert os.listdir(client.path) == [] and os.path.ismount(client.path)
+def test_directory_that_another_host_keeps_changing_has_fresh_permissions_and_times(mounts):
+    directory, other_host_directory = (mount / "shared" for mount in mounts)
+    other_host_directory.mkdir()
+    changes = [(["chmod", "777"], 0), (["setfacl", "-m", "u:1001:rx"], errno.EACCES), (["setfacl", "-b"], 0),
+               (["chmod", "775"], errno.EACCES), (["chgrp", "2001"], 0), (["chmod", "707"], errno.EACCES)]
+    acquire_leases(lambda: os.path.exists(directory / "absent"))
+    for index, (command, expected_errno) in enumerate(changes):
+        for name in (f"{index}-a", f"{index}-b"):
+            (other_host_directory / name).mkdir()
+            # The kernel checks the directory for the last component, directly before the request of the stat itself.
+            status, expected_status = os.stat(f"{directory}/."), other_host_directory.stat()
+            assert (status.st_nlink, status.st_mtime_ns) == (expected_status.st_nlink, expected_status.st_mtime_ns)
+        run(*command, other_host_directory)
+        assert call_as(Identity(1001, 2001), mounts[0], lambda: os.mknod(f"shared/{index}")) == expected_errno, command
 
 
 def test_path_walk_of_access_uses_the_real_credentials(mounts):
@@ -240,7 +242,6 @@ def test_change_of_data_removes_privileges(mounts):
             assert (stat.S_IMODE(path.stat().st_mode), os.listxattr(path)) == (expected_mode, []), (identity, index)
 
 
-@pytest.mark.parametrize("mounts", [["--userspace-permissions"]], ids=["userspace"], indirect=True)
 def test_fifos_and_sockets_of_other_users_can_be_listed_and_removed_but_not_used(mounts):
     root, user = mounts[0], Identity(1001, 2001)
     root.chmod(0o777)
@@ -252,8 +253,7 @@ def test_fifos_and_sockets_of_other_users_can_be_listed_and_removed_but_not_used
             for name in ("fifo", "socket"):
                 os.chmod(root / name, mode)
             assert call_as(user, root, lambda: socket.socket(socket.AF_UNIX).connect("socket")) == expected_errno
-            for flags in (os.O_RDWR, os.O_PATH):
-                assert call_as(user, root, lambda: os.open("fifo", flags)) == expected_errno
+            assert call_as(user, root, lambda: os.open("fifo", os.O_RDWR)) == expected_errno
     assert call_as(user, root, lambda: [(os.lstat(name), os.unlink(name)) for name in ("fifo", "socket")]) == 0
 
 
@@ -304,7 +304,7 @@ def test_protection_settings_and_new_names_behave_as_on_ext4(mounts, ext4_direct
 
 
 def check_calls_find_new_targets(root, other_host_root):
-    """With --userspace-permissions, the lookup of a new name in a shared directory claims that it is absent."""
+    """The lookup of a new name in a shared directory may claim that it is absent."""
     def create_file(path, mode=0o666):
         path.write_text("old")
         path.chmod(mode)

@@ -6,11 +6,10 @@ import time
 
 import pytest
 
-from mount_support import requires_root, run_concurrently
+from mount_support import run_concurrently
 
 
-@pytest.fixture(params=[[], ["--kernel-cache"], pytest.param(["--userspace-permissions"], marks=requires_root)],
-                ids=["default", "kernel-cache", "userspace-permissions"])
+@pytest.fixture(params=[[], ["--kernel-cache"]], ids=["default", "kernel-cache"])
 def mounts(shots_cluster, request):
     return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}", *request.param).path for index in range(2)]
 

@@ -77,8 +77,8 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
         assert medians[0] <= max_validation_count and medians[1] == commit_count, (name, samples)
 
 
-def test_path_walk_costs_one_request_per_component(shots_cluster, tmp_path):
-    mount = shots_cluster.mount("shots", "--userspace-permissions")
+def test_path_walk_costs_three_requests_per_component(shots_cluster, tmp_path):
+    mount = shots_cluster.mount("shots")
     (mount.path / "a/b/c").mkdir(parents=True)
     (mount.path / "a/b/c/f").touch()
     walk_count = 100
@@ -89,4 +89,4 @@ def test_path_walk_costs_one_request_per_component(shots_cluster, tmp_path):
     assert run_as_user(f"for index in $(seq {walk_count}); do test -f a/b/c/f || exit; done", mount.path)
     tracer.terminate()
     tracer.communicate()
-    assert round(len(re.findall(r"writev?\(", (tmp_path / "replies").read_text())) / walk_count) == 5
+    assert round(len(re.findall(r"writev?\(", (tmp_path / "replies").read_text())) / walk_count) == 13

@@ -75,16 +75,15 @@ def test_render_wave_is_verified(create_cluster, fuse):
 
 @requires_root
 @pytest.mark.old_kernel
-# By default the first request to fail is the GETATTR of the kernel's permission check, not a lookup.
-@pytest.mark.parametrize("options, expected_errno", [([], errno.EIO), (["--userspace-permissions"], errno.ENOMEM)])
-def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse, options, expected_errno):
+def test_outage_keeps_the_mounts_below_a_live_mount(create_cluster, fuse):
     cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
     cluster.run("volume", "create", "shots")
     (cluster.mount("shots").path / "shot 1/scratch").mkdir(parents=True)
-    scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases", *options).path / "shot 1/scratch"
+    scratch = cluster.mount("shots", "--io-timeout", 5, "--no-leases").path / "shot 1/scratch"
     run("mount", "-t", "tmpfs", "none", scratch)
     cluster.pause_node("gateway-0")
-    with expect_errno(expected_errno):
+    # The first request to fail is the GETATTR of the kernel's permission check, not a lookup.
+    with expect_errno(errno.EIO):
         scratch.stat()
     cluster.resume_node("gateway-0")
     wait_until(lambda: os.path.isdir(scratch), "the mount answers again")

@@ -15,7 +15,7 @@ RELEASE_VOLUMES = ("soak-textures", "soak-geometry")
 
 # Clients with default failover and --io-timeout. The suffix is the index of their host and of their first server.
 MOUNTS = ("mount-0", "mount-1", "mount-2")
-MOUNT_OPTIONS = {MOUNTS[1]: ["--userspace-permissions"], MOUNTS[2]: ["--kernel-cache"]}
+MOUNT_OPTIONS = {MOUNTS[2]: ["--kernel-cache"]}
 NBD_SERVERS = ("nbd-0", "nbd-1", "nbd-2")
 RELEASE_MOUNTS = ("release-0", "release-1", "release-2")
 SOURCE_MOUNTS = ("textures-0", "geometry-1")
