@@ -65,6 +65,7 @@ struct CreateVolumeCommand {
 
   static constexpr size_t kBaseFieldCount = 6;
   std::optional<Redundancy> redundancy;
+  VolumeId mirror_source;
 };
 
 struct SetRedundancyCommand {

@@ -30,6 +30,7 @@ struct VolumeCreation {
 
   static constexpr size_t kBaseFieldCount = 6;
   std::optional<Redundancy> redundancy;
+  VolumeId mirror_source;
 };
 
 struct VolumeRecord {

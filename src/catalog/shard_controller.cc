@@ -43,8 +43,9 @@ Task<> DeleteUntilAbsent(CatalogReplica& replica, Request request) {
 Task<> CreateVolume(CatalogReplica& replica, VolumeRecord record) {
   const VolumeCreation& creation = record.creation;
   const Status status = co_await CallUntilAnswered(
-      replica, CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes,
-                                        creation.quota_bytes, creation.root_user_id, creation.root_group_id});
+      replica,
+      CreateShardVolumeRequest{record.info.group, record.info.id, creation.block_size_bytes, creation.quota_bytes,
+                               creation.root_user_id, creation.root_group_id, creation.mirror_source});
   std::ignore = co_await replica.ProposeUntilApplied(FinishVolumeCreationCommand{record.info.id, status});
 }
 

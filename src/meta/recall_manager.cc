@@ -93,6 +93,13 @@ Task<RecallState> RecallManager::HandleRecall(RecallRequest request, Duration ti
   co_return RecallState::kEnded;
 }
 
+Task<Status> RecallManager::RecallWriteLeases(VolumeId volume, InodeId inode) {
+  if (co_await HandleRecall({.volume = volume, .inode = inode}, 2 * kWriteLeaseDuration) == RecallState::kEnded) {
+    co_return Status();
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
+}
+
 Task<std::vector<InodeId>> RecallManager::ListOpenFiles(VolumeId volume) {
   std::vector<InodeId> inodes;
   for (ListUnfinishedQuery query;; co_await runtime_.Yield()) {

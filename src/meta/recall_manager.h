@@ -22,6 +22,8 @@ class RecallManager {
   Task<Result<std::vector<Result<RecallNotice>>>> HandleWatches(std::vector<WatchRecallsRequest> watches);
   // Starts the recalls that `request` asks for, and waits up to `timeout` for them.
   Task<RecallState> HandleRecall(RecallRequest request, Duration timeout);
+  // kUnavailable if a holder takes too long. `inode` is as in RecallRequest.
+  Task<Status> RecallWriteLeases(VolumeId volume, InodeId inode);
   // Starts to recall whatever has made `mutation` fail with kRecallNeeded.
   void StartRecallsFor(const Mutation& mutation);
   // Cancels the recalls. Call it when the term ends; handlers that are still running keep the object alive.

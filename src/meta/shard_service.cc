@@ -116,11 +116,17 @@ bool LeaseFinishedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId
   return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
 }
 
-// `inode` is as in RecallRequest.
+// The task keeps `recalls` alive.
 Task<Status> RecallWriteLeases(std::shared_ptr<RecallManager> recalls, VolumeId volume, InodeId inode) {
-  const RecallState state = co_await recalls->HandleRecall({.volume = volume, .inode = inode}, 2 * kWriteLeaseDuration);
-  if (state == RecallState::kEnded) co_return Status();
-  co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
+  co_return co_await recalls->RecallWriteLeases(volume, inode);
+}
+
+template <typename Request>
+bool EndsAllReadLeases(const Request& request) {
+  if constexpr (std::is_same_v<Request, UpdateMirrorRequest>) {
+    return std::holds_alternative<FinishMirrorRound>(request.step);
+  }
+  return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
 
 Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
@@ -167,7 +173,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       compactor(context, shard, rewriter, options),
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, compactor, recoder, garbage_collector),
-      volume_mover(context, shard, *leases) {}
+      volume_mover(context, shard, *leases),
+      backup_worker(context, shard, *leases, *recalls) {}
 
 ShardService::Leadership::~Leadership() {
   recalls->Stop();
@@ -202,6 +209,14 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleProposal<DeleteSnapshotRequest, DeleteSnapshotCommand>);
   server.Register(this, &ShardService::HandleProposal<SetSnapshotDeletedRequest, SetSnapshotDeletedCommand>);
   server.Register(this, &ShardService::HandleProposal<AcceptUnfinishedRequest, AcceptUnfinishedCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<SetSnapshotScheduleRequest, SetSnapshotScheduleCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<RevertVolumeRequest, RevertVolumeCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<PurgeSnapshotRequest, PurgeSnapshotCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<UpdateMirrorRequest, UpdateMirrorCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<PromoteMirrorRequest, PromoteMirrorCommand>);
+  server.Register(this, &ShardService::HandleBackupQuery<GetBackupStatusRequest>);
+  server.Register(this, &ShardService::HandleBackupQuery<ListMirrorsRequest>);
+  server.Register(this, &ShardService::HandleBackupQuery<ReadMirrorPageRequest>);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -242,9 +257,10 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
     }
   }
-  if (peer.role == Role::kAdmin) LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
-  if constexpr (std::is_same_v<Request, ResizeShardVolumeRequest> ||
-                std::is_same_v<Request, DeleteShardVolumeRequest>) {
+  if (peer.role == Role::kAdmin && !std::is_same_v<Request, UpdateMirrorRequest>) {
+    LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
+  }
+  if (EndsAllReadLeases(request)) {
     co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
@@ -257,6 +273,31 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
     ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, request.inode));
   }
   co_return co_await shard_.Propose(ConvertFields<Command>(std::move(request)));
+}
+
+template <typename Request, typename Command>
+Task<Result<typename Request::Response>> ShardService::HandleBackupProposal(const PeerIdentity& peer, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) {
+    co_return MakeError(ErrorCode::kNotSupported, "this needs feature version 2; run `rowan cluster upgrade`");
+  }
+  if constexpr (std::is_same_v<Request, UpdateMirrorRequest>) {
+    if (std::holds_alternative<ApplyMirrorChanges>(request.step) && shard_.group().IsSpaceLow()) {
+      co_return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
+    }
+  }
+  auto response = co_await HandleProposal<Request, Command>(peer, std::move(request));
+  if (IsLeading()) {
+    leadership_->backup_worker.Wake();
+  }
+  co_return response;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const PeerIdentity& /*peer*/,
+                                                                         Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
 }
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "meta/backup_worker.h"
 #include "meta/batch_pacer.h"
 #include "meta/recall_manager.h"
 #include "meta/recoder.h"
@@ -38,6 +39,7 @@ class ShardService {
     Recoder recoder;
     SpaceReclaimer space_reclaimer;
     VolumeMover volume_mover;
+    BackupWorker backup_worker;
     Future<Result<GarbageReport>> requested_collection;
     TaskGroup tasks;
   };
@@ -52,6 +54,10 @@ class ShardService {
   Task<Result<typename Command::Response>> ProposeChange(Command command, LeaseAuthority::KeyLister list_keys);
   template <typename Request, typename Command>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
+  template <typename Request, typename Command>
+  Task<Result<typename Request::Response>> HandleBackupProposal(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleBackupQuery(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);

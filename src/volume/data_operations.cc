@@ -168,6 +168,9 @@ OperationResult ApplyOperation(const OperationContext& context, const CopyRange&
 
 Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation) {
   ROWAN_RETURN_IF_ERROR(ValidateRelocation(volume, relocation));
+  if (volume.header.backup.revert) {
+    return MakeError(ErrorCode::kConflict, "the volume is being reverted");
+  }
   const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
   if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
   Inode& inode = (*file)->value;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "volume/map_reader.h"
+
 namespace rowan::volume {
 namespace {
 
@@ -85,6 +87,13 @@ DifferencePage ReadIndexedChanges(RecordHistory& history, Version base, Version 
 }
 
 }  // namespace
+
+Status CheckDifferenceSnapshots(const RecordHistory& history, Version base, Version target) {
+  if (base && !history.HasSnapshot(base)) {
+    return MakeStaleSnapshotError({history.volume(), base});
+  }
+  return history.HasSnapshot(target) ? Status() : MakeStaleSnapshotError({history.volume(), target});
+}
 
 Result<DifferencePage> ReadDifferencePage(RecordHistory& history, Version base, Version target,
                                           std::string_view encoded_cursor, size_t max_count,

@@ -50,14 +50,12 @@ void ExtentEditor::AdvanceRemoval() {
 void ExtentEditor::UnmapRange(uint64_t begin, uint64_t end) {
   if (begin >= end || file_.mapped_bytes == 0) return;
   if (end - begin <= kMaxPointReadChunks * kChunkBytes) return ReplaceRange({begin, end - begin}, {});
-  VolumeHeader& header = volume_.header;
-  ChunkRemoval removal{CountChunks(begin), end / kChunkBytes, header.version};
+  ChunkRemoval removal{CountChunks(begin), end / kChunkBytes, volume_.header.version};
   ReplaceRange({begin, removal.first_index * kChunkBytes - begin}, {});
   ReplaceRange({removal.end_index * kChunkBytes, end % kChunkBytes}, {});
   if (DeleteChunks(removal)) return;
   if (file_.removals.empty()) {
-    volume_.store().Put(volume_.MakeKey(VolumeTable::kRemovalQueue, header.removal_queue_end++),
-                        EncodeToString(file_.id()));
+    volume_.QueueRemovals(file_.id());
   }
   // Deleting the first chunks has already advanced the versions that invalidate cached ranges.
   file_.removals.push_back(removal);

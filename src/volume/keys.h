@@ -28,12 +28,13 @@ enum class Table : char {
 };
 
 enum class VolumeTable : char {
-  kCreations = 'c',       // Creation stamp, RecordKey.
-  kReplacements = 'd',    // End stamp, RecordKey.
-  kForwards = 'f',        // As kObjects.
-  kHistory = 'h',         // RecordKey, end stamp.
-  kLocks = 'k',           // Inode, session.
-  kLocksBySession = 'l',  // Session, inode.
+  kCreations = 'c',         // Creation stamp, RecordKey.
+  kReplacements = 'd',      // End stamp, RecordKey.
+  kForwards = 'f',          // As kObjects.
+  kHistory = 'h',           // RecordKey, end stamp.
+  kRecoveryCommands = 'j',  // No further parts.
+  kLocks = 'k',             // Inode, session.
+  kLocksBySession = 'l',    // Session, inode.
   kHeader = 'm',
   kSnapshotNames = 'n',     // Name.
   kObjects = 'o',           // Generation, sequence, placement.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "volume/backup_state.h"
 #include "volume/map_reader.h"
 #include "volume/shard_queries.h"
 
@@ -46,6 +47,9 @@ struct VolumeHeader {
 
   LogIndex last_move_id;  // Of the move that brought the volume to this shard, if any.
   uint64_t deleted_snapshot_count = 0;
+
+  static constexpr size_t kBaseFieldCount = 22;
+  BackupState backup;
 };
 
 struct LiveVolume {
@@ -54,6 +58,13 @@ struct LiveVolume {
 
   WriteBehindStore& store() { return map.store(); }
   MapReader GetReader() { return {map, Version(), header.version}; }
+  // These two describe what clients see, which excludes staged changes (staged_changes.h).
+  Version GetVisibleVersion() const {
+    return header.backup.visible_snapshot ? header.backup.visible_snapshot : header.version;
+  }
+  MapReader GetVisibleReader() {
+    return {map, header.backup.visible_snapshot, GetVisibleVersion(), header.backup.last_revert_version};
+  }
   template <typename... Parts>
   Key MakeKey(VolumeTable table, const Parts&... parts) const {
     return MakeVolumeKey(map.volume(), table, parts...);
@@ -73,6 +84,10 @@ struct LiveVolume {
     const uint64_t allocated_bytes = std::min(inode->mapped_bytes, inode->attributes.size);
     header.usage.used_bytes += allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes);
     map.Save(inode);
+  }
+  // Call it when the inode `id` gets a ChunkRemoval, and had none.
+  void QueueRemovals(InodeId id) {
+    store().Put(MakeKey(VolumeTable::kRemovalQueue, header.removal_queue_end++), EncodeToString(id));
   }
 
   VolumeHeader header;

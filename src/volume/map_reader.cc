@@ -129,7 +129,9 @@ size_t MapReader::CountExtents(const Inode& file, const ByteRange& range) {
 
 // `range` is not clipped to the file: a truncation changes the extents past the new end.
 bool MapReader::IsRangeUnchanged(const Inode& file, const ByteRange& range, Version cached_version) {
-  if (!cached_version || cached_version > version_) return false;
+  if (!cached_version || cached_version < min_cached_version_ || cached_version > version_) {
+    return false;
+  }
   if (file.map_version <= cached_version) return true;
   for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
     const Chunk* chunk = FindChunk(file, index);

@@ -16,7 +16,9 @@ Status MakeStaleSnapshotError(const View& view);
 class MapReader {
  public:
   // `snapshot` is one of map.history(), or Version() for the live records. `version` is the volume's version there.
-  MapReader(VolumeMap& map, Version snapshot, Version version) : map_(map), snapshot_(snapshot), version_(version) {}
+  // Extents that were cached before `min_cached_version` never count as unchanged.
+  MapReader(VolumeMap& map, Version snapshot, Version version, Version min_cached_version = {})
+      : map_(map), snapshot_(snapshot), version_(version), min_cached_version_(min_cached_version) {}
 
   // Answers as for a volume without locks, sessions or named snapshots.
   Result<Answer> AnswerQuery(const Query& query);
@@ -47,6 +49,7 @@ class MapReader {
   VolumeMap& map_;
   Version snapshot_;
   Version version_;
+  Version min_cached_version_;
 };
 
 }  // namespace rowan::volume

@@ -72,6 +72,8 @@ struct Inode {
   Version anonymous_version;  // Of its creation, while an anonymous file has never had a link.
 };
 
+inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }
+
 // Its key's index is the cookie, so that one record serves both lookups and listings.
 struct Entry {
   using Format = StoredRecordFormat;

@@ -1,7 +1,9 @@
 #include "volume/mutation_dispatch.h"
 
+#include "volume/mirror_target.h"
 #include "volume/sessions.h"
 #include "volume/squash_policy.h"
+#include "volume/staged_changes.h"
 #include "volume/unfinished_files.h"
 #include "volume/write_leases.h"
 
@@ -17,15 +19,36 @@ Status CheckMayChangeFiles(const VolumeHeader& header, SessionId id, const Cache
   return {};
 }
 
+// Whether a mirror accepts `mutation`, and a volume whose revert is staging. A mirror has no creations to abandon.
+bool LeavesRecordsUnchanged(const VolumeHeader& header, const Mutation& mutation) {
+  const Operation& operation = mutation.operation;
+  if (const auto* open = std::get_if<OpenSession>(&operation)) {
+    return !open->is_exclusive;
+  }
+  if (!mutation.abandoned_creations.empty() && !header.backup.IsMirror()) {
+    return false;
+  }
+  return std::holds_alternative<CloseSession>(operation) || std::holds_alternative<CreatePin>(operation) ||
+         std::holds_alternative<DeletePin>(operation) || std::holds_alternative<SetLock>(operation) ||
+         std::holds_alternative<ReturnLockDelegation>(operation);
+}
+
+// Returns the round whose data `operation` brings, or null.
+MirrorRound* FindRoundOfWrite(const OperationContext& context, const Operation& operation) {
+  return std::holds_alternative<WriteData>(operation) ? FindMirrorRound(context.volume, context.session) : nullptr;
+}
+
 OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
   if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   }
   Version& version = context.volume.header.version;
   ++version;
-  OperationResult result = ApplyUnlessLeased(context, operation);
+  MirrorRound* const round = FindRoundOfWrite(context, operation);
+  OperationResult result = round != nullptr ? ApplyMirrorWrite(context.volume, *round, std::get<WriteData>(operation))
+                                            : ApplyUnlessLeased(context, operation);
   if (result.ok()) {
-    result->version = version;
+    result->version = context.volume.GetVisibleVersion();
   } else {
     version = version - 1;
   }
@@ -77,6 +100,10 @@ Status CheckFloor(const LiveVolume& volume, Version floor) {
 OperationResult ApplyMutation(const OperationContext& context, const Mutation& mutation, const Status& admission) {
   LiveVolume& volume = context.volume;
   const OperationProperties properties = GetProperties(mutation.operation);
+  const bool is_mirror_write = FindRoundOfWrite(context, mutation.operation) != nullptr;
+  if (!is_mirror_write && !LeavesRecordsUnchanged(volume.header, mutation)) {
+    ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  }
   if (properties.deduplication == Deduplication::kOpensSession) {
     return admission.ok() ? ApplySessionOpening(context, mutation) : admission;
   }
@@ -92,7 +119,7 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   }
   ROWAN_RETURN_IF_ERROR(admission);
   ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
-  if (properties.effect != FileEffect::kNone) {
+  if (properties.effect != FileEffect::kNone && !is_mirror_write) {
     ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
   }
   OperationResult result = ExecuteWithPrivilege(context, mutation);

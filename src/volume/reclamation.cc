@@ -67,17 +67,16 @@ size_t AdvanceRemovalQueue(LiveVolume& volume) {
   const Key key = volume.MakeKey(VolumeTable::kRemovalQueue, volume.header.removal_queue_begin);
   const InodeId id = LoadStored<InodeId>(volume.store(), key).value_or(InodeId());
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
-  if (inode->removals.empty()) {
-    static_cast<void>(ReportMissingRecord(volume.store(), "truncated inode", id.value()));
-    return kReclamationBudget;
-  }
   ExtentEditor editor(volume, inode.value);
-  editor.AdvanceRemoval();
+  // A revert may have dropped the removals, and then the queue can name the inode twice.
+  if (!inode->removals.empty()) {
+    editor.AdvanceRemoval();
+    SaveOrDeleteInode(volume, inode);
+  }
   if (inode->removals.empty()) {
     volume.store().Delete(key);
     ++volume.header.removal_queue_begin;
   }
-  SaveOrDeleteInode(volume, inode);
   return 1 + editor.work_count();
 }
 
@@ -104,6 +103,11 @@ size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
     work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index).value);
   }
   return work_count;
+}
+
+// A revert applies a difference to the live records, so nothing else may change them meanwhile.
+bool HasReclaimableLiveRecords(const VolumeHeader& header) {
+  return !header.backup.revert && (HasRemovals(header) || header.inode_sweep);
 }
 
 }  // namespace
@@ -137,12 +141,14 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
 }
 
 bool HasReclaimableRecords(LiveVolume& volume) {
-  return HasRemovals(volume.header) || volume.header.inode_sweep || volume.map.history().HasSweeps();
+  return HasReclaimableLiveRecords(volume.header) || volume.map.history().HasSweeps();
 }
 
 size_t ReclaimBatch(LiveVolume& volume) {
-  if (HasRemovals(volume.header)) return AdvanceRemovalQueue(volume);
-  return volume.header.inode_sweep ? AdvanceInodeSweep(volume) : volume.map.SweepHistory();
+  if (!HasReclaimableLiveRecords(volume.header)) {
+    return volume.map.SweepHistory();
+  }
+  return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume) : AdvanceInodeSweep(volume);
 }
 
 size_t TouchNextBatches(LiveVolume& volume, size_t budget) {

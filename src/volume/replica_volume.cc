@@ -31,6 +31,23 @@ Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page) {
   return changes;
 }
 
+void ApplyChange(VolumeMap& map, DecodedChange& change) {
+  std::visit(
+      [&]<typename T>(T& value) {
+        Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
+        std::optional<std::string> history_copy = map.CopyIfCovered(record);
+        if constexpr (std::is_same_v<T, Chunk>) {
+          map.AddReferences(value);
+          // A covered record takes its references into history.
+          if (!history_copy) map.RemoveReferences(record.value);
+        }
+        record.value = std::move(value);
+        change.is_deletion ? map.Delete(record, std::move(history_copy)) : map.Save(record, std::move(history_copy));
+      },
+      change.record);
+  map.cache().Trim();
+}
+
 std::optional<Version> ReplicaVolume::FindLocalSnapshot(Version snapshot) const {
   if (!snapshot) return Version();
   const auto found = header.local_snapshots.find(snapshot);
@@ -51,23 +68,6 @@ Version ReplicaVolume::SnapshotLiveRecords() {
   return snapshot;
 }
 
-void ReplicaVolume::ApplyChange(DecodedChange& change) {
-  std::visit(
-      [&]<typename T>(T& value) {
-        Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
-        std::optional<std::string> history_copy = map.CopyIfCovered(record);
-        if constexpr (std::is_same_v<T, Chunk>) {
-          map.AddReferences(value);
-          // A covered record takes its references into history.
-          if (!history_copy) map.RemoveReferences(record.value);
-        }
-        record.value = std::move(value);
-        change.is_deletion ? map.Delete(record, std::move(history_copy)) : map.Save(record, std::move(history_copy));
-      },
-      change.record);
-  map.cache().Trim();
-}
-
 void ReplicaVolume::AdvanceRewind(Version target, size_t page_record_count) {
   if (!header.rewind || header.rewind->target != target) {
     CancelRewind();
@@ -79,7 +79,7 @@ void ReplicaVolume::AdvanceRewind(Version target, size_t page_record_count) {
       ReadDifferencePage(map.history(), header.rewind->source, target, header.rewind->cursor, page_record_count);
   Result<std::vector<DecodedChange>> changes = page.ok() ? DecodeChanges(*page) : page.status();
   if (!changes.ok()) return map.store().SetError({ErrorCode::kCorrupt, changes.status().message});
-  for (DecodedChange& change : *changes) ApplyChange(change);
+  for (DecodedChange& change : *changes) ApplyChange(map, change);
   header.rewind->cursor = page->next_cursor;
   if (!page->next_cursor.empty()) return;
   CancelRewind();

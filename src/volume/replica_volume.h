@@ -38,6 +38,8 @@ struct DecodedChange {
 
 // kInvalidArgument if any key or value is malformed.
 Result<std::vector<DecodedChange>> DecodeChanges(const DifferencePage& page);
+// Moves `change` into the live records of `map`, and updates the reference counts.
+void ApplyChange(VolumeMap& map, DecodedChange& change);
 
 struct ReplicaVolume {
   ReplicaVolume(RecordCache& cache, VolumeId id, ReplicaHeader initial_header, ObjectObserver& observer)
@@ -49,7 +51,6 @@ struct ReplicaVolume {
   std::pair<Version, Version> FindLastSnapshot() const;
 
   Version SnapshotLiveRecords();
-  void ApplyChange(DecodedChange& change);
 
   // Whether the live records hold references that no complete or partial snapshot needs.
   bool NeedsRewind() const { return !header.partial && !header.live_snapshot; }

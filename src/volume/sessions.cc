@@ -112,7 +112,7 @@ OperationResult ApplyOperation(const OperationContext& context, const OpenSessio
   }
   ++header.session_count;
   Cached<Session>& session = LoadSession(volume, context.session);
-  session.stamp = header.version;
+  session.stamp = volume.GetVisibleVersion();
   session.value = {operation.host_name, operation.is_writer};
   session->continued_sessions = operation.continued_sessions;
   volume.map.cache().Write(session);

@@ -8,6 +8,7 @@
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
 #include "rpc/schema/volume_move.h"
+#include "volume/backup_commands.h"
 
 namespace rowan {
 
@@ -53,6 +54,9 @@ struct CreateShardVolumeCommand {
   uint64_t quota_bytes = 0;
   uint32_t root_user_id = 0;
   uint32_t root_group_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  VolumeId mirror_source;
 };
 
 struct DeleteShardVolumeCommand {
@@ -225,7 +229,12 @@ using ShardOperation =
                  ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
                  DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
                  ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
-                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects>;
+                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
+                 SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
+                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand>;
+
+// For the commands whose Response is Empty.
+inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }
 
 struct ShardCommand {
   using Format = LogEntryFormat;

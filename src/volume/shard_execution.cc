@@ -4,8 +4,10 @@
 #include "volume/mutation_dispatch.h"
 #include "volume/reclamation.h"
 #include "volume/sessions.h"
+#include "volume/shard_backups.h"
 #include "volume/shard_migrations.h"
 #include "volume/snapshots.h"
+#include "volume/staged_changes.h"
 #include "volume/unfinished_files.h"
 #include "volume/write_leases.h"
 
@@ -13,8 +15,6 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxRequestOutcomes = 1024;
-
-Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }
 
 class CommandExecutor {
  public:
@@ -50,6 +50,11 @@ class CommandExecutor {
   Result<uint64_t> Execute(const ForwardObjects& command);
   Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
   Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
+  template <BackupCommand T>
+  Result<typename T::Response> Execute(const T& command) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+    return ApplyBackupCommand({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
+  }
 
   LiveShard& shard_;
   const WallTime time_;
@@ -145,6 +150,9 @@ Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) 
   }
   if (shard_.store.Get(Key(Table::kMovedVolumes, id))) return Empty();
   VolumeHeader header{.is_block = command.block_size_bytes > 0, .usage = {.quota_bytes = command.quota_bytes}};
+  if (command.mirror_source) {
+    header.backup.mirror = {.source_volume = command.mirror_source, .source_time = time_};
+  }
   LiveVolume& volume =
       shard_.volumes.try_emplace(id, shard_.cache, id, std::move(header), shard_.lifecycle).first->second;
   volume.is_header_dirty = true;
@@ -163,6 +171,7 @@ Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
 
 Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
   Cached<Inode>& root = volume->map.Load<Inode>(kRootInode);
   if (const std::optional<uint64_t> size = command.block_size_bytes) {
     ROWAN_RETURN_IF_ERROR(ValidateRange({0, *size}));
@@ -215,6 +224,7 @@ Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
 
 Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
   return ConvertToResult(AcceptUnfinished(*volume, command));
 }
 

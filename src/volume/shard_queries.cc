@@ -18,10 +18,13 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
-    return Answer(VolumeUsage{header.usage.used_bytes, header.usage.quota_bytes, header.usage.inode_count,
-                              header.session_count, header.snapshot_name_count});
+    const Version snapshot = header.backup.visible_snapshot;
+    const Usage* visible = snapshot ? volume.map.Find<Usage>(snapshot, InodeId()) : nullptr;
+    const Usage& usage = visible != nullptr ? *visible : header.usage;
+    return Answer(VolumeUsage{usage.used_bytes, usage.quota_bytes, usage.inode_count, header.session_count,
+                              header.snapshot_name_count});
   }
-  return volume.GetReader().AnswerQuery(query);
+  return volume.GetVisibleReader().AnswerQuery(query);
 }
 
 // An overwrite also changes the records of the objects that it replaces.
@@ -70,7 +73,7 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   const Result<LiveVolume*> found = shard_.FindVolume(query.view.volume);
   if (!found.ok()) return {Version(), found.status()};
   LiveVolume& volume = **found;
-  const Version version = volume.header.version;
+  const Version version = volume.GetVisibleVersion();
   const Version snapshot = query.view.snapshot;
   if (snapshot && volume.map.history().HasSnapshot(snapshot)) {
     return {snapshot, MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)};
@@ -85,8 +88,7 @@ Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest&
   RecordHistory& history = volume->map.history();
   const Version base = request.base_snapshot;
   const Version target = request.target_snapshot;
-  if (base && !history.HasSnapshot(base)) return MakeStaleSnapshotError({request.volume, base});
-  if (!history.HasSnapshot(target)) return MakeStaleSnapshotError({request.volume, target});
+  ROWAN_RETURN_IF_ERROR(CheckDifferenceSnapshots(history, base, target));
   return ReadDifferencePage(history, base, target, request.cursor, shard_.options.page_record_count);
 }
 
@@ -102,7 +104,7 @@ std::vector<VolumeId> ShardQueries::ListVolumes() {
 
 Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, shard_.FindVolume(id));
-  return VolumeSummary{volume->header.version, volume->header.hold, volume->header.unlinked_inode_count > 0,
+  return VolumeSummary{volume->GetVisibleVersion(), volume->header.hold, volume->header.unlinked_inode_count > 0,
                        volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
 }
 

@@ -9,6 +9,7 @@
 
 #include "runtime/write_behind_store.h"
 #include "volume/map_options.h"
+#include "volume/shard_backups.h"
 #include "volume/shard_garbage.h"
 #include "volume/shard_migrations.h"
 #include "volume/shard_queries.h"
@@ -33,6 +34,7 @@ class ShardState {
   volume::ShardQueries queries() { return volume::ShardQueries(*shard_); }
   volume::ShardGarbage garbage() { return volume::ShardGarbage(*shard_); }
   volume::ShardMigrations migrations() { return volume::ShardMigrations(*shard_); }
+  volume::ShardBackups backups() { return volume::ShardBackups(*shard_); }
 
  private:
   std::unique_ptr<volume::LiveShard> shard_;

@@ -99,7 +99,7 @@ class StoredSnapshotReplica final : public SnapshotReplica, private ObjectObserv
             local_base ? volume.map.Find<Chunk>(local_base, change.key.inode, change.key.index) : nullptr;
         AppendNewRanges(id, {change.key.inode, change.key.index}, *chunk, base, ranges);
       }
-      volume.ApplyChange(change);
+      volume::ApplyChange(volume.map, change);
     }
     volume.header.live_snapshot.reset();
     partial.cursor = page.next_cursor;

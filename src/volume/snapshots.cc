@@ -25,7 +25,18 @@ std::string MakeSnapshotKey(const LiveVolume& volume, std::string_view name, boo
   return volume.MakeNameKey(GetSnapshotTable(is_deleted), name);
 }
 
-void PurgeSnapshot(LiveVolume& volume, const SnapshotInfo& snapshot) {
+Status CheckNameIsFree(LiveVolume& volume, const std::string& name) {
+  if (name.empty() || name.size() > kMaxSnapshotNameBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "snapshot name has {} bytes, but must have 1 to {}", name.size(),
+                     kMaxSnapshotNameBytes);
+  }
+  if (FindNamedSnapshot(volume, name)) {
+    return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", name);
+  }
+  return {};
+}
+
+void PurgeSnapshot(LiveVolume& volume, const NamedSnapshot& snapshot) {
   volume.map.history().RemoveSnapshotReference(snapshot.version);
   volume.store().Delete(MakeSnapshotKey(volume, snapshot.name, /*is_deleted=*/true));
   --volume.header.deleted_snapshot_count;
@@ -55,17 +66,43 @@ void SnapshotLiveVolume(const OperationContext& context) {
 
 }  // namespace
 
+Version SnapshotLiveRecords(const OperationContext& context) {
+  ++context.volume.header.version;
+  SnapshotLiveVolume(context);
+  return context.volume.header.version;
+}
+
+std::optional<NamedSnapshot> FindNamedSnapshot(LiveVolume& volume, std::string_view name, bool is_deleted) {
+  return LoadStored<NamedSnapshot>(volume.store(), MakeSnapshotKey(volume, name, is_deleted));
+}
+
+Status CheckNewSnapshot(LiveVolume& volume, const std::string& name) {
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(volume, name));
+  return CheckSnapshotCapacity(volume);
+}
+
+Version AddNamedSnapshot(const OperationContext& context, NamedSnapshot snapshot) {
+  LiveVolume& volume = context.volume;
+  if (!snapshot.version) {
+    snapshot.version = volume.header.backup.visible_snapshot;
+  }
+  if (snapshot.version) {
+    ++volume.header.version;
+    volume.map.history().AddSnapshotReference(snapshot.version);
+  } else {
+    snapshot.version = SnapshotLiveRecords(context);
+  }
+  volume.store().Put(MakeSnapshotKey(volume, snapshot.name, /*is_deleted=*/false), EncodeToString(snapshot));
+  ++volume.header.snapshot_name_count;
+  return snapshot.version;
+}
+
 Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const CreateSnapshotCommand& command) {
   LiveVolume& volume = context.volume;
-  if (command.name.empty() || command.name.size() > kMaxSnapshotNameBytes) {
-    return MakeError(ErrorCode::kInvalidArgument, "snapshot name has {} bytes, but must have 1 to {}",
-                     command.name.size(), kMaxSnapshotNameBytes);
+  if (const auto existing = command.attempt ? FindNamedSnapshot(volume, command.name) : std::nullopt) {
+    return existing->GetInfo();
   }
-  const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, command.name);
-  if (const std::optional<SnapshotInfo> existing = LoadStored<SnapshotInfo>(volume.store(), key)) {
-    if (command.attempt) return *existing;
-    return MakeError(ErrorCode::kAlreadyExists, "snapshot {:?} already exists", command.name);
-  }
+  ROWAN_RETURN_IF_ERROR(CheckNameIsFree(volume, command.name));
   VolumeHeader& header = volume.header;
   if (command.attempt && command.attempt <= header.highest_deleted_attempt) {
     return MakeError(ErrorCode::kConflict, "publish attempt {} precedes the cleanup of attempt {}", command.attempt,
@@ -78,18 +115,13 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
   const Version source = command.source_snapshot;
   if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({command.volume, source});
 
-  ++header.version;
-  source ? volume.map.history().AddSnapshotReference(source) : SnapshotLiveVolume(context);
-  SnapshotInfo snapshot{command.name, source ? source : header.version, context.time};
-  volume.store().Put(key, EncodeToString(snapshot));
-  ++header.snapshot_name_count;
-  return snapshot;
+  return SnapshotInfo{command.name, AddNamedSnapshot(context, {command.name, source, context.time}), context.time};
 }
 
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command) {
   volume.header.highest_deleted_attempt = std::max(volume.header.highest_deleted_attempt, command.attempt);
   const std::string key = volume.MakeNameKey(VolumeTable::kSnapshotNames, command.name);
-  const std::optional<SnapshotInfo> snapshot = LoadStored<SnapshotInfo>(volume.store(), key);
+  const std::optional<NamedSnapshot> snapshot = LoadStored<NamedSnapshot>(volume.store(), key);
   if (!snapshot) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", command.name);
   volume.map.history().RemoveSnapshotReference(snapshot->version);
   volume.store().Delete(key);
@@ -102,16 +134,16 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
   VolumeHeader& header = volume.header;
   const std::string source_key = MakeSnapshotKey(volume, command.name, !command.is_deleted);
   const std::string target_key = MakeSnapshotKey(volume, command.name, command.is_deleted);
-  std::optional<SnapshotInfo> source = LoadStored<SnapshotInfo>(volume.store(), source_key);
-  const std::optional<SnapshotInfo> target = LoadStored<SnapshotInfo>(volume.store(), target_key);
+  std::optional<NamedSnapshot> source = LoadStored<NamedSnapshot>(volume.store(), source_key);
+  const std::optional<NamedSnapshot> target = LoadStored<NamedSnapshot>(volume.store(), target_key);
   if (!source) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", command.name);
   if (target && !command.is_deleted) {
     return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", command.name);
   }
   if (target) PurgeSnapshot(volume, *target);
   if (command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
-    PurgeSnapshot(
-        volume, std::ranges::min(ListNamedSnapshots(volume, /*lists_deleted=*/true), {}, &SnapshotInfo::deletion_time));
+    PurgeSnapshot(volume, std::ranges::min(LoadNamedSnapshots(volume, /*lists_deleted=*/true), {},
+                                           &NamedSnapshot::deletion_time));
   }
   source->deletion_time = command.is_deleted ? time : WallTime();
   volume.store().Delete(source_key);
@@ -123,20 +155,37 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
 }
 
 void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age) {
-  for (const SnapshotInfo& snapshot : ListNamedSnapshots(volume, /*lists_deleted=*/true)) {
+  for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, /*lists_deleted=*/true)) {
     // An earlier leader's clock may have been ahead.
     if (std::max(time - snapshot.deletion_time, Duration::zero()) >= min_age) PurgeSnapshot(volume, snapshot);
   }
 }
 
-std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
-  std::vector<SnapshotInfo> snapshots;
+Status PurgeDeletedSnapshot(LiveVolume& volume, const std::string& name) {
+  const std::optional<NamedSnapshot> snapshot = FindNamedSnapshot(volume, name, /*is_deleted=*/true);
+  if (!snapshot) {
+    return MakeError(ErrorCode::kNotFound, "there is no deleted snapshot {:?}", name);
+  }
+  PurgeSnapshot(volume, *snapshot);
+  return {};
+}
+
+std::vector<NamedSnapshot> LoadNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
+  std::vector<NamedSnapshot> snapshots;
   ScanPrefix(volume.store(), volume.MakeKey(GetSnapshotTable(lists_deleted)),
              [&](std::string_view, std::string_view value) {
-               snapshots.push_back(DecodeStored<SnapshotInfo>(volume.store(), value));
+               snapshots.push_back(DecodeStored<NamedSnapshot>(volume.store(), value));
                return true;
              });
-  std::ranges::sort(snapshots, {}, [](const SnapshotInfo& info) { return std::tie(info.version, info.name); });
+  std::ranges::sort(snapshots, {},
+                    [](const NamedSnapshot& snapshot) { return std::tie(snapshot.version, snapshot.name); });
+  return snapshots;
+}
+
+std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
+  std::vector<SnapshotInfo> snapshots;
+  std::ranges::transform(LoadNamedSnapshots(volume, lists_deleted), std::back_inserter(snapshots),
+                         &NamedSnapshot::GetInfo);
   return snapshots;
 }
 
@@ -167,7 +216,8 @@ void EndHold(LiveVolume& volume, uint64_t hold_id) {
 
 // The session is saved with the operation's result.
 OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation) {
-  if (const Version snapshot = operation.snapshot) {
+  if (const Version snapshot =
+          operation.snapshot ? operation.snapshot : context.volume.header.backup.visible_snapshot) {
     RecordHistory& history = context.volume.map.history();
     if (!history.HasSnapshot(snapshot)) return MakeStaleSnapshotError({context.volume.map.volume(), snapshot});
     if (LoadSession(context.volume, context.session)->pins.insert(snapshot).second) {

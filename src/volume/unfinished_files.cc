@@ -144,6 +144,44 @@ Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& comma
   return {};
 }
 
+std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot, const Inode& file) {
+  if (file.writers.empty()) {
+    return std::nullopt;
+  }
+  if (const UnfinishedList* list = map.Find<UnfinishedList>(snapshot, InodeId())) {
+    // A reported cause comes first.
+    if (const auto found = std::ranges::find(list->files, file.id(), &UnfinishedFile::inode);
+        found != list->files.end()) {
+      return *found;
+    }
+  }
+  return UnfinishedFile{file.id()};
+}
+
+void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark) {
+  ClearAllMarks(volume, file);
+  if (mark) {
+    InsertWriter(file, kNoSession);
+    const ReportedMark reported{mark->host_name, std::max(mark->cause, UnfinishedCause::kSessionEnded)};
+    volume.store().Put(MakeMarkKey(volume, file.id(), kNoSession), EncodeToString(reported));
+  }
+}
+
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
+  const Key prefix = volume.MakeKey(VolumeTable::kImports);
+  for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), SIZE_MAX)) {
+    if (DecodeMark(volume, VolumeTable::kImports, row).cause != UnfinishedCause::kOpen) {
+      volume.store().Delete(row.key);
+    }
+  }
+  for (const UnfinishedFile& mark : marks) {
+    if (!mark.inode) {
+      volume.store().Put(volume.MakeNameKey(VolumeTable::kImports, mark.path),
+                         EncodeToString(ImportMark{kNoSession, mark.host_name}));
+    }
+  }
+}
+
 Status CheckMayGetNewName(LiveVolume& volume, const Inode& file) {
   if (GetReportedCause(volume, file) != UnfinishedCause::kWriteBackFailed) return {};
   return MakeError(ErrorCode::kIoError, "{:?} lacks writes that could not be saved; see `rowan volume unfinished`",
@@ -151,6 +189,9 @@ Status CheckMayGetNewName(LiveVolume& volume, const Inode& file) {
 }
 
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+  if (volume.header.backup.visible_snapshot) {
+    return std::get<UnfinishedPage>(*volume.GetVisibleReader().AnswerQuery(query));
+  }
   UnfinishedPage page;
   size_t examined_count = 0;
   static_assert(VolumeTable::kImports < VolumeTable::kUnfinishedFiles, "the cursor is a key of either table");

@@ -21,6 +21,13 @@ void ClearAllMarks(LiveVolume& volume, Inode& file);
 // kNotFound if the file or import has no mark.
 Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command);
 
+// Returns the mark that a copy of `file`, which is of `snapshot`, must have. Its host is unknown, and empty, if the
+// snapshot's list omits it.
+std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot, const Inode& file);
+// These two are for restored or mirrored content. No close can end the new marks. Imports that are running keep theirs.
+void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
+
 // kIoError if `file` lacks writes that were acknowledged to its writer, which would now publish it under a new name.
 Status CheckMayGetNewName(LiveVolume& volume, const Inode& file);
 // Examines a bounded number of marks.

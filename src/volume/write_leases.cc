@@ -103,7 +103,9 @@ OperationResult ApplyUnlessLeased(const OperationContext& context, const Operati
 
 void GrantWriteLease(const OperationContext& context, MutationResult& result) {
   LiveVolume& volume = context.volume;
-  if (!result.attributes || !S_ISREG(result.attributes->mode)) return;
+  if (!result.attributes || !S_ISREG(result.attributes->mode) || volume.header.backup.revert) {
+    return;
+  }
   Cached<Inode>& file = volume.map.Load<Inode>(result.attributes->inode);
   // Only a change of the file has ended its read leases, and only its mark lets a snapshot find the lease.
   const bool is_marked = std::ranges::binary_search(file->writers, context.session) || file->attributes.link_count == 0;

@@ -104,6 +104,7 @@ struct CreateVolumeRequest {
   static constexpr size_t kBaseFieldCount = 6;
   // If a request has none, the leader logs kAuto from feature version 2 on. A log entry without one means kCopies.
   std::optional<Redundancy> redundancy;
+  VolumeId mirror_source;
 };
 
 constexpr std::string_view GetRedundancyName(Redundancy redundancy) {

@@ -23,6 +23,9 @@ struct CreateShardVolumeRequest {
   uint64_t quota_bytes = 0;
   uint32_t root_user_id = 0;
   uint32_t root_group_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  VolumeId mirror_source;  // If set, the volume is a mirror of that volume of another cluster (mirror.h).
 };
 
 // The volume is gone at once; its records and objects are reclaimed in the background.
@@ -68,7 +71,7 @@ struct ResumeVolumeRequest {
 };
 
 // Several names may share one version, which lasts until the last is deleted. Names that contain '/' belong to
-// releases.
+// releases and mirrors.
 struct CreateSnapshotRequest {
   static constexpr Method kMethod{315, "CreateSnapshot", Role::kServer};
   using Response = SnapshotInfo;

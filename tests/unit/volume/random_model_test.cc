@@ -3,7 +3,7 @@
 #include <set>
 
 #include "unit/volume/file_model.h"
-#include "unit/volume/test_shard.h"
+#include "unit/volume/test_mirror.h"
 #include "volume/chunk.h"
 #include "volume/stored_value.h"
 
@@ -39,6 +39,11 @@ struct Model {
       }
     }
     return count + (count > 0 && inodes.at(id).is_directory);
+  }
+  Model DropUnlinkedInodes() const {
+    Model linked = *this;
+    std::erase_if(linked.inodes, [&](const auto& pair) { return CountLinks(pair.first) == 0; });
+    return linked;
   }
 
   std::map<InodeId, ModelInode> inodes{{kRootInode, {true}}};
@@ -280,6 +285,65 @@ class RandomModelTest : public testing::TestWithParam<int> {
     CheckAllViews();
   }
 
+  // Until its last step, a revert shows the old content, whatever else the shard does meanwhile.
+  void Revert() {
+    const Version target = DrawElement(pins_);
+    ASSERT_TRUE(shard_.Apply(CreateSnapshotCommand{.volume = kVolume, .name = "a", .source_snapshot = target}).ok());
+    ASSERT_TRUE(shard_.Apply(RevertVolumeCommand{kGroup, kVolume, "a", "backup"}).ok());
+    shard_.DeleteSnapshot("a");
+    while (AdvanceRevert(shard_)) {
+      const uint64_t choice = DrawBelow(4);
+      choice == 0 ? shard_.Reopen() : choice == 1 ? static_cast<void>(shard_.ReclaimAll()) : CheckAllViews();
+    }
+    CheckView(shard_.GetView(shard_.Ask(ListSnapshotsQuery())->at(0).version), model_);
+    shard_.DeleteSnapshot("backup");
+    for (auto& [id, inode] : model_.inodes) {
+      inode.entries.clear();
+    }
+    for (const auto& [id, inode] : snapshot_models_[target].DropUnlinkedInodes().inodes) {
+      model_.inodes[id] = inode;
+    }
+  }
+
+  // Copies a part of a round, or all of it, from an older cursor than the last page's.
+  void ChangeMirror() {
+    if (!mirror_.round_version) {
+      mirror_.round_version = shard_.Mutate(CreatePin())->version;
+      snapshot_models_[mirror_.round_version] = model_;
+    }
+    const Version base = mirror_.source_version;
+    if (mirror_.CopyPages(shard_, DrawBelow(2) ? SIZE_MAX : DrawBelow(20), DrawBelow(10)) && base) {
+      ASSERT_TRUE(shard_.Mutate(DeletePin{base}).ok());
+    }
+    if (DrawBelow(3) == 0) {
+      mirror_.shard.FreeInodes();
+      std::ignore = mirror_.shard.Apply(ReclaimRecords());
+      mirror_.shard.Reopen();
+    }
+    CheckView(mirror_.shard.GetView(), snapshot_models_[mirror_.source_version].DropUnlinkedInodes());
+  }
+
+  void CheckPromotedMirrorLeaksNothing() {
+    TestShard& shard = mirror_.shard;
+    ASSERT_TRUE(shard.Apply(PromoteMirrorCommand{kGroup, kVolume}).ok());
+    FinishRevert(shard);
+    shard.FreeInodes();
+    shard.ReclaimAll();
+    const Model model = snapshot_models_[mirror_.source_version].DropUnlinkedInodes();
+    CheckView(shard.GetView(), model);
+    uint64_t expected_bytes = 0;
+    for (const auto& [id, inode] : model.inodes) {
+      expected_bytes += inode.file.CountMappedBytes();
+    }
+    uint64_t referenced_bytes = 0;
+    for (const ObjectUsage& usage : shard.ListObjects()) {
+      referenced_bytes += usage.referenced_bytes;
+    }
+    EXPECT_EQ(referenced_bytes, expected_bytes);
+    EXPECT_EQ(shard.Ask(GetUsageQuery())->used_bytes, expected_bytes);
+    EXPECT_EQ(shard.Ask(GetUsageQuery())->inode_count, model.inodes.size());
+  }
+
   void CheckShardLeaksNothing() {
     ASSERT_TRUE(shard_.Apply(ExpireSessions{kVolume, {shard_.session}}).ok());
     shard_.FreeInodes();
@@ -320,6 +384,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
   TestShard follower_;
   TestReplica site_{DrawOptions()};
   TestReplica peer_site_{DrawOptions()};
+  TestMirror mirror_;
   Model model_;
   std::set<Version> pins_;
   std::map<Version, Model> snapshot_models_;
@@ -334,6 +399,18 @@ TEST_P(RandomModelTest, ShardAndReplicasMatchTheModel) {
   CheckShardLeaksNothing();
   CheckReplicaLeaksNothing(site_);
   CheckReplicaLeaksNothing(peer_site_);
+}
+
+TEST_P(RandomModelTest, RevertsAndMirrorsMatchTheModel) {
+  for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+    SCOPED_TRACE(fmt::format("step {}", step));
+    const uint64_t choice = DrawBelow(100);
+    choice < 3 && !pins_.empty() ? Revert() : choice < 10 ? ChangeMirror() : RunStep();
+  }
+  CheckAllViews();
+  CheckPromotedMirrorLeaksNothing();
+  CheckShardLeaksNothing();
+  EXPECT_EQ(shard_.Ask(GetUsageQuery())->inode_count, model_.DropUnlinkedInodes().inodes.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomModelTest, testing::Range(0, 24));

@@ -1,0 +1,77 @@
+#include "meta/backup_worker.h"
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kTick = 500ms;
+constexpr size_t kInodesPerYield = 256;
+
+}  // namespace
+
+BackupWorker::BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls)
+    : context_(context), shard_(shard), leases_(leases), recalls_(recalls), term_(shard.group().GetLeaderTerm()) {
+  tasks_.Spawn(Run());
+}
+
+Task<> BackupWorker::Run() {
+  while (true) {
+    co_await WaitUntil(context_.runtime, woken_, context_.runtime.Now() + kTick);
+    for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+      if (HasWork(volume) && served_volumes_.insert(volume).second) {
+        tasks_.Spawn(ServeVolume(volume));
+      }
+    }
+  }
+}
+
+// The schedule of a deleted volume pauses, or its snapshots would expire before anyone restores it.
+bool BackupWorker::HasWork(VolumeId volume) {
+  const volume::BackupState* state = shard_.state().backups().FindState(volume);
+  if (state == nullptr) {
+    return false;
+  }
+  return state->revert || (state->schedule && state->schedule->IsDue(context_.runtime.GetWallTime()) &&
+                           !context_.cluster.topology().deleted_volumes.contains(volume));
+}
+
+// After a failure, the next tick tries again.
+Task<> BackupWorker::ServeVolume(VolumeId volume) {
+  Status status;
+  while (status.ok() && HasWork(volume)) {
+    const std::optional<volume::Revert> revert = shard_.state().backups().FindState(volume)->revert;
+    status = co_await (revert ? ProposeRevertStep(volume, revert->phase) : ProposeScheduledSnapshot(volume));
+  }
+  if (!status.ok() && !IsRetryable(status.code)) {
+    LogWarning("volume {}: a scheduled snapshot or a revert has failed: {}", volume, status);
+  }
+  served_volumes_.erase(volume);
+}
+
+Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhase phase) {
+  if (phase == volume::RevertPhase::kRecallingLeases) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, InodeId()));
+    // That omits the unlinked files, which the revert may bring back.
+    size_t count = 0;
+    for (const InodeId inode : shard_.state().garbage().ListUnlinkedInodes(volume, SIZE_MAX)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, inode));
+      if (++count % kInodesPerYield == 0) {
+        co_await context_.runtime.Yield();
+      }
+    }
+  }
+  ++context_.runtime.metrics().GetValue("shard_revert_steps_total");
+  Task<Result<Empty>> proposal = shard_.ProposeInTerm(term_, AdvanceRevertCommand{volume, phase});
+  if (phase != volume::RevertPhase::kFinishing) {
+    co_return (co_await proposal).status();
+  }
+  co_return (co_await leases_.RunChange([] { return std::vector{kAllLeaseKeys}; }, std::move(proposal))).status();
+}
+
+Task<Status> BackupWorker::ProposeScheduledSnapshot(VolumeId volume) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, InodeId()));
+  co_return (co_await shard_.ProposeInTerm(term_, TakeScheduledSnapshotCommand{volume})).status();
+}
+
+}  // namespace rowan

@@ -1,0 +1,65 @@
+// What administrators ask of a shard's leader about reverts and scheduled snapshots (docs/backup.md). The conventions
+// are those of shard_admin.h. Every change needs feature version 2.
+#pragma once
+
+#include "rpc/schema/mirror.h"
+
+namespace rowan {
+
+// Takes a snapshot at once, and then at each multiple of `interval` since 1970 in UTC. Each deletes the oldest
+// scheduled ones beyond `keep_count`. If both are zero the schedule ends, and its snapshots stay.
+struct SetSnapshotScheduleRequest {
+  static constexpr Method kMethod{370, "SetSnapshotSchedule", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  Duration interval{};
+  uint32_t keep_count = 0;
+  RequestId request_id;
+};
+
+// Begins to give the live volume the content of snapshot `name`, which then completes without the caller. What it
+// replaces becomes the snapshot `backup_name`. kBusy during another revert, or with an exclusive writer.
+struct RevertVolumeRequest {
+  static constexpr Method kMethod{371, "RevertVolume", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  std::string backup_name;
+  RequestId request_id;
+};
+
+// Ends the deleted snapshot `name`. A live snapshot of that name is never affected.
+struct PurgeSnapshotRequest {
+  static constexpr Method kMethod{372, "PurgeSnapshot", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+};
+
+struct BackupStatus {
+  Version version;
+  Duration snapshot_interval{};  // Zero without a schedule.
+  uint32_t snapshot_keep_count = 0;
+  bool is_reverting = false;
+  std::optional<MirrorStatus> mirror;
+  // Of a mirror: the command lines that recreate the grants and channels which its source had.
+  std::vector<std::string> recovery_commands;
+};
+
+// A fresh read.
+struct GetBackupStatusRequest {
+  static constexpr Method kMethod{373, "GetBackupStatus", Role::kAdmin};
+  using Response = BackupStatus;
+
+  GroupId group;
+  VolumeId volume;
+};
+
+}  // namespace rowan

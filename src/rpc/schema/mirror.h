@@ -1,0 +1,162 @@
+// The copying of a volume to another cluster (docs/backup.md). `rowan mirror` reads from the source's shard and
+// gateways, and writes to the target's. All requests are safe to retry.
+//
+// A round turns the mirror from one snapshot of the source into a later one. Its changes stay invisible until it
+// finishes, and may arrive in any order and more than once, so a round resumes from any cursor that it has saved.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "rpc/method.h"
+#include "rpc/schema/file_types.h"
+#include "rpc/schema/request_id.h"
+#include "rpc/schema/unfinished.h"
+
+namespace rowan {
+
+struct FileRange {
+  using Format = FrozenValueFormat;
+  InodeId inode;
+  ByteRange range;
+};
+
+// A mirror uses the inode numbers of its source.
+struct MirroredInode {
+  using Format = FrozenValueFormat;
+  Attributes attributes;  // A link_count of 0 removes the inode.
+  InodeId parent;
+  std::string name;
+  std::string symlink_target;
+  uint64_t entry_count = 0;
+  std::map<std::string, std::string, std::less<>> xattrs;
+  std::optional<UnfinishedFile> mark;
+};
+
+struct MirroredEntry {
+  using Format = FrozenValueFormat;
+  InodeId directory;
+  std::string name;
+  InodeId inode;  // InodeId() removes the entry.
+};
+
+struct MirrorChanges {
+  using Format = FrozenValueFormat;
+  std::vector<MirroredInode> inodes;
+  std::vector<MirroredEntry> entries;
+  std::vector<FileRange> holes;
+
+  size_t CountChanges() const { return inodes.size() + entries.size() + holes.size(); }
+};
+
+struct MirrorPage {
+  MirrorChanges changes;
+  // To be copied after `changes` have applied: all of `data_ranges`, and what a FindDataQuery finds in `sparse_ranges`.
+  std::vector<FileRange> data_ranges;
+  std::vector<FileRange> sparse_ranges;
+  std::string next_cursor;  // Empty after the last page.
+};
+
+// As ReadDifferenceRequest, but in terms of files, because the objects of one cluster mean nothing in another.
+struct ReadMirrorPageRequest {
+  static constexpr Method kMethod{375, "ReadMirrorPage", Role::kAdmin};
+  using Response = MirrorPage;
+
+  GroupId group;
+  VolumeId volume;
+  Version base_snapshot;
+  Version target_snapshot;
+  std::string cursor;
+};
+
+// Begins a round, or takes over the unfinished one, which must have the same `source_version`.
+struct BeginMirrorRound {
+  using Format = FrozenValueFormat;
+  Version source_version;
+  WallTime source_time{};
+  SessionId session;  // A read-only session, whose WriteData operations bring the round's data.
+};
+
+struct ApplyMirrorChanges {
+  using Format = FrozenValueFormat;
+  uint64_t page_number = 0;  // From 1 in each epoch. A page that is not the newest has no effect.
+  MirrorChanges changes;
+};
+
+// Records that all pages before `cursor` have applied, with their data.
+struct SaveMirrorCursor {
+  using Format = FrozenValueFormat;
+  std::string cursor;
+};
+
+struct MirroredSnapshot {
+  using Format = FrozenValueFormat;
+  std::string name;
+  Version source_version;
+  WallTime creation_time{};
+};
+
+// Makes the round's changes visible, at once.
+struct FinishMirrorRound {
+  using Format = FrozenValueFormat;
+  uint64_t quota_bytes = 0;
+  std::vector<UnfinishedFile> unfinished_imports;
+  // If `is_last_round`, all snapshots of the source, and the mirror deletes its copies of any others. Otherwise only
+  // those of the round's version.
+  std::vector<MirroredSnapshot> snapshots;
+  bool is_last_round = false;
+  std::vector<std::string> recovery_commands;  // Used if `is_last_round`.
+};
+
+using MirrorStep = std::variant<BeginMirrorRound, ApplyMirrorChanges, SaveMirrorCursor, FinishMirrorRound>;
+
+// kNotPermitted unless the volume is a mirror that has not been promoted. kConflict if another process has begun a
+// later epoch. The response to FinishMirrorRound names the snapshots that the mirror could not create.
+struct UpdateMirrorRequest {
+  static constexpr Method kMethod{376, "UpdateMirror", Role::kAdmin};
+  using Response = std::vector<std::string>;
+
+  GroupId group;
+  VolumeId volume;
+  uint64_t epoch = 0;  // BeginMirrorRound starts MirrorStatus::epoch + 1.
+  MirrorStep step;
+};
+
+// Makes a mirror writable, for good. An unfinished round is undone by a revert: see BackupStatus::is_reverting.
+struct PromoteMirrorRequest {
+  static constexpr Method kMethod{377, "PromoteMirror", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  RequestId request_id;
+};
+
+struct MirrorStatus {
+  VolumeId source_volume;
+  bool is_promoted = false;
+  // The snapshot of the source that the mirror shows, and when that was taken. Before the first round has finished,
+  // they are Version() and the mirror's creation time.
+  Version source_version;
+  WallTime source_time{};
+  uint64_t epoch = 0;
+  // Of the unfinished round, if `round_version` is set.
+  Version round_version;
+  std::string round_cursor;
+  uint64_t round_copied_bytes = 0;
+
+  Duration GetLag(WallTime now) const { return std::max(now - source_time, Duration::zero()); }
+};
+
+// The shard's mirrors that have not been promoted.
+struct ListMirrorsRequest {
+  static constexpr Method kMethod{378, "ListMirrors", Role::kAdmin};
+  using Response = std::map<VolumeId, MirrorStatus>;
+
+  GroupId group;
+};
+
+}  // namespace rowan

@@ -1,0 +1,74 @@
+// The part of a volume's header for reverts, mirrors and scheduled snapshots (feature version 2).
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/formats.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace rowan::volume {
+
+enum class RevertPhase : uint8_t {
+  kRecallingLeases,   // The volume still takes changes, but grants no write lease.
+  kRelinkingInodes,   // The inodes that the target has leave the table kUnlinkedInodes.
+  kRestoringRecords,  // The difference from `source` to `target` is applied to the live records.
+  kFinishing,         // The next step makes the result visible.
+};
+
+// It holds a reference to each of its two snapshots.
+struct Revert {
+  using Format = StoredRecordFormat;
+  Version target;
+  std::string backup_name;
+  RevertPhase phase = RevertPhase::kRecallingLeases;
+  Version source;  // The live records after kRecallingLeases.
+  std::string cursor;
+};
+
+struct MirrorRound {
+  using Format = StoredRecordFormat;
+  Version source_version;
+  WallTime source_time{};
+  SessionId session;
+  uint64_t last_page_number = 0;
+  std::string cursor;
+  uint64_t copied_bytes = 0;
+};
+
+// The fields are those of MirrorStatus.
+struct Mirror {
+  using Format = StoredRecordFormat;
+  VolumeId source_volume;
+  Version source_version;
+  WallTime source_time{};
+  uint64_t epoch = 0;
+  std::optional<MirrorRound> round;
+  bool is_promoted = false;
+};
+
+struct SnapshotSchedule {
+  using Format = StoredRecordFormat;
+  // Not "later", so that one leader whose clock was far ahead cannot stop the schedule.
+  bool IsDue(WallTime time) const { return !last_time || time / interval != *last_time / interval; }
+
+  Duration interval{};
+  uint32_t keep_count = 0;
+  std::optional<WallTime> last_time;
+};
+
+struct BackupState {
+  using Format = StoredRecordFormat;
+  bool IsMirror() const { return mirror && !mirror->is_promoted; }
+
+  // Set while a revert or a mirror round changes the live records: see staged_changes.h.
+  Version visible_snapshot;
+  // Extent maps from before it are void, because a revert restores chunks with their old versions.
+  Version last_revert_version;
+  std::optional<Revert> revert;
+  std::optional<Mirror> mirror;
+  std::optional<SnapshotSchedule> schedule;
+};
+
+}  // namespace rowan::volume

@@ -1,0 +1,57 @@
+#include "volume/snapshot_schedule.h"
+
+#include <fmt/chrono.h>
+
+#include "volume/snapshots.h"
+
+namespace rowan::volume {
+namespace {
+
+// The names have whole seconds.
+constexpr Duration kMinInterval = 1s;
+constexpr uint32_t kMaxKeepCount = 4096;
+
+}  // namespace
+
+Status SetSnapshotSchedule(LiveVolume& volume, Duration interval, uint32_t keep_count) {
+  std::optional<SnapshotSchedule>& schedule = volume.header.backup.schedule;
+  if (interval == Duration::zero() && keep_count == 0) {
+    schedule.reset();
+    return {};
+  }
+  if (interval < kMinInterval) {
+    return MakeError(ErrorCode::kInvalidArgument, "the interval is {:g} s, but must be at least {:g} s",
+                     ConvertToSeconds(interval), ConvertToSeconds(kMinInterval));
+  }
+  if (keep_count == 0 || keep_count > kMaxKeepCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "the count to keep is {}, but must be from 1 to {}", keep_count,
+                     kMaxKeepCount);
+  }
+  if (volume.header.backup.IsMirror()) {
+    return MakeError(ErrorCode::kReadOnly, "the volume is a mirror, and gets the scheduled snapshots of its source");
+  }
+  // Setting a schedule again, as configuration management does, must not displace the older snapshots.
+  schedule = {interval, keep_count, schedule ? schedule->last_time : std::nullopt};
+  return {};
+}
+
+Status TakeScheduledSnapshot(const OperationContext& context) {
+  LiveVolume& volume = context.volume;
+  std::optional<SnapshotSchedule>& schedule = volume.header.backup.schedule;
+  if (!schedule || !schedule->IsDue(context.time)) {
+    return {};
+  }
+  schedule->last_time = context.time;
+  const std::string name = fmt::format("auto-{:%Y-%m-%dT%H%M%SZ}", fmt::gmtime(context.time / 1s));
+  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, name));
+  AddNamedSnapshot(context, {.name = name, .creation_time = context.time, .is_scheduled = true});
+
+  std::vector<NamedSnapshot> snapshots = LoadNamedSnapshots(volume, /*lists_deleted=*/false);
+  std::erase_if(snapshots, [](const NamedSnapshot& snapshot) { return !snapshot.is_scheduled; });
+  for (size_t index = 0; index + schedule->keep_count < snapshots.size(); ++index) {
+    ROWAN_RETURN_IF_ERROR(DeleteNamedSnapshot(volume, {.name = snapshots[index].name}));
+  }
+  return {};
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,39 @@
+#include "volume/staged_changes.h"
+
+#include "volume/reclamation.h"
+#include "volume/snapshots.h"
+#include "volume/unfinished_files.h"
+
+namespace rowan::volume {
+
+void BeginStaging(const OperationContext& context) {
+  context.volume.header.backup.visible_snapshot = SnapshotLiveRecords(context);
+}
+
+void PublishStagedChanges(LiveVolume& volume) {
+  volume.map.history().RemoveSnapshotReference(std::exchange(volume.header.backup.visible_snapshot, Version()));
+  ++volume.header.version;
+}
+
+Status CheckNotStaging(const VolumeHeader& header) {
+  if (header.backup.IsMirror()) {
+    return MakeError(ErrorCode::kReadOnly,
+                     "the volume is a read-only mirror; `rowan volume promote` makes it writable");
+  }
+  return header.backup.visible_snapshot ? MakeError(ErrorCode::kVolumeHeld, "the volume is being reverted") : Status();
+}
+
+void UnlinkStagedInode(LiveVolume& volume, InodeId id) {
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  if (inode->attributes.link_count == 0) {
+    return;
+  }
+  inode->attributes.link_count = 0;
+  inode->attributes.content_version = ++volume.header.version;
+  inode->entry_count = 0;
+  ClearAllMarks(volume, inode.value);
+  AddUnlinkedInode(volume, id);
+  volume.SaveInode(inode);
+}
+
+}  // namespace rowan::volume
