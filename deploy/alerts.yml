@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $value }} sites have not staged the current release of {{ $labels.channel }}."
           runbook: docs/runbooks.md#a-release-does-not-finish
+      - alert: RowanMirrorLagging
+        expr: rowan_mirror_lag_seconds > 2 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror {{ $labels.volume }} is {{ $value | humanizeDuration }} behind its source."
+          runbook: docs/runbooks.md#a-mirror-is-behind
       - alert: RowanNeedsAttention
         expr: rowan_cluster_problems > 0
         for: 30m

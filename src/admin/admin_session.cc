@@ -1,6 +1,5 @@
 #include "admin/admin_session.h"
 
-#include "cluster/topology_change.h"
 #include "rpc/schema/catalog.h"
 
 namespace rowan {
@@ -8,6 +7,12 @@ namespace {
 
 // Covers an election after the loss of the catalog's leader.
 constexpr Duration kOpenTimeout = 4s;
+
+std::vector<Address> ListAddresses(const std::vector<Endpoint>& endpoints) {
+  std::vector<Address> addresses;
+  std::ranges::transform(endpoints, std::back_inserter(addresses), &Endpoint::address);
+  return addresses;
+}
 
 }  // namespace
 
@@ -33,23 +38,12 @@ Result<std::unique_ptr<AdminSession>> AdminSession::Create(ClientConfig config) 
   return std::make_unique<AdminSession>(std::move(connection));
 }
 
-AdminSession::AdminSession(std::unique_ptr<ClusterConnection> connection) : connection_(std::move(connection)) {
-  std::vector<Address> addresses;
-  for (const Endpoint& endpoint : connection_->config.catalog) addresses.push_back(endpoint.address);
-  GetGroupClient(kCatalogGroup).SetMembers(std::move(addresses));
-}
+AdminSession::AdminSession(std::unique_ptr<ClusterConnection> connection)
+    : connection_(std::move(connection)),
+      groups_(*connection_->rpc_client, ListAddresses(connection_->config.catalog)) {}
 
 Status AdminSession::RefreshTopology() {
-  Result<Topology> topology = runtime().Run(GetGroupClient(kCatalogGroup).Call(GetTopologyRequest{}, kOpenTimeout));
-  if (!topology.ok()) return DescribeCatalogOutage(topology.status());
-  topology_ = *std::move(topology);
-  connection_->rpc_client->SetPeerDirectory(CreatePeerDirectory(topology_));
-  for (const auto& [id, group] : topology_.groups) {
-    std::vector<Address> addresses;
-    for (const GroupMember& member : group.members) addresses.push_back(member.address);
-    GetGroupClient(id).SetMembers(std::move(addresses));
-  }
-  return {};
+  return DescribeCatalogOutage(runtime().Run(groups_.RefreshTopology(kOpenTimeout)));
 }
 
 Status AdminSession::DescribeCatalogOutage(const Status& error) const {
@@ -69,26 +63,16 @@ Status AdminSession::DescribeCatalogOutage(const Status& error) const {
                    fmt::join(silent_servers, ", "), error);
 }
 
-Status AdminSession::DescribeFailure(GroupId group, const Status& error) {
-  if (!IsRetryable(error.code)) return error;
-  return MakeError(error.code, "{} is unavailable{}: {}", GetGroupName(group),
-                   error.code == ErrorCode::kOutcomeUnknown ? ", and the request may still take effect" : "", error);
-}
-
-GroupClient& AdminSession::GetGroupClient(GroupId group) {
-  return group_clients_.try_emplace(group, *connection_->rpc_client, group, std::vector<Address>()).first->second;
-}
-
 std::vector<GroupId> AdminSession::ListShards() const {
   std::vector<GroupId> shards;
-  for (const auto& [id, group] : topology_.groups) {
+  for (const auto& [id, group] : topology().groups) {
     if (id != kCatalogGroup) shards.push_back(id);
   }
   return shards;
 }
 
 Result<NodeInfo> AdminSession::FindNode(const std::string& name) const {
-  for (const auto& [id, node] : topology_.nodes) {
+  for (const auto& [id, node] : topology().nodes) {
     if (node.name == name && node.state != NodeState::kRemoved) return node;
   }
   return MakeError(ErrorCode::kNotFound, "node {:?} does not exist; `rowan status` lists the nodes", name);

@@ -6,9 +6,9 @@
 #include <string>
 
 #include "admin/connection.h"
+#include "admin/group_directory.h"
 #include "catalog/names.h"
 #include "client/view_reader.h"
-#include "rpc/group_client.h"
 #include "rpc/schema/request_id.h"
 #include "rpc/schema/topology.h"
 
@@ -19,8 +19,7 @@ Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options);
 
 class AdminSession {
  public:
-  // Long enough for several elections.
-  static constexpr Duration kCallTimeout = 15s;
+  static constexpr Duration kCallTimeout = GroupDirectory::kCallTimeout;
 
   // Fetches the topology, so it fails within a few seconds if the cluster is down.
   static Result<std::unique_ptr<AdminSession>> Open(const ConnectionOptions& options);
@@ -29,7 +28,8 @@ class AdminSession {
   explicit AdminSession(std::unique_ptr<ClusterConnection> connection);
 
   Status RefreshTopology();
-  const Topology& topology() const { return topology_; }
+  const Topology& topology() const { return groups_.topology(); }
+  GroupDirectory& groups() { return groups_; }
   ClusterConnection& connection() { return *connection_; }
   PosixRuntime& runtime() { return *connection_->runtime; }
   RequestId CreateRequestId() { return MakeRequestId(runtime()); }
@@ -44,9 +44,12 @@ class AdminSession {
   }
   template <typename Request>
   Task<Result<typename Request::Response>> CallGroup(GroupId group, Request request, Duration timeout = kCallTimeout) {
-    auto result = co_await GetGroupClient(group).Call(request, timeout);
-    if (!result.ok()) co_return DescribeFailure(group, result.status());
-    co_return result;
+    return groups_.CallGroup(group, std::move(request), timeout);
+  }
+  // As CallShard, and follows `request.volume` to another shard.
+  template <typename Request>
+  Result<typename Request::Response> CallVolume(const Request& request) {
+    return runtime().Run(groups_.CallVolume(request));
   }
 
   std::vector<GroupId> ListShards() const;
@@ -66,13 +69,10 @@ class AdminSession {
   Result<ServerPool*> GetGatewayPool();
 
  private:
-  GroupClient& GetGroupClient(GroupId group);
-  static Status DescribeFailure(GroupId group, const Status& error);
   Status DescribeCatalogOutage(const Status& error) const;
 
   std::unique_ptr<ClusterConnection> connection_;
-  Topology topology_;
-  std::map<GroupId, GroupClient> group_clients_;
+  GroupDirectory groups_;
   std::unique_ptr<ServerPool> gateway_pool_;
 };
 

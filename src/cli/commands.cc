@@ -12,10 +12,12 @@ Command CreateRootCommand() {
   AddVolumeCommands(root);
   AddUnfinishedCommand(root);
   AddSnapshotCommands(root);
+  AddBackupCommands(root);
   AddReleaseCommands(root);
   AddMountCommands(root);
   AddWarmCommand(root);
   AddTransferCommands(root);
+  AddMirrorCommand(root);
   AddFsckCommand(root);
   AddGcCommand(root);
   AddNodeCommands(root);

@@ -8,6 +8,7 @@ namespace rowan {
 Command CreateRootCommand();
 
 void AddAccessCommands(Command& root);
+void AddBackupCommands(Command& root);
 void AddBenchCommands(Command& root);
 void AddClusterCommands(Command& root);
 void AddDiffCommands(Command& root);
@@ -15,6 +16,7 @@ void AddFsckCommand(Command& root);
 void AddGatewayCommands(Command& root);
 void AddGcCommand(Command& root);
 void AddManualCommands(Command& root);
+void AddMirrorCommand(Command& root);
 void AddMonitorCommands(Command& root);
 void AddMountCommands(Command& root);
 void AddNodeCommands(Command& root);

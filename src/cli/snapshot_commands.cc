@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_session.h"
-#include "catalog/names.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/volume_reference.h"
+#include "cli/snapshot_arguments.h"
+#include "rpc/schema/backup.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -17,38 +17,11 @@ Json ConvertToJson(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
           {"creation_time", FormatTime(snapshot.creation_time)}};
 }
 
-// VOLUME NAME, or VOLUME@NAME.
-struct SnapshotArguments {
-  VolumeReference reference;
-  std::string name;
-
-  void Declare(Command& command) {
-    command.AddParameter("VOLUME", reference, "The volume, or VOLUME@NAME");
-    command.AddParameter("[NAME]", name, "The snapshot");
-  }
-
-  // Empty if neither form names a snapshot. A valid name has no '/', and so is not one of a release's snapshots.
-  Result<std::string> GetSnapshotName() const {
-    if (name.empty()) return reference.snapshot_name;
-    if (!reference.snapshot_name.empty()) {
-      return MakeError(ErrorCode::kInvalidArgument, "two snapshot names: {:?} and {:?}", reference.snapshot_name, name);
-    }
-    ROWAN_RETURN_IF_ERROR(ValidateName("snapshot", name));
-    return name;
-  }
-};
-
-std::string CreateDefaultName(WallTime now) {
-  std::string name = FormatTime(now);
-  std::erase(name, ':');
-  return name.insert(name.size() - 1, fmt::format(".{:03}", now / 1ms % 1000));
-}
-
 Status RunCreate(const GlobalOptions& options, const SnapshotArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(std::string name, arguments.GetSnapshotName());
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.reference.volume_name));
-  if (name.empty()) name = CreateDefaultName(session->runtime().GetWallTime());
+  if (name.empty()) name = MakeDefaultSnapshotName(session->runtime().GetWallTime());
   const CreateSnapshotRequest request{volume.group, volume.id, name, session->CreateRequestId()};
   ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, session->CallShard(request));
   PrintResult(options, ConvertToJson(volume, snapshot), fmt::format("Created snapshot {}@{}.", volume.name, name));
@@ -72,7 +45,7 @@ Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   Json json = Json::array();
   Table table{{"NAME", "VERSION", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
   for (const SnapshotInfo& snapshot : snapshots) {
-    if (snapshot.name.find('/') != std::string::npos) continue;  // Belongs to a release.
+    if (snapshot.name.find('/') != std::string::npos) continue;  // Belongs to a release or a mirror.
     const std::string deletion_time = arguments.lists_deleted ? FormatTime(snapshot.deletion_time) : "";
     Json& entry = json.emplace_back(ConvertToJson(volume, snapshot));
     if (arguments.lists_deleted) entry["deletion_time"] = deletion_time;
@@ -114,11 +87,12 @@ Status SetDeleted(AdminSession& session, const NamedSnapshots& snapshots, bool i
 }
 
 Status PurgeSnapshot(AdminSession& session, const NamedSnapshots& snapshots) {
-  // A shard purges a single snapshot only by its live name. An interruption between the two steps loses nothing.
-  if (!snapshots.has_live) ROWAN_RETURN_IF_ERROR(SetDeleted(session, snapshots, /*is_deleted=*/false));
   const VolumeInfo& volume = snapshots.volume;
-  return session.CallShard(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, session.CreateRequestId()})
-      .status();
+  const RequestId request_id = session.CreateRequestId();
+  if (snapshots.has_live) {
+    return session.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
+  }
+  return session.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
 }
 
 struct DeleteArguments {

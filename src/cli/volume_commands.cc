@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_session.h"
+#include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "rpc/schema/catalog_admin.h"
@@ -126,6 +127,10 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
                              {"Inodes", std::to_string(usage.inode_count)},
                              {"Snapshots", std::to_string(usage.snapshot_count)},
                              {"Sessions", std::to_string(usage.session_count)}});
+  if (session->topology().HasFeatureVersion(kFeatureVersion2)) {
+    ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
+    AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
+  }
   PrintResult(options, json, FormatTable(table));
   return {};
 }

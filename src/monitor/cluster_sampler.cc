@@ -7,6 +7,12 @@ namespace {
 constexpr Duration kCatalogTimeout = 3s;
 constexpr Duration kLoadTimeout = 900ms;
 
+std::vector<Address> ListMemberAddresses(const GroupInfo& group) {
+  std::vector<Address> addresses;
+  std::ranges::transform(group.members, std::back_inserter(addresses), &GroupMember::address);
+  return addresses;
+}
+
 }  // namespace
 
 ClusterSampler::ClusterSampler(RpcClient& rpc_client, std::vector<Address> catalog_addresses)
@@ -20,6 +26,11 @@ Task<> ClusterSampler::Update() {
     const bool serves_clients = node.info.kind == NodeKind::kGateway || node.info.kind == NodeKind::kSite;
     if (serves_clients && (node.info.is_live || !sample_.catalog_error.ok())) tasks.Spawn(ReadLoad(node.info, load));
   }
+  for (const GroupOverview& group : sample_.status.groups) {
+    if (group.info.id != kCatalogGroup && group.volume_count > 0 && sample_.catalog_error.ok()) {
+      tasks.Spawn(ReadMirrors(group.info));
+    }
+  }
   co_await tasks.Join();
   sample_.load = std::move(load);
   sample_.time = rpc_client_.runtime().GetWallTime();
@@ -28,18 +39,40 @@ Task<> ClusterSampler::Update() {
 Task<Status> ClusterSampler::ReadCatalog() {
   ROWAN_CO_ASSIGN_OR_RETURN(sample_.status, co_await catalog_.Call(GetClusterStatusRequest{}, kCatalogTimeout));
   for (const GroupOverview& group : sample_.status.groups) {
-    if (group.info.id != kCatalogGroup) continue;
-    std::vector<Address> addresses;
-    for (const GroupMember& member : group.info.members) addresses.push_back(member.address);
-    catalog_.SetMembers(std::move(addresses));
+    if (group.info.id == kCatalogGroup) {
+      catalog_.SetMembers(ListMemberAddresses(group.info));
+    }
   }
   ROWAN_CO_ASSIGN_OR_RETURN(sample_.channels,
                             co_await catalog_.Call(ListChannelsRequest{.includes_sites = true}, kCatalogTimeout));
   ROWAN_CO_ASSIGN_OR_RETURN(const auto volumes,
                             co_await catalog_.Call(ListVolumesRequest{.includes_deleted = true}, kCatalogTimeout));
   sample_.volume_names.clear();
-  for (const VolumeOverview& volume : volumes) sample_.volume_names[volume.info.id] = volume.info.name;
+  live_volumes_.clear();
+  for (const VolumeOverview& volume : volumes) {
+    sample_.volume_names[volume.info.id] = volume.info.name;
+    if (volume.deletion_time == WallTime()) {
+      live_volumes_[volume.info.name] = volume.info;
+    }
+  }
+  std::erase_if(sample_.mirrors, [&](const auto& entry) { return !live_volumes_.contains(entry.first); });
   co_return Status();
+}
+
+Task<> ClusterSampler::ReadMirrors(GroupInfo shard) {
+  GroupClient& client = shards_.try_emplace(shard.id, rpc_client_, shard.id, std::vector<Address>()).first->second;
+  client.SetMembers(ListMemberAddresses(shard));
+  const auto mirrors = co_await client.Call(ListMirrorsRequest{shard.id}, kLoadTimeout);
+  for (const auto& [name, volume] : live_volumes_) {
+    if (!mirrors.ok() || volume.group != shard.id) {
+      continue;
+    }
+    if (const auto found = mirrors->find(volume.id); found != mirrors->end()) {
+      sample_.mirrors[name] = found->second;
+    } else {
+      sample_.mirrors.erase(name);
+    }
+  }
 }
 
 Task<> ClusterSampler::ReadLoad(NodeInfo node, ClusterRates& load) {

@@ -9,6 +9,7 @@
 #include "monitor/load_rates.h"
 #include "rpc/group_client.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/mirror.h"
 #include "rpc/schema/release_admin.h"
 
 namespace rowan {
@@ -19,6 +20,8 @@ struct ClusterSample {
   ClusterStatus status;
   std::vector<ChannelOverview> channels;
   std::map<VolumeId, std::string> volume_names;
+  // By volume name. A shard that does not answer keeps its entries, so that their lag goes on growing.
+  std::map<std::string, MirrorStatus> mirrors;
   // The rates since the previous sample. It omits a server that did not answer this poll, or has no earlier report.
   ClusterRates load;
 };
@@ -34,9 +37,12 @@ class ClusterSampler {
  private:
   Task<Status> ReadCatalog();
   Task<> ReadLoad(NodeInfo node, ClusterRates& load);
+  Task<> ReadMirrors(GroupInfo shard);
 
   RpcClient& rpc_client_;
   GroupClient catalog_;
+  std::map<GroupId, GroupClient> shards_;
+  std::map<std::string, VolumeInfo> live_volumes_;
   std::map<NodeId, LoadReport> previous_reports_;
   ClusterSample sample_;
 };

@@ -75,6 +75,9 @@ HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
                      static_cast<bool>(group.status.leader));
   }
   AddReleaseMetrics(sample, metrics);
+  for (const auto& [name, mirror] : sample.mirrors) {
+    metrics.AddValue("mirror_lag_seconds", {{"volume", name}}, ConvertToSeconds(mirror.GetLag(sample.time)));
+  }
   return metrics.CreateResponse();
 }
 

@@ -93,7 +93,11 @@ def get_text(browser, element_id):
     return browser.execute_script("return document.getElementById(arguments[0]).innerText", element_id)
 
 
-def test_node_metrics_count_requests_and_cover_alert_rules(cluster, dashboard):
+def test_node_metrics_count_requests_and_cover_alert_rules(cluster, dashboard, create_cluster):
+    source = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0)
+    source.run("volume", "create", "shots")
+    source.run("mirror", "shots", "--to", cluster.config)
+    wait_until(lambda: 'rowan_mirror_lag_seconds{volume="shots"}' in fetch_metrics(dashboard.url))
     cluster.run("import", "--gateway", "gateway-0", "--ignore-times", cluster.root / "texture", "assets")
     cluster.run("release", "publish", "assets")
     urls = list_node_urls(dashboard)

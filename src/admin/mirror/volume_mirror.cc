@@ -1,0 +1,252 @@
+#include "admin/mirror/volume_mirror.h"
+
+#include <absl/strings/str_split.h>
+
+#include "admin/mirror/recovery_commands.h"
+#include "admin/mirror/round_copier.h"
+#include "rpc/schema/backup.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+namespace {
+
+// The snapshots of the source that have one version.
+struct SourceVersion {
+  WallTime time = WallTime::max();
+  std::vector<MirroredSnapshot> mirrored_snapshots;
+  std::vector<std::string> hidden_names;  // Those of this mirror.
+};
+
+class MirrorUpdate {
+ public:
+  MirrorUpdate(MirrorLink& link, MirrorProgress& progress)
+      : link_(link), progress_(progress), hidden_prefix_(MakeMirrorSnapshotPrefix(link.target_id)) {}
+
+  Task<Result<MirrorResult>> Run(VolumeId source_volume, std::string target_name) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReadSourceCatalog(source_volume));
+    ROWAN_CO_ASSIGN_OR_RETURN(target_, co_await FindOrCreateTarget(std::move(target_name)));
+    ROWAN_CO_RETURN_IF_ERROR(co_await ReadMirrorStatus());
+    const VolumeClientOptions options{.volume_name = target_.name, .host_name = "mirror", .is_writer = false};
+    ROWAN_CO_ASSIGN_OR_RETURN(writer_, co_await VolumeClient::Open(link_.target.gateways, options));
+    const Status status = co_await CopyVersions();
+    // A session that cannot be closed expires.
+    std::ignore = co_await writer_->Close();
+    if (status.code == ErrorCode::kReadOnly) {
+      // The session no longer belongs to a round, which a promotion would explain.
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReadMirrorStatus());
+      co_return MakeError(ErrorCode::kConflict, "the session has expired, or another `rowan mirror` has taken over");
+    }
+    ROWAN_CO_RETURN_IF_ERROR(status);
+    co_return MirrorResult{status_.source_version, std::move(skipped_snapshots_)};
+  }
+
+ private:
+  // The channels are read before the last round's snapshot is taken, so that the mirror gets their releases.
+  Task<Status> ReadSourceCatalog(VolumeId source_volume) {
+    const auto read_topology = [](ClusterAccess& cluster) -> Task<Result<Topology>> {
+      ROWAN_CO_RETURN_IF_ERROR(co_await cluster.groups.RefreshTopology());
+      co_return cluster.groups.topology();
+    };
+    ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Topology topology, co_await link_.source.Call(link_.runtime(), read_topology));
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto channels, co_await link_.CallSource(ListChannelsRequest()));
+    recovery_commands_ = ListRecoveryCommands(source_, topology.grants, channels);
+    co_return Status();
+  }
+
+  Task<Result<VolumeInfo>> FindOrCreateTarget(std::string name) {
+    Result<VolumeInfo> target = co_await link_.CallTarget(LookUpVolumeRequest{.name = name});
+    if (target.code() == ErrorCode::kNotFound) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root,
+                                co_await link_.QuerySource({source_.id}, GetAttributesQuery{kRootInode}));
+      target = co_await link_.CallTarget(CreateVolumeRequest{.request_id = MakeRequestId(link_.runtime()),
+                                                             .name = name,
+                                                             .block_size_bytes = source_.is_block ? root.size : 0,
+                                                             .mirror_source = source_.id});
+    }
+    ROWAN_CO_RETURN_IF_ERROR(target);
+    ROWAN_CO_RETURN_IF_ERROR(co_await link_.target.groups.RefreshTopology());
+    co_return target;
+  }
+
+  Task<Status> ReadMirrorStatus() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link_.CallTarget(GetBackupStatusRequest{target_.group, target_.id}));
+    if (!status.mirror || status.mirror->source_volume != source_.id) {
+      co_return MakeError(ErrorCode::kNotPermitted,
+                          "the target cluster already has a volume {:?}, which is not a mirror of this one",
+                          target_.name);
+    }
+    if (status.mirror->is_promoted) {
+      co_return MakeError(ErrorCode::kNotPermitted, "the mirror has been promoted, and is never overwritten");
+    }
+    status_ = *status.mirror;
+    co_return Status();
+  }
+
+  Task<Status> CopyVersions() {
+    if (writer_->volume().id != target_.id) {
+      co_return MakeError(ErrorCode::kConflict, "volume {:?} of the target cluster has been replaced", target_.name);
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await ListSourceVersions());
+    // The hidden snapshots of an interrupted update come first, so that repeated failures do not accumulate them.
+    Version interrupted_version = status_.round_version;
+    for (const auto& [version, snapshots] : versions_) {
+      if (version > status_.source_version && !snapshots.hidden_names.empty()) {
+        interrupted_version = std::max(interrupted_version, version);
+      }
+    }
+    if (interrupted_version) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await CopyVersionsUpTo(interrupted_version, /*is_last=*/false));
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateHiddenSnapshot(Version()));
+    ROWAN_CO_RETURN_IF_ERROR(co_await ListSourceVersions());
+    co_return co_await CopyVersionsUpTo(live.version, /*is_last=*/true);
+  }
+
+  Task<Status> ListSourceVersions() {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await link_.QuerySource({source_.id}, ListSnapshotsQuery()));
+    versions_.clear();
+    for (const SnapshotInfo& snapshot : snapshots) {
+      const std::vector<std::string> parts = absl::StrSplit(snapshot.name, '/');
+      if (snapshot.name.starts_with(hidden_prefix_)) {
+        versions_[snapshot.version].hidden_names.push_back(snapshot.name);
+      } else if (parts.size() == 1 || parts[0] == "release") {
+        const std::string name =
+            parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
+        versions_[snapshot.version].mirrored_snapshots.push_back({name, snapshot.version, snapshot.creation_time});
+      } else {
+        continue;
+      }
+      WallTime& time = versions_[snapshot.version].time;
+      time = std::min(time, snapshot.creation_time);
+    }
+    co_return co_await CheckVersionsAreKept();
+  }
+
+  Task<Status> CheckVersionsAreKept() {
+    for (const Version version : {status_.source_version, status_.round_version}) {
+      if (!version || versions_.contains(version)) {
+        continue;
+      }
+      const MirrorStatus previous = status_;
+      ROWAN_CO_RETURN_IF_ERROR(co_await ReadMirrorStatus());
+      if (status_.source_version != previous.source_version) {
+        co_return MakeError(ErrorCode::kConflict, "another `rowan mirror` has taken over");
+      }
+      co_return MakeError(ErrorCode::kNotPermitted,
+                          "the source no longer has version {}, because the mirror was detached; promote the mirror, "
+                          "or delete it to copy the volume again",
+                          version);
+    }
+    co_return Status();
+  }
+
+  Task<Status> CopyVersionsUpTo(Version last_version, bool is_last) {
+    for (auto& [version, snapshots] : versions_) {
+      if (version <= status_.source_version || version < status_.round_version || version >= last_version) {
+        continue;
+      }
+      if (snapshots.hidden_names.empty()) {
+        const Result<SnapshotInfo> hidden = co_await CreateHiddenSnapshot(version);
+        if (hidden.code() == ErrorCode::kStale) {
+          snapshots.mirrored_snapshots.clear();  // They have been deleted since the listing.
+          continue;
+        }
+        ROWAN_CO_RETURN_IF_ERROR(hidden);
+        snapshots.hidden_names.push_back(hidden->name);
+      }
+      ROWAN_CO_RETURN_IF_ERROR(co_await RunRound(version, /*is_last=*/false));
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await RunRound(last_version, is_last));
+    // An earlier process may have ended between a round and its cleanup.
+    for (const auto& [version, snapshots] : versions_) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await DeleteHiddenSnapshotsIfPassed(version));
+    }
+    co_return Status();
+  }
+
+  Task<Status> RunRound(Version version, bool is_last) {
+    if (!versions_.contains(version)) {
+      co_return MakeError(ErrorCode::kConflict, "another command has deleted the snapshot of version {}", version);
+    }
+    const Version base = status_.source_version;
+    UpdateMirrorRequest request{target_.group, target_.id, ++status_.epoch,
+                                BeginMirrorRound{version, versions_[version].time, writer_->session()}};
+    ROWAN_CO_RETURN_IF_ERROR(co_await link_.CallTarget(request));
+    const ReadMirrorPageRequest first_page{source_.group, source_.id, base, version, status_.round_cursor};
+    ROWAN_CO_RETURN_IF_ERROR(co_await CopyRound(link_, first_page, *writer_, status_.epoch, progress_));
+    ROWAN_CO_ASSIGN_OR_RETURN(request.step, co_await MakeFinishStep(version, is_last));
+    ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, co_await link_.CallTarget(request));
+    status_ = {.source_version = version, .epoch = status_.epoch};
+    co_return co_await DeleteHiddenSnapshotsIfPassed(base);
+  }
+
+  Task<Result<FinishMirrorRound>> MakeFinishStep(Version version, bool is_last) {
+    const View view{source_.id, version};
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await link_.QuerySource(view, GetUsageQuery()));
+    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage unfinished, co_await link_.QuerySource(view, ListUnfinishedQuery()));
+    std::erase_if(unfinished.files, [](const UnfinishedFile& file) { return static_cast<bool>(file.inode); });
+    FinishMirrorRound step{usage.quota_bytes, std::move(unfinished.files), {}, is_last};
+    for (auto entry = is_last ? versions_.begin() : versions_.find(version); entry != versions_.upper_bound(version);
+         ++entry) {
+      std::ranges::copy(entry->second.mirrored_snapshots, std::back_inserter(step.snapshots));
+    }
+    if (is_last) {
+      step.recovery_commands = recovery_commands_;
+    }
+    co_return step;
+  }
+
+  // Of the live volume if `version` is Version().
+  Task<Result<SnapshotInfo>> CreateHiddenSnapshot(Version version) {
+    return link_.CallSource(
+        CreateSnapshotRequest{.group = source_.group,
+                              .volume = source_.id,
+                              .name = fmt::format("{}{:016x}", hidden_prefix_, link_.runtime().GetRandom()),
+                              .request_id = MakeRequestId(link_.runtime()),
+                              .source_snapshot = version});
+  }
+
+  // The mirror never goes back, so not even a concurrent process can need a version that it has passed.
+  Task<Status> DeleteHiddenSnapshotsIfPassed(Version version) {
+    const auto found = versions_.find(version);
+    if (found == versions_.end() || version >= status_.source_version) {
+      co_return Status();
+    }
+    for (const std::string& name : std::exchange(found->second.hidden_names, {})) {
+      const Result<Empty> result = co_await link_.CallSource(
+          DeleteSnapshotRequest{source_.group, source_.id, name, MakeRequestId(link_.runtime())});
+      if (!result.ok() && result.code() != ErrorCode::kNotFound) {
+        co_return result.status();
+      }
+    }
+    co_return Status();
+  }
+
+  MirrorLink& link_;
+  MirrorProgress& progress_;
+  const std::string hidden_prefix_;
+  VolumeInfo source_;
+  VolumeInfo target_;
+  MirrorStatus status_;
+  std::map<Version, SourceVersion> versions_;
+  std::vector<std::string> recovery_commands_;
+  std::vector<std::string> skipped_snapshots_;
+  std::unique_ptr<VolumeClient> writer_;
+};
+
+}  // namespace
+
+std::string MakeMirrorSnapshotPrefix(ClusterId target_cluster) {
+  return target_cluster ? fmt::format("mirror/{:016x}/", target_cluster) : "mirror/";
+}
+
+Task<Result<MirrorResult>> UpdateMirror(MirrorLink& link, VolumeId source_volume, std::string target_name,
+                                        MirrorProgress& progress) {
+  MirrorUpdate update(link, progress);
+  co_return co_await update.Run(source_volume, std::move(target_name));
+}
+
+}  // namespace rowan

@@ -1,0 +1,145 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_session.h"
+#include "cli/backup_status.h"
+#include "cli/commands.h"
+#include "cli/snapshot_arguments.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+Status DescribeVolumeError(const VolumeInfo& volume, const Status& error) {
+  return error.ok() ? error : MakeError(error.code, "volume {:?}: {}", volume.name, error);
+}
+
+Result<BackupStatus> WaitForRevert(AdminSession& session, const VolumeInfo& volume) {
+  ProgressLine progress;
+  PosixRuntime& runtime = session.runtime();
+  for (const TimePoint start_time = runtime.Now();; runtime.Run(runtime.Sleep(kPollInterval))) {
+    Result<BackupStatus> status = session.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
+    if (!status.ok()) {
+      return MakeError(status.code(), "{}; the cluster completes the change by itself: see `rowan volume show {}`",
+                       status.status(), volume.name);
+    }
+    if (!status->is_reverting) {
+      return status;
+    }
+    progress.Update(fmt::format("Reverting {}: {:.0f} s", volume.name, ConvertToSeconds(runtime.Now() - start_time)));
+  }
+}
+
+struct RevertArguments {
+  SnapshotArguments snapshot;
+  bool is_confirmed = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", snapshot.reference, "The volume, or NAME@SNAPSHOT");
+    command.AddParameter("[SNAPSHOT]", snapshot.name, "The snapshot whose content the volume gets");
+    command.AddFlag("--yes", is_confirmed, "Do not ask for confirmation");
+  }
+};
+
+Status RunRevert(const GlobalOptions& options, const RevertArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const std::string name, arguments.snapshot.GetSnapshotName());
+  if (name.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "SNAPSHOT is required; `rowan snapshot list {}` has the names",
+                     arguments.snapshot.reference.volume_name);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.snapshot.reference.volume_name));
+  ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Revert all of volume {} to snapshot {}?{}", volume.name, name,
+                                                  volume.is_block ? " Unmount any file system on it first." : ""),
+                                      arguments.is_confirmed));
+  const std::string backup_name = "before-revert-" + MakeDefaultSnapshotName(session->runtime().GetWallTime());
+  const RevertVolumeRequest request{volume.group, volume.id, name, backup_name, session->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  PrintResult(options,
+              {{"name", volume.name},
+               {"snapshot", name},
+               {"version", status.version.value()},
+               {"backup_snapshot", backup_name}},
+              fmt::format("Reverted {0} to snapshot {1}. Its previous content is the snapshot {0}@{2}.", volume.name,
+                          name, backup_name));
+  return {};
+}
+
+struct PromoteArguments {
+  std::string name;
+
+  void Declare(Command& command) { command.AddParameter("NAME", name, "A mirror in this cluster"); }
+};
+
+Status RunPromote(const GlobalOptions& options, const PromoteArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  const PromoteMirrorRequest request{volume.group, volume.id, session->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
+  std::string text = fmt::format("Volume {} is writable. It continues from version {} of its source, from {}.",
+                                 volume.name, mirror.source_version, FormatTime(mirror.source_time));
+  if (!status.recovery_commands.empty()) {
+    text += fmt::format("\nThese commands bring back its grants and channels:\n{}",
+                        fmt::join(status.recovery_commands, "\n"));
+  }
+  PrintResult(options,
+              {{"name", volume.name},
+               {"source_version", mirror.source_version.value()},
+               {"source_time", FormatTime(mirror.source_time)},
+               {"recovery_commands", status.recovery_commands}},
+              text);
+  return {};
+}
+
+struct ScheduleArguments {
+  std::string volume_name;
+  std::optional<Duration> interval;
+  std::optional<uint32_t> keep_count;
+  bool is_off = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("VOLUME", volume_name, "The volume; without an option, its schedule is shown");
+    command.AddParameter("--every DURATION", interval, "Such as 1h or 1d, counted from midnight UTC; at least 1s");
+    command.AddParameter("--keep COUNT", keep_count, "How many scheduled snapshots to keep, from 1 to 4096");
+    command.AddFlag("--off", is_off, "End the schedule; its snapshots stay");
+  }
+};
+
+Status RunSchedule(const GlobalOptions& options, const ScheduleArguments& arguments) {
+  if (arguments.interval.has_value() != arguments.keep_count.has_value() || (arguments.interval && arguments.is_off)) {
+    return MakeError(ErrorCode::kInvalidArgument, "pass both --every and --keep, or only --off");
+  }
+  if (arguments.keep_count == 0U) {
+    return MakeError(ErrorCode::kInvalidArgument, "--keep: the count must not be 0; --off ends the schedule");
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
+  if (arguments.interval || arguments.is_off) {
+    const SetSnapshotScheduleRequest request{volume.group, volume.id, arguments.interval.value_or(Duration()),
+                                             arguments.keep_count.value_or(0), session->CreateRequestId()};
+    ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
+  }
+  ROWAN_ASSIGN_OR_RETURN(const auto status, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
+  PrintResult(options,
+              {{"volume", volume.name},
+               {"interval_seconds", ConvertToSeconds(status.snapshot_interval)},
+               {"keep_count", status.snapshot_keep_count}},
+              status.snapshot_keep_count > 0
+                  ? fmt::format("Volume {} takes a snapshot {}.", volume.name, DescribeSchedule(status))
+                  : fmt::format("Volume {} has no snapshot schedule.", volume.name));
+  return {};
+}
+
+}  // namespace
+
+void AddBackupCommands(Command& root) {
+  Command& volume = root.AddGroup("volume", "");
+  volume.AddCommand("revert", "Give a volume the content of a snapshot; what it replaces becomes another", RunRevert);
+  volume.AddCommand("promote", "Make a mirror writable; `rowan mirror` can then no longer update it", RunPromote);
+  root.AddGroup("snapshot", "").AddCommand("schedule", "Have the cluster take and expire snapshots", RunSchedule);
+}
+
+}  // namespace rowan

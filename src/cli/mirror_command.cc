@@ -1,0 +1,252 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/mirror/volume_mirror.h"
+#include "base/log.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "rpc/schema/shard_admin.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxConcurrentVolumes = 16;
+constexpr Duration kMaxRetryDelay = 10s;
+constexpr Duration kProgressInterval = 200ms;
+constexpr Duration kProgressLogInterval = 10s;
+
+struct MirrorArguments {
+  std::vector<std::string> volume_names;
+  ConnectionOptions target;
+  std::optional<Duration> interval;
+  ByteSize rate_limit;
+  bool detaches = false;
+
+  void Declare(Command& command) {
+    command.AddParameter("VOLUME", volume_names, "Volumes of this cluster");
+    command.AddParameter("--to FILE", target.config_path, "The admin.toml of the cluster that keeps the mirrors");
+    command.AddParameter("--every DURATION", interval,
+                         "Keep running, and update the mirrors this often (default: once)");
+    command.AddParameter("--rate-limit SIZE", rate_limit, "Bytes per second, for all volumes (default: unlimited)");
+    command.AddFlag("--detach", detaches,
+                    "Free what this cluster keeps for the mirrors in --to, or for all; they can no longer be updated");
+  }
+};
+
+std::string FormatProgress(const MirrorProgress& progress, Duration elapsed_time) {
+  const double seconds = std::max(ConvertToSeconds(elapsed_time), 1e-3);
+  return fmt::format("{} and {} metadata changes in {:.1f} s ({}/s)", FormatSize(progress.copied_bytes),
+                     progress.metadata_change_count, seconds,
+                     FormatSize(static_cast<uint64_t>(static_cast<double>(progress.copied_bytes) / seconds)));
+}
+
+// Each volume has its own loop, so that a long copy or a failure of one delays no other.
+class MirrorProcess {
+ public:
+  MirrorProcess(const GlobalOptions& options, const MirrorArguments& arguments, MirrorLink& link)
+      : options_(options), arguments_(arguments), link_(link), runtime_(link.runtime()) {}
+
+  // With an interval, it returns only when no mirror can ever be updated again.
+  Task<Status> Run(std::vector<VolumeInfo> volumes) {
+    TaskGroup progress_task;
+    progress_task.Spawn(ShowProgress());
+    std::vector<Task<Status>> tasks;
+    tasks.reserve(volumes.size());
+    for (const VolumeInfo& volume : volumes) {
+      tasks.push_back(arguments_.interval ? UpdatePeriodically(volume, *arguments_.interval) : UpdateOnce(volume));
+    }
+    running_count_ = volumes.size();
+    Status combined;
+    for (const Status& status : co_await RunAll(std::move(tasks))) {
+      if (!status.ok()) {
+        combined = combined.ok() ? status : MakeError(combined.code, "{}; {}", combined, status);
+      }
+    }
+    if (!results_.empty()) {
+      PrintResult(options_, results_, "");
+    }
+    co_return combined;
+  }
+
+ private:
+  struct Update {
+    TimePoint start_time;
+    MirrorProgress progress;
+  };
+
+  Task<Status> UpdatePeriodically(const VolumeInfo& volume, Duration interval) {
+    while (true) {
+      const TimePoint start_time = runtime_.Now();
+      const Status status = co_await UpdateOnce(volume);
+      const bool is_final = status.code == ErrorCode::kNotPermitted;
+      // The error of the last volume ends the command, which prints it.
+      if (!status.ok() && (!is_final || --running_count_ > 0)) {
+        progress_line_.Update("");
+        LogWarning("{}{}", status, is_final ? "" : "; trying again");
+      }
+      if (is_final) {
+        co_return status;
+      }
+      co_await runtime_.Sleep(status.ok() ? std::max(start_time + interval - runtime_.Now(), Duration::zero())
+                                          : std::min(interval, kMaxRetryDelay));
+    }
+  }
+
+  Task<Status> UpdateOnce(const VolumeInfo& volume) {
+    const Semaphore::Permit permit = co_await concurrency_.Acquire();
+    Update& entry = updates_[volume.name] = {runtime_.Now()};
+    const Result<MirrorResult> result = co_await UpdateMirror(link_, volume.id, volume.name, entry.progress);
+    const Update update = updates_.extract(volume.name).mapped();
+    if (!result.ok()) {
+      co_return MakeError(result.code(), "cannot mirror volume {:?}: {}", volume.name, result.status());
+    }
+    ReportResult(volume, *result, update);
+    co_return Status();
+  }
+
+  void ReportResult(const VolumeInfo& volume, const MirrorResult& result, const Update& update) {
+    const Duration elapsed_time = runtime_.Now() - update.start_time;
+    const Json json{{"volume", volume.name},
+                    {"source_version", result.source_version.value()},
+                    {"copied_bytes", update.progress.copied_bytes},
+                    {"metadata_change_count", update.progress.metadata_change_count},
+                    {"skipped_snapshots", result.skipped_snapshots},
+                    {"seconds", ConvertToSeconds(elapsed_time)}};
+    if (options_.is_json && !arguments_.interval) {
+      return results_.push_back(json);
+    }
+    std::string text = fmt::format("Mirrored version {} of {}: {}.", result.source_version, volume.name,
+                                   FormatProgress(update.progress, elapsed_time));
+    if (!result.skipped_snapshots.empty()) {
+      text += fmt::format(" Snapshots whose names the mirror uses itself, or whose versions it has passed: {}.",
+                          fmt::join(result.skipped_snapshots, ", "));
+    }
+    progress_line_.Update("");
+    PrintResult(options_, json, text);
+  }
+
+  Task<> ShowProgress() {
+    const bool is_terminal = isatty(STDERR_FILENO) != 0;
+    while (true) {
+      const Duration interval = is_terminal ? kProgressInterval : kProgressLogInterval;
+      co_await runtime_.Sleep(interval);
+      std::vector<std::string> parts;
+      for (const auto& [name, update] : updates_) {
+        if (const Duration elapsed_time = runtime_.Now() - update.start_time; elapsed_time > interval / 2) {
+          parts.push_back(fmt::format("{}: copied {}", name, FormatProgress(update.progress, elapsed_time)));
+        }
+      }
+      progress_line_.Update(fmt::to_string(fmt::join(parts, "; ")));
+      if (!is_terminal && !parts.empty()) {
+        LogInfo("{}", fmt::join(parts, "; "));
+      }
+    }
+  }
+
+  const GlobalOptions& options_;
+  const MirrorArguments& arguments_;
+  MirrorLink& link_;
+  Runtime& runtime_;
+  Semaphore concurrency_{kMaxConcurrentVolumes};
+  size_t running_count_ = 0;
+  std::map<std::string, Update> updates_;  // Those in progress, by volume.
+  Json results_ = Json::array();           // Of a single update with --json.
+  ProgressLine progress_line_;
+};
+
+Task<Status> WaitForStop(PosixRuntime& runtime, bool is_periodic) {
+  co_await runtime.WaitForTerminationSignal();
+  co_return is_periodic ? Status() : MakeError(ErrorCode::kInterrupted, "interrupted; run the command again to resume");
+}
+
+Result<std::vector<VolumeInfo>> FindVolumes(AdminSession& session, const std::vector<std::string>& names) {
+  std::vector<VolumeInfo> volumes;
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    ROWAN_RETURN_IF_ERROR(ValidateName("volume", name));
+    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), session.FindVolume(name));
+  }
+  return volumes;
+}
+
+// `target_cluster` is as in MakeMirrorSnapshotPrefix.
+Status DetachMirrors(const GlobalOptions& options, AdminSession& session, const std::vector<VolumeInfo>& volumes,
+                     ClusterId target_cluster) {
+  ROWAN_RETURN_IF_ERROR(ConfirmAction("Detach the mirrors? Only a complete new copy can replace them.", false));
+  size_t deleted_count = 0;
+  for (const VolumeInfo& volume : volumes) {
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(volume, ListSnapshotsQuery()));
+    for (const SnapshotInfo& snapshot : snapshots) {
+      if (snapshot.name.starts_with(MakeMirrorSnapshotPrefix(target_cluster))) {
+        ROWAN_RETURN_IF_ERROR(session.CallVolume(
+            DeleteSnapshotRequest{volume.group, volume.id, snapshot.name, session.CreateRequestId()}));
+        ++deleted_count;
+      }
+    }
+  }
+  PrintResult(options, {{"deleted_snapshot_count", deleted_count}},
+              fmt::format("Deleted the hidden snapshots that were kept for mirrors: {}.", deleted_count));
+  return {};
+}
+
+Status DescribeTargetError(const Status& error) { return MakeError(error.code, "--to: {}", error); }
+
+Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& arguments, std::vector<VolumeInfo> volumes) {
+  // Leases gain nothing, because nothing is read twice.
+  const ServerPoolOptions pool_options{.uses_leases = false};
+  ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, pool_options));
+  const auto session = AdminSession::Open(arguments.target);
+  const auto pool = session.ok() ? (*session)->connection().ConnectPool(pool_options) : session.status();
+  if (!pool.ok()) {
+    return DescribeTargetError(pool.status());
+  }
+  AdminSession& target = **session;
+  MirrorLink link(source->remote(), {target.groups(), **pool}, target.connection().config.cluster_id,
+                  arguments.rate_limit.bytes);
+  MirrorProcess process(options, arguments, link);
+  return target.runtime().Run(RunUntilFirstCompletes(process.Run(std::move(volumes)),
+                                                     WaitForStop(target.runtime(), arguments.interval.has_value())));
+}
+
+Status ValidateArguments(const MirrorArguments& arguments) {
+  if (arguments.detaches && (arguments.interval || arguments.rate_limit.bytes > 0)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--detach takes neither --every nor --rate-limit");
+  }
+  if (!arguments.detaches && arguments.target.config_path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "pass --to with the admin.toml of the cluster that keeps the mirrors");
+  }
+  if (arguments.interval == Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "--every: the duration must not be 0");
+  }
+  return {};
+}
+
+Status RunMirror(const GlobalOptions& options, const MirrorArguments& arguments) {
+  ROWAN_RETURN_IF_ERROR(ValidateArguments(arguments));
+  ClusterId target_cluster;
+  if (!arguments.target.config_path.empty()) {
+    const Result<ClientConfig> config = LoadAdminConfig(arguments.target);
+    if (!config.ok()) {
+      return DescribeTargetError(config.status());
+    }
+    target_cluster = config->cluster_id;
+  }
+  ROWAN_ASSIGN_OR_RETURN(auto session, AdminSession::Open(options));
+  if (session->connection().config.cluster_id == target_cluster) {
+    return MakeError(ErrorCode::kInvalidArgument, "--to: {:?} names the same cluster as --config",
+                     arguments.target.config_path);
+  }
+  ROWAN_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, FindVolumes(*session, arguments.volume_names));
+  if (arguments.detaches) {
+    return DetachMirrors(options, *session, volumes, target_cluster);
+  }
+  session.reset();  // A thread runs one event loop.
+  return UpdateMirrors(options, arguments, std::move(volumes));
+}
+
+}  // namespace
+
+void AddMirrorCommand(Command& root) {
+  root.AddCommand("mirror", "Copy volumes and their snapshots to another cluster; run it again to resume", RunMirror);
+}
+
+}  // namespace rowan
