@@ -43,7 +43,8 @@ def export_file(cluster, location):
 
 
 def list_snapshots(cluster, *options):
-    return [(entry["name"], entry["creation_time"]) for entry in cluster.run_json("snapshot", "list", "assets", *options)]
+    snapshots = cluster.run_json("snapshot", "list", "assets", *options)
+    return [(snapshot["name"], snapshot["creation_time"]) for snapshot in snapshots]
 
 
 def get_error(cluster, *arguments):
