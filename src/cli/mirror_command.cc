@@ -190,8 +190,8 @@ Status DetachMirrors(const GlobalOptions& options, AdminSession& session, const 
 Status DescribeTargetError(const Status& error) { return MakeError(error.code, "--to: {}", error); }
 
 Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& arguments, std::vector<VolumeInfo> volumes) {
-  // Leases gain nothing, because nothing is read twice.
-  const ServerPoolOptions pool_options{.uses_leases = false};
+  // Leases gain nothing, because nothing is read twice. The direct path would send parity over the link as well.
+  const ServerPoolOptions pool_options{.uses_leases = false, .direct_path = {.is_enabled = false}};
   ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, pool_options));
   const auto session = AdminSession::Open(arguments.target);
   const auto pool = session.ok() ? (*session)->connection().ConnectPool(pool_options) : session.status();
