@@ -1,6 +1,12 @@
 #include "gateway/write_pipeline.h"
 
 namespace rowan {
+namespace {
+
+// A reservation puts up to 64 MiB on one group and delays collection, which stores with little space cannot afford.
+constexpr uint64_t kMinAvailableBytesForUploads = 2 * kGiB;
+
+}  // namespace
 
 WritePipeline::WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
                              UploadTable& uploads, const PackingOptions& packing, WriteCounters counters)
@@ -73,6 +79,9 @@ Result<UploadReservation> WritePipeline::ReserveUploads(const PeerIdentity& peer
                                                         const ReserveUploadsRequest& request) {
   if (attachment_.GetRedundancy(request.volume) != Redundancy::kAuto) {
     return MakeError(ErrorCode::kNotSupported, "volume {} is not coded", request.volume);
+  }
+  if (const uint64_t bytes = context_.cluster.GetAvailableBytes(); bytes < kMinAvailableBytesForUploads) {
+    return MakeError(ErrorCode::kNoSpace, "the stores have only {} bytes available", bytes);
   }
   ROWAN_ASSIGN_OR_RETURN(const PlacementGroupId group, payload_.ChooseUploadGroup(request.connected_group));
   ROWAN_ASSIGN_OR_RETURN(const Attachment::ObjectReservation first,
