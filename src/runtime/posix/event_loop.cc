@@ -303,7 +303,7 @@ class EpollEventLoop final : public EventLoop {
   std::span<epoll_event> unhandled_events_;
   uint64_t destroyed_watcher_count_ = 0;
   size_t inline_byte_count_ = 0;
-  PollPolicy poll_policy_{Now};
+  PollPolicy poll_policy_{Now, CountRunnableThreads};
 
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();

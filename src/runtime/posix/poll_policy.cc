@@ -1,14 +1,20 @@
 #include "runtime/posix/poll_policy.h"
 
+#include <fcntl.h>
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdio>
+
+#include "runtime/file_descriptor.h"
 
 namespace rowan {
 namespace {
 
 // Longer than a chain of requests through all roles takes while they sleep, or it would never start to poll.
-constexpr Duration kMaxPollDuration = 400us;
+constexpr Duration kShortPollDuration = 400us;
 constexpr int kMinCoreCount = 8;
 constexpr int kMaxCredit = 16;
 constexpr int kMinCreditToPoll = 8;
@@ -21,6 +27,19 @@ constexpr Duration kMaxPreemption = 500us;
 constexpr Duration kMinSuspension = 10ms;
 constexpr Duration kMaxSuspension = 1s;
 
+// The same bounds for a chain of writes, each of which has two flushes in series. Submitting one is part of the work.
+constexpr Duration kLongPollDuration = 4ms;
+constexpr Duration kMaxTypicalWorkForLongPoll = 300us;
+constexpr int kMinCoreCountForLongPoll = 16;
+// Polling threads count as runnable, so long polls never raise the machine's utilization above this.
+constexpr double kMaxUtilizationForLongPoll = 0.35;
+constexpr Duration kThreadCountInterval = 5ms;
+constexpr int kThreadCountAveragingCount = 4;
+
+int UpdateCredit(int credit, bool is_wait_covered) {
+  return std::clamp(credit + (is_wait_covered ? 1 : -kLongWaitPenalty), 0, kMaxCredit);
+}
+
 }  // namespace
 
 int CountUsableCores() {
@@ -28,15 +47,43 @@ int CountUsableCores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+int CountRunnableThreads() {
+  const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  int count = 0;
+  const bool is_known =
+      read(file.get(), text.data(), text.size() - 1) > 0 && std::sscanf(text.data(), "%*s %*s %*s %d", &count) == 1;
+  return is_known && count > 0 ? count : INT_MAX;
+}
+
 void PollPolicy::Enable(int core_count) {
-  if (core_count >= kMinCoreCount) max_duration_ = kMaxPollDuration;
+  if (core_count >= kMinCoreCount) core_count_ = core_count;
+}
+
+Duration PollPolicy::ChoosePollDuration(TimePoint now) {
+  if (now < resume_time_) return {};
+  if (long_poll_credit_ >= kMinCreditToPoll && typical_work_ <= kMaxTypicalWorkForLongPoll &&
+      IsMachineMostlyIdle(now)) {
+    return kLongPollDuration;
+  }
+  return short_poll_credit_ >= kMinCreditToPoll && typical_work_ <= kMaxTypicalWork ? kShortPollDuration : Duration();
+}
+
+bool PollPolicy::IsMachineMostlyIdle(TimePoint now) {
+  if (!count_runnable_threads_ || core_count_ < kMinCoreCountForLongPoll) return false;
+  if (now >= thread_count_time_ + kThreadCountInterval) {
+    thread_count_time_ = now;
+    const int count = std::min(count_runnable_threads_(), 2 * core_count_);
+    runnable_thread_count_ += (count - runnable_thread_count_) / kThreadCountAveragingCount;
+  }
+  return runnable_thread_count_ <= kMaxUtilizationForLongPoll * core_count_;
 }
 
 bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> has_event) {
   // The bound lets the average recover soon after one long piece of work.
   typical_work_ += (std::min(start_time - wait_end_time_, 8 * kMaxTypicalWork) - typical_work_) / kWorkAveragingCount;
-  if (credit_ < kMinCreditToPoll || typical_work_ > kMaxTypicalWork || start_time < resume_time_) return false;
-  for (TimePoint now = start_time; now < start_time + max_duration_;) {
+  const TimePoint end_time = start_time + ChoosePollDuration(start_time);
+  for (TimePoint now = start_time; now < end_time;) {
     if (has_event(now)) return true;
     // The kernel often wakes a peer or a disk worker on the core of its waker.
     sched_yield();
@@ -51,10 +98,10 @@ bool PollPolicy::Poll(TimePoint start_time, absl::FunctionRef<bool(TimePoint)> h
 }
 
 void PollPolicy::RecordWait(TimePoint start_time) {
-  if (max_duration_ == Duration::zero()) return;
+  if (core_count_ == 0) return;
   wait_end_time_ = read_clock_();
-  const bool is_short = wait_end_time_ - start_time < max_duration_;
-  credit_ = std::clamp(credit_ + (is_short ? 1 : -kLongWaitPenalty), 0, kMaxCredit);
+  short_poll_credit_ = UpdateCredit(short_poll_credit_, wait_end_time_ - start_time < kShortPollDuration);
+  long_poll_credit_ = UpdateCredit(long_poll_credit_, wait_end_time_ - start_time < kLongPollDuration);
 }
 
 void PollPolicy::Suspend(TimePoint now) {

@@ -2,7 +2,8 @@
 //
 // Waking a sleeping virtual CPU costs more than a small request does. So a loop polls while both its waits and its work
 // between them are short, as in a chain of single requests, and only on a core that nothing else wants. A loop that is
-// idle, or that works on batches, never polls.
+// idle, or that works on batches, never polls. While most cores of a large machine are idle, it also polls through
+// waits that include a disk flush, as in a chain of single commits.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -16,10 +17,14 @@ namespace rowan {
 
 // The cores on which the calling thread may run.
 int CountUsableCores();
+// The threads of the whole machine that run or wait for a core; INT_MAX if that is unknown.
+int CountRunnableThreads();
 
 class PollPolicy {
  public:
-  explicit PollPolicy(std::function<TimePoint()> read_clock) : read_clock_(std::move(read_clock)) {}
+  // Without `count_runnable_threads`, it never polls through long waits.
+  explicit PollPolicy(std::function<TimePoint()> read_clock, std::function<int()> count_runnable_threads = nullptr)
+      : read_clock_(std::move(read_clock)), count_runnable_threads_(std::move(count_runnable_threads)) {}
 
   // Has no effect with only a few cores.
   void Enable(int core_count);
@@ -32,15 +37,22 @@ class PollPolicy {
   Duration polled_time() const { return polled_time_; }
 
  private:
+  Duration ChoosePollDuration(TimePoint now);
+  bool IsMachineMostlyIdle(TimePoint now);
   void Suspend(TimePoint now);
 
   std::function<TimePoint()> read_clock_;
-  Duration max_duration_{};
-  // A short wait adds one, and a long one takes more.
-  int credit_ = 0;
+  std::function<int()> count_runnable_threads_;
+  int core_count_ = 0;  // Zero unless polling is enabled.
+  // For each of the two poll durations: a wait that it covers adds one, and a longer wait subtracts more.
+  int short_poll_credit_ = 0;
+  int long_poll_credit_ = 0;
   TimePoint wait_end_time_;
   // A moving average of the time between two waits.
   Duration typical_work_{};
+  // A moving average of `count_runnable_threads_`.
+  double runnable_thread_count_ = 0;
+  TimePoint thread_count_time_;
   TimePoint resume_time_;
   Duration suspension_{};
   Duration polled_time_{};

@@ -55,7 +55,8 @@ class PollPolicyTest : public testing::Test {
 
   TimePoint now_{1h};
   int sleep_count_ = 0;
-  PollPolicy policy_{[this] { return now_; }};
+  int runnable_thread_count_ = 6;
+  PollPolicy policy_{[this] { return now_; }, [this] { return runnable_thread_count_; }};
 };
 
 TEST_F(PollPolicyTest, NeverPollsUnlessEnabledWithEnoughCores) {
@@ -104,6 +105,23 @@ TEST_F(PollPolicyTest, RepeatedPreemptionsDoubleTheSuspensionUpToALimit) {
   }
   for (const TimePoint end_time = now_ + 1s; now_ < end_time;) RunTurn();
   EXPECT_EQ(MeasureSuspension(), 10ms);
+}
+
+TEST_F(PollPolicyTest, PollsThroughFlushesOnlyWhileALargeMachineIsMostlyIdle) {
+  const auto run_commits = [&] {
+    for (int count = 0; count < 100; ++count) RunTurn(/*wait=*/1ms, /*work=*/100us);
+    return RunTurn(/*wait=*/1ms, /*work=*/100us);
+  };
+  policy_.Enable(32);
+  EXPECT_EQ(run_commits(), 1ms);
+  runnable_thread_count_ = 16;
+  EXPECT_EQ(run_commits(), Duration::zero());
+  runnable_thread_count_ = 1;
+  EXPECT_EQ(run_commits(), 1ms);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(RunTurn(kLongWait), 4ms);
+  EXPECT_EQ(RunTurn(kLongWait), Duration::zero());
+  policy_.Enable(kCoreCount);
+  EXPECT_EQ(run_commits(), Duration::zero());
 }
 
 }  // namespace
