@@ -56,7 +56,7 @@ readers, gave 145 wrong results in 1,750 appends. Linux fixed the cause in 2026,
 | Fill the old page instead of dropping it | Reasoned. A store raises the size before it copies, which is a wider race. |
 | `POSIX_FADV_DONTNEED`, which drops only unreferenced pages | Reasoned. The mount would have to open its own files, and a pipe can keep a reference for ever. |
 | Wait until every runnable thread with the file open has run | No wrong result in 390 appends. Finding them among 2,700 threads took 150 ms per append. |
-| The same among the openers and their descendants | Built. It costs one read of `/proc` per process, and only when a file grows whose last page has been spliced or mapped. |
+| The same among the openers and their descendants | Built. No wrong result in 720 appends. It costs one read of `/proc` per process, and only when a file grows whose last page has been spliced or mapped. |
 
 A process that has received the descriptor through a socket is not found while the opener lives. A splice that races
 with a truncation to the middle of a page can see the zeroed remainder, as it can on a local disk.
