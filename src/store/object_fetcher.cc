@@ -1,6 +1,7 @@
 #include "store/object_fetcher.h"
 
 #include "payload/erasure_code.h"
+#include "store/object_salvage.h"
 
 namespace rowan {
 namespace {
@@ -37,6 +38,7 @@ Task<Result<Buffer>> FetchObject(const StoreContext& context, ObjectId target, s
   const std::vector<ObjectSource> sources = ListSources(context, target, source);
   std::vector<FragmentRows> fragments;
   Status error = MakeError(ErrorCode::kCorrupt, "the other stores have too little of object {} intact", target);
+  bool has_damaged_source = context.log.GetObjectSize(target).ok();
   for (auto next = sources.begin(); next != sources.end();) {
     const size_t read_count = next->object == target ? 1 : required_count - fragments.size();
     std::vector<Task<Result<Buffer>>> reads;
@@ -48,6 +50,7 @@ Task<Result<Buffer>> FetchObject(const StoreContext& context, ObjectId target, s
       if (blocks.ok() && object == target) co_return std::move(blocks);
       if (blocks.ok()) blocks = ExtractRows(object, {0, object.placement.fragment_block_count()}, *blocks);
       if (!blocks.ok()) {
+        has_damaged_source |= IsDamage(blocks.code());
         // A source that no longer has what it listed may have lost its disk, so its list is not to be relied on.
         const bool is_final = blocks.code() == ErrorCode::kCorrupt ||
                               (blocks.code() == ErrorCode::kNotFound && !(source && store == source->store));
@@ -60,6 +63,12 @@ Task<Result<Buffer>> FetchObject(const StoreContext& context, ObjectId target, s
     if (fragments.size() == required_count) {
       ++context.runtime.metrics().GetValue("store_rebuilt_fragments_total");
       co_return RebuildFragment(target, fragments);
+    }
+  }
+  if (has_damaged_source) {
+    if (Result<Buffer> blocks = co_await SalvageObject(context, target, sources);
+        blocks.code() != ErrorCode::kCorrupt) {
+      co_return blocks;
     }
   }
   co_return error;

@@ -78,7 +78,7 @@ Task<Status> ObjectRepairer::PullObjects(NodeId source, std::vector<ObjectId> ob
   Status result;
   TaskGroup pulls;
   for (const ObjectId& object : verdicts.not_proven_dead) {
-    Semaphore::Permit permit = co_await throttle_.Acquire();
+    Semaphore::Permit permit = co_await throttle_.Acquire(context_.CountDownHolders(object.placement.group()));
     if (!CanContinue(result)) break;
     pulls.Spawn(PullObject({source, object}, verdicts.referenced.contains(object), std::move(permit), result));
   }
@@ -119,8 +119,8 @@ Task<Status> ObjectRepairer::RepairCorruptObject(ObjectId object) {
 
 Task<Result<Buffer>> ObjectRepairer::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
   Result<Buffer> blocks = co_await context_.log.ReadBlocks(object, first_block, block_count);
-  const bool is_damaged = blocks.code() == ErrorCode::kCorrupt || blocks.code() == ErrorCode::kIoError;
-  if (is_damaged && corrupt_objects_.size() < kMaxCorruptObjects && corrupt_objects_.try_emplace(object).second) {
+  if (IsDamage(blocks.code()) && corrupt_objects_.size() < kMaxCorruptObjects &&
+      corrupt_objects_.try_emplace(object).second) {
     LogWarning("repairing object {}: {}", object, blocks.status());
     ++found_corruption_count_;
     corruption_found_.NotifyAll();

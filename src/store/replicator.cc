@@ -174,9 +174,7 @@ void GroupReplicator::OrderPulls(std::vector<Comparison>& queue) const {
     std::swap(queue[context_.runtime.GetRandomBelow(count)], queue[count - 1]);
   }
   std::ranges::sort(queue, {}, [this](const Comparison& comparison) {
-    const PlacementGroup& group = *context_.FindGroup(comparison.local.placement_group);
-    return std::ranges::count_if(ListHolders(group), [this](NodeId store) { return !context_.IsLive(store); }) +
-           (comparison.local.is_complete ? 0 : 1);
+    return context_.CountDownHolders(comparison.local.placement_group) + (comparison.local.is_complete ? 0 : 1);
   });
 }
 

@@ -9,6 +9,9 @@
 
 namespace rowan {
 
+// True if a read has failed with `code` because of the stored bytes, so other blocks of the object may be intact.
+inline bool IsDamage(ErrorCode code) { return code == ErrorCode::kCorrupt || code == ErrorCode::kIoError; }
+
 struct StoreContext : NodeContext {
   static constexpr Duration kPeerTimeout = 20s;
   static constexpr Duration kPeerSilenceTimeout = 1s;
@@ -30,6 +33,10 @@ struct StoreContext : NodeContext {
   bool IsLive(NodeId store) const {
     const NodeInfo* node = FindStore(cluster.topology(), store);
     return node != nullptr && node->is_live;
+  }
+  size_t CountDownHolders(PlacementGroupId id) const {
+    const PlacementGroup* group = FindGroup(id);
+    return group ? std::ranges::count_if(ListHolders(*group), [this](NodeId store) { return !IsLive(store); }) : 0;
   }
 
   template <typename Request>

@@ -54,6 +54,21 @@ TEST_P(CodedGroupTest, ShortReadAsksOneStoreAndADegradedOneOnlyForItsRows) {
   EXPECT_LT(SumMetric("rpc_bytes_sent_total") - initial_bytes, 8 * kEncodedBlockBytes);
 }
 
+TEST_P(CodedGroupTest, RepairsAnObjectWithADifferentBadBlockOnEachOfThreeStores) {
+  StartCluster();
+  PutObjects(1, kMaxObjectBytes - 10000);
+  simulator_.RunFor(1s);
+  for (const uint64_t store : {1, 3, 6}) {
+    ASSERT_TRUE(GetStore(store).CorruptDisk("objects/segments"));
+  }
+  simulator_.RunFor(7min);
+  for (const uint64_t store : {1, 3, 6}) {
+    EXPECT_GT(GetMetric(store, "store_corrupt_objects_total"), 0);
+    EXPECT_EQ(CountCopies(store), 1);
+  }
+  ExpectAllReadable();
+}
+
 TEST_P(CodedGroupTest, ReadsWithoutAnyTwoStoresButNotWithoutThree) {
   StartWithObjects(4);
   for (uint64_t first = 1; first <= kMemberCount; ++first) {

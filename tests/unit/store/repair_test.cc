@@ -64,6 +64,21 @@ TEST_P(RepairTest, ReadsAndTheScrubberRepairCorruptCopies) {
   ExpectAllReadable();
 }
 
+TEST_P(RepairTest, RepairsAnObjectWithADifferentBadBlockOnEachOfThreeStores) {
+  StartCluster();
+  PutObjects(1, kMaxObjectBytes - 10000);
+  simulator_.RunFor(1s);
+  for (const uint64_t store : {1, 2, 3}) {
+    ASSERT_TRUE(GetStore(store).CorruptDisk("objects/segments"));
+  }
+  simulator_.RunFor(7min);
+  for (const uint64_t store : {1, 2, 3}) {
+    EXPECT_GT(GetMetric(store, "store_corrupt_objects_total"), 0);
+    EXPECT_EQ(CountCopies(store), 1);
+  }
+  ExpectAllReadable();
+}
+
 TEST_P(RepairTest, NeverReturnsTheLastCopyIfItIsCorrupt) {
   StartCluster();
   PutObjects(1, 200000);
