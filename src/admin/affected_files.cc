@@ -6,16 +6,24 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxListedFiles = 1000;
+// An extent has at least one byte, so the map of such a range always fits into one answer.
+constexpr uint64_t kFragmentedPageBytes = kMaxExtentsPerAnswer;
 
 Task<Result<bool>> UsesAnyObject(ViewReader& reader, InodeId inode, const std::set<ObjectId>& objects) {
+  uint64_t page_bytes = 2 * kMaxIoBytes;
   for (uint64_t offset = 0;;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
                               co_await reader.Ask(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
     for (const ByteRange& range : data.ranges) {
-      for (uint64_t start = range.offset; start < range.offset + range.length; start += kMaxExtentsPerAnswer) {
-        ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
-                                  co_await reader.Ask(GetExtentsQuery{inode, {start, kMaxExtentsPerAnswer}}));
-        if (std::ranges::any_of(map.extents,
+      for (uint64_t start = range.offset; start < range.offset + range.length;) {
+        const Result<ExtentMap> map = co_await reader.Ask(GetExtentsQuery{inode, {start, page_bytes}});
+        if (map.code() == ErrorCode::kTooLarge && page_bytes > kFragmentedPageBytes) {
+          page_bytes = kFragmentedPageBytes;
+          continue;
+        }
+        ROWAN_CO_RETURN_IF_ERROR(map);
+        start += page_bytes;
+        if (std::ranges::any_of(map->extents,
                                 [&](const Extent& item) { return objects.contains(item.source.object); })) {
           co_return true;
         }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/diagnosis.h"
+#include "catalog/fence_inheritance.h"
 #include "catalog/placement.h"
 #include "rpc/schema/shard.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kCheckTimeout = kNodeCheckDuration + 1s;
 constexpr size_t kMaxUnfinishedFileCount = 5;
+constexpr size_t kVolumesPerRequest = 16;
 
 // Replaces the entry of `node` in `observations`, which is from its last heartbeat.
 Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo node, Observations& observations) {
@@ -32,45 +34,73 @@ Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo n
   if (monitor.GetSilence(node.id) >= replica.runtime().Now() - start_time) observations.checks.erase(node.id);
 }
 
-// An error is ignored: a shard that does not answer is a problem of its own.
-Task<> CheckUnfinishedFiles(CatalogReplica& replica, std::string channel, VolumeInfo volume,
-                            Observations& observations) {
-  const ViewQuery query{.view = {volume.id}, .query = ListUnfinishedQuery{.omits_open_files = true}};
-  const Result<ValidateResponse> response = co_await replica.context()
-                                                .cluster.GetGroupClient(volume.group)
-                                                .Call(ValidateRequest{volume.group, {query}}, kNodeCheckDuration);
-  if (!response.ok() || response->answers.empty() || !response->answers.front().answer.ok()) co_return;
-  const auto* page = std::get_if<UnfinishedPage>(&*response->answers.front().answer);
-  if (page == nullptr) co_return;
-  for (const UnfinishedFile& file :
-       std::span(page->files).first(std::min(page->files.size(), kMaxUnfinishedFileCount))) {
+struct VolumeCheck {
+  VolumeInfo volume;
+  std::vector<std::string> channels;
+};
+
+void ReportUnfinishedFiles(const VolumeCheck& check, const Result<Answer>& answer, Observations& observations) {
+  const auto* page = answer.ok() ? std::get_if<UnfinishedPage>(&*answer) : nullptr;
+  for (size_t index = 0; page != nullptr && index < std::min(page->files.size(), kMaxUnfinishedFileCount); ++index) {
     observations.volume_problems.push_back(
         {Severity::kNotice,
          fmt::format("the next publish of {0} is blocked: in volume {1}, {2}; see `rowan volume unfinished {1}`",
-                     channel, volume.name, DescribeUnfinishedFile(file))});
+                     fmt::join(check.channels, ", "), check.volume.name, DescribeUnfinishedFile(page->files[index]))});
   }
 }
 
-// Checks the volumes of each channel's newest release, which its next publish will probably need.
-void StartVolumeChecks(CatalogReplica& replica, Observations& observations, TaskGroup& checks) {
-  const CatalogState& state = replica.state();
-  if (!state.topology.HasFeatureVersion(kFeatureVersion2)) return;
-  for (const auto& [name, channel] : state.channels) {
-    if (channel.releases.empty()) continue;
-    for (const ReleasedVolume& released : channel.releases.rbegin()->second.release.volumes) {
-      const Result<VolumeInfo> volume = FindActiveVolume(state, released.name);
-      if (volume.ok()) checks.Spawn(CheckUnfinishedFiles(replica, name, *volume, observations));
+// Sends one batch at a time. An error is ignored: a shard that does not answer is a problem of its own.
+Task<> CheckUnfinishedFiles(CatalogReplica& replica, GroupId shard, std::vector<VolumeCheck> checks,
+                            Observations& observations) {
+  const TimePoint deadline = replica.runtime().Now() + kNodeCheckDuration;
+  for (size_t begin = 0; begin < checks.size() && replica.runtime().Now() < deadline; begin += kVolumesPerRequest) {
+    ValidateRequest request{shard};
+    for (size_t index = begin; index < std::min(checks.size(), begin + kVolumesPerRequest); ++index) {
+      request.queries.push_back(
+          {.view = {checks[index].volume.id}, .query = ListUnfinishedQuery{.omits_open_files = true}});
     }
+    const Result<ValidateResponse> response =
+        co_await replica.context().cluster.GetGroupClient(shard).Call(request, deadline - replica.runtime().Now());
+    if (!response.ok() || response->answers.size() > request.queries.size()) {
+      co_return;
+    }
+    for (size_t index = 0; index < response->answers.size(); ++index) {
+      ReportUnfinishedFiles(checks[begin + index], response->answers[index].answer, observations);
+    }
+  }
+}
+
+// Checks, once each, the volumes of the channels' newest releases, which the next publishes will probably need.
+void StartVolumeChecks(CatalogReplica& replica, Observations& observations, TaskGroup& tasks) {
+  const CatalogState& state = replica.state();
+  if (!state.topology.HasFeatureVersion(kFeatureVersion2)) {
+    return;
+  }
+  std::map<std::string, std::vector<std::string>> channels_by_volume;
+  for (const auto& [name, channel] : state.channels) {
+    if (channel.releases.empty()) {
+      continue;
+    }
+    for (const ReleasedVolume& released : channel.releases.rbegin()->second.release.volumes) {
+      channels_by_volume[released.name].push_back(name);
+    }
+  }
+  std::map<GroupId, std::vector<VolumeCheck>> checks_by_shard;
+  for (auto& [name, channels] : channels_by_volume) {
+    if (const Result<VolumeInfo> volume = FindActiveVolume(state, name); volume.ok()) {
+      checks_by_shard[volume->group].push_back({*volume, std::move(channels)});
+    }
+  }
+  for (auto& [shard, checks] : checks_by_shard) {
+    tasks.Spawn(CheckUnfinishedFiles(replica, shard, std::move(checks), observations));
   }
 }
 
 void AddNodes(const Topology& topology, const NodeMonitor& monitor, const Observations& observations,
               ClusterStatus& status) {
   std::map<NodeId, uint32_t> group_counts = CountPlacementGroups(topology);
-  std::set<NodeId> fenced_nodes;
-  for (const auto& [id, check] : observations.checks) {
-    fenced_nodes.insert(check.report.fenced_nodes.begin(), check.report.fenced_nodes.end());
-  }
+  const std::set<NodeId> fenced_nodes =
+      CollectFencedNodes(topology, [&](NodeId node) { return observations.FindReport(node); });
   for (const auto& [id, node] : topology.nodes) {
     if (node.state == NodeState::kRemoved) continue;
     const NodeHeartbeat* heartbeat = monitor.FindHeartbeat(id);
@@ -109,6 +139,9 @@ void AddGroups(const CatalogReplica& replica, const Observations& observations, 
 
 void CountPlacementGroupStates(const Topology& topology, const Observations& observations, ClusterStatus& status) {
   for (const PlacementGroup& group : topology.placement_groups) {
+    if (group.is_closed && group.stores.empty()) {
+      continue;
+    }
     ++status.placement_group_count;
     status.changing_placement_group_count += !group.previous_stores.empty();
     status.degraded_placement_group_count +=

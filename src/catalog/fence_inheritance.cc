@@ -10,21 +10,16 @@ constexpr Duration kFenceTimeout = 500ms;
 
 // Every started shard has every fence, so one leader's report is enough. nullopt if none has reported.
 std::optional<std::set<NodeId>> FindFencedNodes(const Topology& topology, const NodeMonitor& monitor) {
+  const auto find_report = [&](NodeId node) { return monitor.FindRecentReport(node); };
   bool has_started_shard = false;
   bool has_report = false;
   for (const auto& [id, group] : topology.groups) {
     if (id == kCatalogGroup || !group.has_started) continue;
     has_started_shard = true;
-    has_report |= FindLeaderStatus(group, [&](NodeId node) { return monitor.FindRecentReport(node); }) != nullptr;
+    has_report |= FindLeaderStatus(group, find_report) != nullptr;
   }
   if (has_started_shard && !has_report) return std::nullopt;
-  std::set<NodeId> fenced_nodes;
-  for (const auto& [id, node] : topology.nodes) {
-    if (const NodeHeartbeat* heartbeat = monitor.FindRecentHeartbeat(id)) {
-      fenced_nodes.insert(heartbeat->report.fenced_nodes.begin(), heartbeat->report.fenced_nodes.end());
-    }
-  }
-  return fenced_nodes;
+  return CollectFencedNodes(topology, find_report);
 }
 
 Task<Status> FenceNodes(CatalogReplica& replica, GroupId shard, const std::set<NodeId>& nodes) {
@@ -36,6 +31,17 @@ Task<Status> FenceNodes(CatalogReplica& replica, GroupId shard, const std::set<N
 }
 
 }  // namespace
+
+std::set<NodeId> CollectFencedNodes(const Topology& topology,
+                                    const std::function<const NodeReport*(NodeId)>& find_report) {
+  std::set<NodeId> fenced_nodes;
+  for (const auto& [id, node] : topology.nodes) {
+    if (const NodeReport* report = find_report(id)) {
+      fenced_nodes.insert(report->fenced_nodes.begin(), report->fenced_nodes.end());
+    }
+  }
+  return fenced_nodes;
+}
 
 Task<std::vector<GroupInfo>> CopyFences(CatalogReplica& replica, const NodeMonitor& monitor,
                                         std::vector<GroupInfo> new_shards) {

@@ -9,6 +9,10 @@
 
 namespace rowan {
 
+// The nodes that any report lists as fenced.
+std::set<NodeId> CollectFencedNodes(const Topology& topology,
+                                    const std::function<const NodeReport*(NodeId)>& find_report);
+
 // Commits, on each of `new_shards`, the fences that the meta servers report. Returns the shards that now have them all.
 Task<std::vector<GroupInfo>> CopyFences(CatalogReplica& replica, const NodeMonitor& monitor,
                                         std::vector<GroupInfo> new_shards);
