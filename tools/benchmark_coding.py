@@ -145,7 +145,7 @@ def measure_stalls(arguments: argparse.Namespace) -> None:
 
 
 def list_stores(cluster: Cluster) -> list[Any]:
-    return [node for node in cluster.run_json("status")["nodes"] if node["role"] == "store"]
+    return [node for node in cluster.try_json("status")["nodes"] if node["role"] == "store"]
 
 
 def measure_repair(arguments: argparse.Namespace) -> None:
@@ -162,37 +162,43 @@ def measure_repair(arguments: argparse.Namespace) -> None:
                   f"{used_bytes / MIB / (time.monotonic() - start_time):.0f} MiB/s", flush=True)
 
 
-def is_placement_stable(cluster: Cluster) -> bool:
-    counts = [node["placement_group_count"] for node in list_stores(cluster)]
-    time.sleep(5)
-    return counts == [node["placement_group_count"] for node in list_stores(cluster)]
+def add_servers(cluster: Cluster, disk_count: int) -> None:
+    for index, capacity in enumerate(["4G", "8G", "16G"]):
+        for server in range(12):
+            # The first disks of three servers are the original stores.
+            names = [f"store-{server}-{disk}" for disk in range(index, disk_count, 3) if disk or server >= 3]
+            cluster.run("node", "add", "store", *names, f"--failure-domain=store-{server}",
+                        "--set", f"store.capacity={capacity}", "--set", "cache_size=16M")
+
+
+def print_fill_until_stable(cluster: Cluster, label: str) -> None:
+    """Prints the range of the stores' fills after each change, and returns once they have been constant for 45 s."""
+    start_time = change_time = time.monotonic()
+    previous_fills: list[float] = []
+    while time.monotonic() < change_time + 45:
+        stores = list_stores(cluster)
+        used_bytes = sum(node["used_bytes"] for node in stores)
+        mean_fill = used_bytes / sum(node["capacity_bytes"] for node in stores)
+        fills = [node["used_bytes"] / node["capacity_bytes"] / mean_fill for node in stores]
+        if fills != previous_fills:
+            previous_fills, change_time = fills, time.monotonic()
+            print(f"Fill of {len(stores)} stores, {label}, after {change_time - start_time:.0f} s: "
+                  f"{min(fills):.2f} to {max(fills):.2f} of even, {used_bytes // MIB} MiB used", flush=True)
+        time.sleep(5)
 
 
 def measure_growth(arguments: argparse.Namespace) -> None:
-    """Grows 3 stores into 12 servers with disks of three sizes, and then writes four times as much data again."""
-    size = 100 * MIB * arguments.disks
-    with start_cluster("--stores=3", "--sites=0", "--set", "store.capacity=4G", "--set", "cache_size=16M") as cluster:
-        def print_fill(phase: str, live_bytes: int) -> None:
-            wait_until(lambda: is_placement_stable(cluster), "no placement group moves", 300)
-            wait_until(lambda: int(cluster.run_json("status")["used_bytes"]) < 1.4 * live_bytes, "recoding ends", 300)
-            stores = list_stores(cluster)
-            mean_fill = sum(node["used_bytes"] for node in stores) / sum(node["capacity_bytes"] for node in stores)
-            fills = sorted(node["used_bytes"] / node["capacity_bytes"] / mean_fill for node in stores)
-            print(f"Fill of {len(stores)} stores, {phase}: {fills[0]:.2f} to {fills[-1]:.2f} of even", flush=True)
-
-        cluster.run("volume", "create", "disk", "--block", 5 * size)
-        uri = cluster.serve_nbd("disk").uri
-        run_nbd_job(uri, str(size), "--rw=write --bs=1m --iodepth=16")
-        for index, capacity in enumerate(["4G", "8G", "16G"]):
-            for server in range(12):
-                # The first disks of three servers are the original stores.
-                names = [f"store-{server}-{disk}" for disk in range(index, arguments.disks, 3) if disk or server >= 3]
-                cluster.run("node", "add", "store", *names, f"--failure-domain=store-{server}",
-                            "--set", f"store.capacity={capacity}", "--set", "cache_size=16M")
-        cluster.wait_until_healthy()
-        print_fill("old data", size)
-        run_nbd_job(uri, str(4 * size), f"--rw=write --bs=1m --iodepth=16 --offset={size}")
-        print_fill("5x the data", 5 * size)
+    """Grows 3 stores into 12 servers with disks of three sizes. All data is written before that."""
+    size = 50 * MIB * arguments.disks
+    for name in arguments.designs:
+        with start_with_volumes(arguments, "--stores=3", "--sites=0", "--set", "store.capacity=4G",
+                                "--set", "cache_size=16M") as cluster:
+            path = cluster.mount(name).path / "old"
+            write_file(path, size, 256 * KIB)
+            add_servers(cluster, arguments.disks)
+            wait_until(lambda: all(node.get("capacity_bytes") for node in list_stores(cluster)), "stores report", 300)
+            print_fill_until_stable(cluster, name)
+            verify_file(path, size, 256 * KIB)
 
 
 def main() -> None:
@@ -203,6 +209,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, metavar="SECONDS",
                         help="of a wave; other timed workloads take a part of it (default: 20)")
     parser.add_argument("--disks", type=int, default=20, metavar="COUNT", help="per server after growth (default: 20)")
+    parser.add_argument("--designs", nargs="+", choices=REDUNDANCIES, default=REDUNDANCIES, help="of the growth")
     parser.add_argument("--write-sizes", nargs="+", default=["256k", "1m"], metavar="SIZE", help="of the streams")
     for name, command in [("cluster", "cluster up"), ("assets", "bench assets"), ("mount", "mount")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",

@@ -5,12 +5,14 @@
 #include "catalog/shard_controller.h"
 #include "catalog/topology_controller.h"
 #include "catalog/upgrade.h"
+#include "rpc/schema/store_fills.h"
 
 namespace rowan {
 
 struct CatalogService::State {
   Task<> FollowLeadership();
   Task<> LeadTerm(Term term);
+  Task<Result<StoreFills>> HandleGetStoreFills(const PeerIdentity& peer, GetStoreFillsRequest request);
 
   CatalogReplica replica;
   NodeMonitor monitor{replica};
@@ -55,6 +57,25 @@ Task<> CatalogService::State::LeadTerm(Term term) {
   co_await controllers.Join();
 }
 
+Task<Result<StoreFills>> CatalogService::State::HandleGetStoreFills(const PeerIdentity& /*peer*/,
+                                                                    GetStoreFillsRequest /*request*/) {
+  ROWAN_CO_RETURN_IF_ERROR(replica.CheckLeadership());
+  StoreFills fills;
+  for (const auto& [id, node] : replica.state().topology.nodes) {
+    const NodeReport* report = monitor.FindRecentReport(id);
+    if (node.kind == NodeKind::kStore && node.state == NodeState::kActive && report != nullptr &&
+        report->nominal_capacity_bytes != 0) {
+      fills.stores.push_back({id, report->used_bytes, report->nominal_capacity_bytes, report->capacity_bytes});
+    }
+  }
+  std::set<GroupId> shards;
+  for (const auto& [id, volume] : replica.state().volumes) {
+    shards.insert(volume.info.group);
+  }
+  fills.shard_count = shards.size();
+  co_return fills;
+}
+
 CatalogService::CatalogService(NodeContext context, CatalogOptions options)
     : state_(new State{{context, std::move(options)}}) {}
 
@@ -71,6 +92,7 @@ Task<Result<RaftGroup*>> CatalogService::Start(RaftHost& raft_host, GroupConfig 
   server.Register(&state_->staging, &StagingController::HandleSyncSite);
   server.Register(&state_->retirement, &RetirementController::HandleReadChannels);
   server.Register(&state_->replica, &CatalogReplica::HandleSyncLeases);
+  server.Register(state_.get(), &State::HandleGetStoreFills);
   state_->admin.RegisterHandlers();
   RegisterUpgradeHandler(state_->replica, state_->monitor);
   state_->tasks.Spawn(state_->FollowLeadership());

@@ -1,0 +1,26 @@
+// What a shard's leader asks the catalog in order to even out the fill of the stores.
+#pragma once
+
+#include "rpc/schema/catalog.h"
+
+namespace rowan {
+
+struct StoreFill {
+  NodeId store;
+  uint64_t used_bytes = 0;
+  uint64_t nominal_capacity_bytes = 0;
+  uint64_t capacity_bytes = 0;
+};
+
+struct StoreFills {
+  std::vector<StoreFill> stores;  // Those that have reported recently.
+  uint32_t shard_count = 0;       // Of the shards that have volumes.
+};
+
+// Requires feature version 2.
+struct GetStoreFillsRequest {
+  static constexpr Method kMethod{283, "GetStoreFills", Role::kServer};
+  using Response = StoreFills;
+};
+
+}  // namespace rowan
