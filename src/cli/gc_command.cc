@@ -55,12 +55,17 @@ class GarbageCollection {
 
  private:
   Task<> CollectShard(GroupId shard) {
+    CollectGarbageRequest request{shard};
+    if (session_.topology().HasFeatureVersion(kFeatureVersion2)) {
+      request.progress = CollectionProgress();
+    }
     for (const TimePoint deadline = session_.runtime().GetDeadline(timeout_); session_.runtime().Now() < deadline;) {
-      const auto report = co_await session_.CallGroup(shard, CollectGarbageRequest{shard}, kShardRoundTimeout);
+      const auto report = co_await session_.CallGroup(shard, request, kShardRoundTimeout);
       if (!report.ok()) {
         problems_.push_back(fmt::format("{}: {}", GetGroupName(shard), report.status()));
         co_return;
       }
+      request.progress = report->progress;
       shard_totals_.deleted_object_count += report->deleted_object_count;
       shard_totals_.deleted_bytes += report->deleted_bytes;
       shard_totals_.relocated_bytes += report->relocated_bytes;

@@ -94,10 +94,19 @@ Task<Result<uint64_t>> Compactor::Relocate(std::vector<CompactionCandidate> cand
     // Copies of coded data could take the whole reserve of full stores, and free nothing.
     if (volume.redundancy == Redundancy::kAuto) coding = is_urgent ? Coding::kRequired : Coding::kWithAllFragments;
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice, rewriter_.payload().ChoosePlacement(object_size, coding));
-  const PutOptions put_options{.needs_all_fragments = true, .uses_reserve = is_urgent};
+  Result<PlacementChoice> choice = rewriter_.payload().ChoosePlacement(object_size, coding);
+  PutOptions put_options{.needs_all_fragments = true, .uses_reserve = is_urgent};
+  if (coding == Coding::kRequired && choice.code() == ErrorCode::kUnavailable) {
+    // Every coded group has a store down. A write quorum is as durable as the writes that wait for the space (I2).
+    const Result<PlacementChoice> degraded = rewriter_.payload().ChoosePlacement(object_size, Coding::kWithQuorum);
+    if (degraded.ok() && degraded->placement.is_coded()) {
+      choice = degraded;
+      put_options.needs_all_fragments = false;
+    }
+  }
+  ROWAN_CO_RETURN_IF_ERROR(choice);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation object,
-                            co_await rewriter_.Rewrite(std::move(sources), choice, put_options));
+                            co_await rewriter_.Rewrite(std::move(sources), *choice, put_options));
 
   std::vector<Task<Status>> commits;
   for (uint32_t offset = 0; const CompactionCandidate& candidate : candidates) {

@@ -1,17 +1,17 @@
 #include "meta/recoder.h"
 
 #include "base/log.h"
+#include "store_client/object_inspector.h"
 
 namespace rowan {
 namespace {
 
 // One volume's turn in a round.
 constexpr Duration kMaxTurnDuration = 2s;
+constexpr Duration kFillRefreshInterval = 1min;
 constexpr size_t kMinWindowBytes = 256 * kKiB;
 constexpr size_t kWindowBytesPerStore = kMiB;
 constexpr size_t kMaxWindowBytes = 256 * kMiB;
-// The halves of a smaller batch are not worth coding. It also bounds the attempts if every object is lost.
-constexpr size_t kMinSplitBytes = 2 * kRewritePayloadOptions.min_coded_object_bytes;
 // Bounds the wait for the record cache of a busy shard to become clean.
 constexpr int kMaxPartialFlushes = 1024;
 
@@ -31,27 +31,38 @@ Recoder::Recoder(NodeContext context, Shard& shard, ObjectRewriter& rewriter, Sh
 Task<> Recoder::Run() {
   while (true) {
     co_await context_.runtime.Sleep(options_.compaction_interval);
+    TimePoint refresh_time = context_.runtime.Now();
     for (bool has_more_work = true; has_more_work;) {
-      has_more_work = (co_await RunRound(/*is_forced=*/false)).has_more_work;
+      if (context_.runtime.Now() >= refresh_time) {
+        co_await balancer_.Refresh();
+        refresh_time = context_.runtime.Now() + kFillRefreshInterval;
+      }
+      has_more_work = (co_await RunRound(/*request_time=*/std::nullopt)).has_more_work;
     }
   }
 }
 
-Task<GarbageReport> Recoder::RunRound(bool is_forced) {
+Task<GarbageReport> Recoder::RunRound(std::optional<TimePoint> request_time) {
   const Semaphore::Permit lock = co_await round_mutex_.Acquire();
+  if (request_time) {
+    balancer_.Stop();  // The caller waits for free space, and balancing frees none.
+  }
   GarbageReport report;
   // Coded groups exist only from feature version 2 on, which forwards need. Forwards also take space on the shard.
   if (!HasCodedGroups(context_.cluster.topology()) || shard_.group().IsSpaceLow()) co_return report;
   const std::vector<VolumeId> volumes = shard_.state().queries().ListVolumes();
   std::erase_if(scanners_, [&](const auto& entry) { return !std::ranges::binary_search(volumes, entry.first); });
   for (const VolumeId volume : volumes) {
-    RecodingScanner& scanner = scanners_.try_emplace(volume, context_.cluster, volume, options_).first->second;
-    co_await RecodeVolume(volume, scanner, is_forced, report);
+    RecodingScanner& scanner =
+        scanners_.try_emplace(volume, context_.cluster, balancer_, volume, options_).first->second;
+    co_await RecodeVolume(volume, scanner, request_time, report);
   }
   co_return report;
 }
 
-Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report) {
+Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, std::optional<TimePoint> request_time,
+                             GarbageReport& report) {
+  const bool is_forced = request_time.has_value();
   Runtime& runtime = context_.runtime;
   const Result<VolumeInfo> info = co_await context_.cluster.FindVolume(volume);
   // A deleted volume may be restored, so its objects keep a closed group, and with it a drain, from finishing.
@@ -60,6 +71,10 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
   const uint32_t data_fragment_count = is_deleted || info->redundancy == Redundancy::kAuto
                                            ? GetCurrentDataFragmentCount(context_.cluster.topology())
                                            : 1;
+  if (is_forced && scanner.HasFinishedForcedPass(*request_time)) {
+    co_return;
+  }
+  const bool was_scanning = scanner.is_scanning();
   scanner.Update(shard_.state(), {data_fragment_count, is_deleted}, runtime.Now(), is_forced);
   for (const TimePoint deadline = runtime.Now() + kMaxTurnDuration;
        scanner.is_scanning() && runtime.Now() < deadline;) {
@@ -70,12 +85,13 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
     }
     std::vector<Task<Status>> batches;
     std::vector<ObjectRange> taken_objects;
-    const size_t batch_bytes = std::min(window_bytes_, kMaxObjectBytes);
-    for (size_t count = window_bytes_ / batch_bytes; count > 0 && scanner.is_scanning(); --count) {
+    const size_t batch_bytes = std::min(window_bytes_, balancer_.GetMaxBatchBytes());
+    for (size_t count = std::min(window_bytes_ / batch_bytes, kMaxWindowBytes / kMaxObjectBytes);
+         count > 0 && scanner.is_scanning(); --count) {
       std::ignore = co_await shard_.RunScan([&](ShardState& state) { return scanner.TouchBatch(state, batch_bytes); });
       std::vector<ObjectRange> objects = scanner.TakeBatch(shard_.state(), batch_bytes);
       std::ranges::copy(objects, std::back_inserter(taken_objects));
-      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count > 1, report));
+      if (!objects.empty()) batches.push_back(RecodeBatch(std::move(objects), data_fragment_count, report));
       co_await runtime.Yield();
     }
     Status error;
@@ -85,7 +101,9 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
     if (!error.ok()) {
       LogDebug("cannot recode objects of volume {}: {}", volume, error);
       scanner.RecordFailure(runtime.Now());
+      balancer_.Stop();  // Its model has counted the failed moves.
       if (error.code != ErrorCode::kNoSpace) co_return;
+      scanner.ForgetForcedPass();
       scanner.ReturnBatch(shard_.state(), taken_objects);
       report.has_more_work |= is_forced && window_bytes_ > kMinWindowBytes;
       window_bytes_ = std::max(window_bytes_ / 4, kMinWindowBytes);
@@ -94,35 +112,69 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_
     // Foreground work gets the shard's loop and the stores to itself for half of the time.
     if (!is_forced) co_await runtime.Sleep(runtime.Now() - start_time);
   }
-  report.has_more_work |= scanner.is_scanning();
+  report.has_more_work |= scanner.is_scanning() || (was_scanning && is_forced && *request_time != TimePoint::max() &&
+                                                    !scanner.HasFinishedForcedPass(*request_time));
 }
 
-Task<Status> Recoder::RecodeBatch(std::vector<ObjectRange> objects, bool is_coded, GarbageReport& report) {
-  const Result<uint64_t> byte_count = co_await ForwardToNewObject(objects, is_coded);
+Task<Status> Recoder::RecodeBatch(std::vector<ObjectRange> objects, uint32_t data_fragment_count,
+                                  GarbageReport& report) {
+  const Result<uint64_t> byte_count = co_await ForwardToNewObject(objects, data_fragment_count);
   if (byte_count.ok()) {
     report.relocated_bytes += *byte_count;
     context_.runtime.metrics().GetValue("shard_recoded_bytes_total") += *byte_count;
     window_bytes_ = std::min(window_bytes_ + *byte_count / 4, GetWindowLimit(context_.cluster.topology()));
   }
-  if (byte_count.code() != ErrorCode::kNotFound || objects.size() == 1 || SumLengths(objects) < kMinSplitBytes) {
+  if (byte_count.ok() || byte_count.code() == ErrorCode::kNoSpace || objects.size() == 1) {
     co_return byte_count.status();
   }
-  const auto middle = objects.begin() + std::ssize(objects) / 2;
-  const Status first_status = co_await RecodeBatch({objects.begin(), middle}, is_coded, report);
-  ROWAN_CO_RETURN_IF_ERROR(co_await RecodeBatch({middle, objects.end()}, is_coded, report));
-  co_return first_status;
+  std::vector<ObjectRange> readable_objects = co_await ListReadableObjects(objects);
+  if (!readable_objects.empty() && readable_objects.size() < objects.size()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RecodeBatch(std::move(readable_objects), data_fragment_count, report));
+  }
+  co_return byte_count.status();
 }
 
-Task<Result<uint64_t>> Recoder::ForwardToNewObject(std::vector<ObjectRange> objects, bool is_coded) {
+Task<std::vector<ObjectRange>> Recoder::ListReadableObjects(std::span<const ObjectRange> objects) {
+  std::vector<Inspection> inspections;
+  std::vector<std::pair<ObjectRange, size_t>> inspection_indexes;
+  for (const ObjectRange& object : objects) {
+    std::optional<ObjectUsage> usage = shard_.state().garbage().FindObject(object.object);
+    if (usage && usage->forward) {
+      usage = shard_.state().garbage().FindObject(usage->forward->object);
+    }
+    if (!usage) {
+      continue;
+    }
+    // The objects of one target are adjacent in a batch.
+    if (inspections.empty() || inspections.back().usage.object != usage->object) {
+      inspections.push_back({*usage});
+    }
+    inspection_indexes.emplace_back(object, inspections.size() - 1);
+  }
+  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/true, kRewritePayloadOptions.silence_timeout);
+  co_await inspector.InspectObjects(context_.cluster.topology(), inspections);
+  std::vector<ObjectRange> readable_objects;
+  for (const auto& [object, index] : inspection_indexes) {
+    if (inspections[index].IsReadable()) {
+      readable_objects.push_back(object);
+    }
+  }
+  co_return readable_objects;
+}
+
+Task<Result<uint64_t>> Recoder::ForwardToNewObject(std::vector<ObjectRange> objects, uint32_t data_fragment_count) {
+  const bool is_coded = data_fragment_count > 1;
   std::vector<ObjectRange> sources;
   for (const ObjectRange& object : objects) {
     const std::optional<ObjectUsage> usage = shard_.state().garbage().FindObject(object.object);
     sources.push_back(usage && usage->forward ? *usage->forward : object);
   }
   ROWAN_CO_RETURN_IF_ERROR(shard_.CheckStorage());
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const PlacementChoice choice,
-      rewriter_.payload().ChoosePlacement(SumLengths(sources), is_coded ? Coding::kRequired : Coding::kNever));
+  const std::optional<Placement> balanced = balancer_.TakeTarget(SumLengths(sources), data_fragment_count);
+  ROWAN_CO_ASSIGN_OR_RETURN(const PlacementChoice choice,
+                            balanced ? PlacementChoice{*balanced}
+                                     : rewriter_.payload().ChoosePlacement(
+                                           SumLengths(sources), is_coded ? Coding::kRequired : Coding::kNever));
   const PutOptions options{.needs_all_fragments = true, .uses_reserve = is_coded, .leaves_headroom = !is_coded};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attachment::ObjectReservation target,
                             co_await rewriter_.Rewrite(std::move(sources), choice, options));

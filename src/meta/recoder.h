@@ -17,21 +17,25 @@ class Recoder {
   Recoder(NodeContext context, Shard& shard, ObjectRewriter& rewriter, ShardOptions options);
 
   // Recodes for a bounded time, without waiting for objects to become cold.
-  Task<GarbageReport> RecodeNow() { return RunRound(/*is_forced=*/true); }
+  // It begins no pass over a volume if such a pass has begun since `request_time`.
+  Task<GarbageReport> RecodeNow(TimePoint request_time = TimePoint::max()) { return RunRound(request_time); }
 
  private:
   Task<> Run();
-  Task<GarbageReport> RunRound(bool is_forced);
-  Task<> RecodeVolume(VolumeId volume, RecodingScanner& scanner, bool is_forced, GarbageReport& report);
-  // Bisects a batch that has a lost object, so that most of the others are recoded even though it returns an error.
-  Task<Status> RecodeBatch(std::vector<ObjectRange> objects, bool is_coded, GarbageReport& report);
+  Task<GarbageReport> RunRound(std::optional<TimePoint> request_time);
+  Task<> RecodeVolume(VolumeId volume, RecodingScanner& scanner, std::optional<TimePoint> request_time,
+                      GarbageReport& report);
+  // If some objects are lost, corrupt or unreachable, it recodes the others and returns an error.
+  Task<Status> RecodeBatch(std::vector<ObjectRange> objects, uint32_t data_fragment_count, GarbageReport& report);
+  Task<std::vector<ObjectRange>> ListReadableObjects(std::span<const ObjectRange> objects);
   // Returns the number of bytes recoded.
-  Task<Result<uint64_t>> ForwardToNewObject(std::vector<ObjectRange> objects, bool is_coded);
+  Task<Result<uint64_t>> ForwardToNewObject(std::vector<ObjectRange> objects, uint32_t data_fragment_count);
 
   NodeContext context_;
   Shard& shard_;
   ObjectRewriter& rewriter_;
   const ShardOptions options_;
+  FillBalancer balancer_{context_};
   std::map<VolumeId, RecodingScanner> scanners_;
   // The bytes in flight. It shrinks after kNoSpace, so that the new objects fit into the reserve of full stores.
   size_t window_bytes_ = kMaxObjectBytes;

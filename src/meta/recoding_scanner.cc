@@ -19,6 +19,11 @@ double GetOverhead(uint32_t data_fragment_count) {
   return static_cast<double>(data_fragment_count + kParityFragmentCount) / data_fragment_count;
 }
 
+// The object that has the bytes of `usage.object`.
+const ObjectId& GetBackingObject(const ObjectUsage& usage) {
+  return usage.forward ? usage.forward->object : usage.object;
+}
+
 }  // namespace
 
 void RecodingScanner::Update(ShardState& state, RecodingGoal goal, TimePoint now, bool is_forced) {
@@ -56,6 +61,12 @@ void RecodingScanner::Update(ShardState& state, RecodingGoal goal, TimePoint now
   if (garbage_bytes - scanned_target_garbage_ > target_bytes / kTargetGarbageDivisor) {
     scanned_target_garbage_ = garbage_bytes;
     Restart();
+  }
+  if (std::exchange(balancer_revision_, balancer_.revision()) != balancer_.revision()) {
+    Restart();
+  }
+  if (is_forced) {
+    forced_pass_time_ = now;
   }
 
   const bool is_quiet = now - change_time_ >= options_.recoding_quiet_period;
@@ -119,7 +130,11 @@ std::vector<ObjectRange> RecodingScanner::TakeBatch(ShardState& state, size_t ma
     if (!batch.empty() && batch_bytes + next->second > max_bytes) break;
     // It may have died or been recoded since it was listed.
     const std::optional<ObjectUsage> usage = state.garbage().FindObject(next->first.second);
-    if (usage && ShouldRecode(state, *usage)) batch_bytes += batch.emplace_back(usage->object, 0, usage->size).length;
+    if (usage && (ShouldRecode(state, *usage) || ShouldRebalance(state, *usage))) {
+      batch_bytes += batch.emplace_back(usage->object, 0, usage->size).length;
+      last_taken_object_ = GetBackingObject(*usage);
+      balancer_.RecordRemoval(last_taken_object_.placement, usage->size);
+    }
   }
   if (!candidates_.empty() || !pass_->has_listed_all) return batch;
   scanned_ = std::exchange(pass_, std::nullopt)->cold;
@@ -138,7 +153,7 @@ void RecodingScanner::ReturnBatch(ShardState& state, std::span<const ObjectRange
 }
 
 void RecodingScanner::AddCandidate(const ObjectUsage& usage) {
-  candidates_[{usage.forward ? usage.forward->object : usage.object, usage.object}] = usage.size;
+  candidates_[{GetBackingObject(usage), usage.object}] = usage.size;
 }
 
 void RecodingScanner::RecordFailure(TimePoint now) {
@@ -152,7 +167,10 @@ void RecodingScanner::ListPage(ShardState& state) {
   pass_->has_listed_all = !page.ok() || page->size() < kObjectsPerPage;
   if (!page.ok() || page->empty()) return;
   for (const ObjectUsage& usage : *page) {
-    if (!ShouldRecode(state, usage) || (scanned_ && scanned_->IsSealed(usage.object))) continue;
+    if ((scanned_ && scanned_->IsSealed(usage.object)) ||
+        !(ShouldRecode(state, usage) || ShouldRebalance(state, usage))) {
+      continue;
+    }
     if (pass_->cold.IsSealed(usage.object)) {
       AddCandidate(usage);
     } else {
@@ -169,9 +187,19 @@ void RecodingScanner::ListPage(ShardState& state) {
   pass_->cursor = cursor;
 }
 
+bool RecodingScanner::ShouldRebalance(ShardState& state, const ObjectUsage& usage) {
+  if (!balancer_.is_balancing() || usage.is_forward_target || goal_.only_empties_closed_groups) {
+    return false;
+  }
+  // A target frees its space only when all of its objects have left.
+  const std::optional<ObjectUsage> backing = usage.forward ? state.garbage().FindObject(usage.forward->object) : usage;
+  return backing && (backing->object == last_taken_object_ ||
+                     balancer_.ShouldMove(backing->object.placement, backing->size, goal_.data_fragment_count));
+}
+
 bool RecodingScanner::ShouldRecode(ShardState& state, const ObjectUsage& usage) const {
   if (usage.is_forward_target) return false;
-  const Placement placement = (usage.forward ? usage.forward->object : usage.object).placement;
+  const Placement placement = GetBackingObject(usage).placement;
   const PlacementGroup* group = FindPlacementGroup(cluster_.topology(), placement.group());
   if (group != nullptr && group->is_closed) return true;
   if (goal_.only_empties_closed_groups) return false;

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "cluster/cluster_view.h"
+#include "meta/fill_balancer.h"
 #include "meta/shard_options.h"
 
 namespace rowan {
@@ -22,12 +23,15 @@ struct RecodingGoal {
 
 class RecodingScanner {
  public:
-  RecodingScanner(const ClusterView& cluster, VolumeId volume, const ShardOptions& options)
-      : cluster_(cluster), volume_(volume), options_(options) {}
+  RecodingScanner(const ClusterView& cluster, FillBalancer& balancer, VolumeId volume, const ShardOptions& options)
+      : cluster_(cluster), balancer_(balancer), volume_(volume), options_(options) {}
 
   // Begins a pass if none is under way and one is due. With `is_forced`, every sealed object counts as cold.
   void Update(ShardState& state, RecodingGoal goal, TimePoint now, bool is_forced);
   bool is_scanning() const { return pass_.has_value(); }
+  // True if no pass is under way, and a forced one has begun since `time`.
+  bool HasFinishedForcedPass(TimePoint time) const { return !pass_ && forced_pass_time_ >= time; }
+  void ForgetForcedPass() { forced_pass_time_.reset(); }
   // Continues the pass by a bounded step. Returns whole objects for one new object, or none if it has too few so far.
   // Only a batch of one object exceeds `max_bytes`.
   std::vector<ObjectRange> TakeBatch(ShardState& state, size_t max_bytes);
@@ -51,8 +55,10 @@ class RecodingScanner {
   Result<std::vector<ObjectUsage>> ReadPage(ShardState& state) const;
   void ListPage(ShardState& state);
   bool ShouldRecode(ShardState& state, const ObjectUsage& usage) const;
+  bool ShouldRebalance(ShardState& state, const ObjectUsage& usage);
 
   const ClusterView& cluster_;
+  FillBalancer& balancer_;
   const VolumeId volume_;
   const ShardOptions& options_;
   RecodingGoal goal_;
@@ -71,6 +77,9 @@ class RecodingScanner {
   std::optional<TimePoint> retry_time_;
   Duration retry_delay_{};
   std::optional<Pass> pass_;
+  std::optional<TimePoint> forced_pass_time_;
+  uint64_t balancer_revision_ = 0;
+  ObjectId last_taken_object_;  // The object that had the bytes of the last candidate taken.
   // The sizes of the candidates, by the object that has their bytes and then by their own id. In that order one sparse
   // target is emptied after the other, so little space is needed. Too few for a coded object wait for the next pass.
   std::map<std::pair<ObjectId, ObjectId>, uint32_t> candidates_;

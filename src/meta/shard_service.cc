@@ -129,18 +129,33 @@ bool EndsAllReadLeases(const Request& request) {
   return std::is_same_v<Request, ResizeShardVolumeRequest> || std::is_same_v<Request, DeleteShardVolumeRequest>;
 }
 
-Task<Result<GarbageReport>> CompactAndCollect(ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
+Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRequest request,
+                                              ExpiryMonitor& expiry_monitor, Compactor& compactor, Recoder& recoder,
                                               GarbageCollector& collector) {
   ROWAN_CO_RETURN_IF_ERROR(co_await expiry_monitor.PurgeSnapshots(Duration::zero()));
-  ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport compaction, co_await compactor.Compact(CompactionMode::kBackground));
+  // The first pass may have begun before the request, and the second can leave objects sparse for the third.
+  constexpr uint32_t kMaxCompactionPasses = 3;
+  CollectionProgress progress = request.progress.value_or(CollectionProgress());
+  GarbageReport compaction;
+  if (!progress.compaction_end_time) {
+    ROWAN_CO_ASSIGN_OR_RETURN(compaction, co_await compactor.Compact(CompactionMode::kBackground));
+    if (!compaction.has_more_work &&
+        (compaction.relocated_bytes == 0 || ++progress.compaction_pass_count >= kMaxCompactionPasses)) {
+      progress.compaction_end_time = runtime.GetWallTime();
+    }
+  }
   // Recoding would copy the garbage that compaction is about to drop.
-  const bool is_compacting = compaction.has_more_work || compaction.relocated_bytes > 0;
+  const bool is_compacting = !progress.compaction_end_time;
   GarbageReport recoding;
-  if (!is_compacting) recoding = co_await recoder.RecodeNow();
+  if (!is_compacting) {
+    const TimePoint now = runtime.Now();
+    recoding = co_await recoder.RecodeNow(now - (runtime.GetWallTime() - *progress.compaction_end_time));
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report,
                             co_await collector.Collect(Duration::zero(), /*waits_for_watermarks=*/!is_compacting));
   report.relocated_bytes = compaction.relocated_bytes + recoding.relocated_bytes;
   report.has_more_work |= is_compacting || recoding.has_more_work;
+  report.progress = progress;
   co_return report;
 }
 
@@ -432,13 +447,21 @@ Task<Result<GarbageReport>> ShardService::HandleCollectGarbage(const PeerIdentit
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   // The work belongs to the term, not to this handler. Concurrent requests share it.
   Leadership& leadership = *leadership_;
-  if (leadership.tasks.size() == 0) {
+  const bool starts_round = leadership.tasks.size() == 0;
+  if (starts_round) {
     leadership.requested_collection = {};
     leadership.tasks.Spawn(
-        Fulfill(leadership.requested_collection, CompactAndCollect(leadership.expiry_monitor, leadership.compactor,
-                                                                   leadership.recoder, leadership.garbage_collector)));
+        Fulfill(leadership.requested_collection,
+                CompactAndCollect(context_.runtime, request, leadership.expiry_monitor, leadership.compactor,
+                                  leadership.recoder, leadership.garbage_collector)));
   }
-  co_return co_await leadership.requested_collection.Get();
+  ROWAN_CO_ASSIGN_OR_RETURN(GarbageReport report, co_await leadership.requested_collection.Get());
+  if (!starts_round || !request.progress) {
+    report.progress = request.progress;
+  }
+  // Another caller's round began before this request, and may have skipped steps.
+  report.has_more_work |= !starts_round;
+  co_return report;
 }
 
 Task<Result<bool>> ShardService::HandleReclaimSpace(const PeerIdentity& /*peer*/, ReclaimSpaceRequest request) {

@@ -153,8 +153,8 @@ TEST_F(ErasureCodingTest, LostObjectDoesNotBlockTheRecodingOfItsBatch) {
   for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) {
     ASSERT_THAT(Run(cluster_->CallNode(name, DeleteObjectsRequest{{lost}})), IsOk());
   }
-  EXPECT_TRUE(
-      cluster_->WaitUntil([&] { return cluster_->GetMetric("shard_recoded_bytes_total") >= kFileBytes / 8 * 7; }));
+  EXPECT_TRUE(cluster_->WaitUntil(
+      [&] { return cluster_->GetMetric("shard_recoded_bytes_total") >= kFileBytes - call_bytes_; }));
   CollectGarbage();
   ExpectContent(client_->reader(), /*first_write_id=*/1, /*step=*/2);
 }
@@ -181,6 +181,30 @@ TEST_F(ErasureCodingTest, VolumeIsConvertedInBothDirections) {
     ExpectContent(client_->reader());
   }
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(ErasureCodingTest, ObjectsOfOneGroupSpreadOverAddedStores) {
+  // All objects go to one group, so no move of a group can spread them.
+  StartCluster({.store_count = 3, .site_count = 0, .configure = [](NodeConfig& config) {
+                  config.gateway.payload.cache_bytes = 0;
+                  config.gateway.payload.group_rotation_interval = 1h;
+                }});
+  client_ = &MountVolume();
+  file_ = *Run(client_->CreateFile("frame"));
+  SetRedundancy(Redundancy::kCopies);
+  WriteFile(256 * kKiB);
+  for (int count = 3; count < 13; ++count) {
+    Run(cluster_->AddNode(NodeKind::kStore));
+  }
+  EXPECT_TRUE(cluster_->WaitUntil([&] {
+    const std::vector<NodeStatus> nodes = Run(cluster_->CallCatalog(GetClusterStatusRequest{}))->nodes;
+    return cluster_->GetMetric("shard_recoded_bytes_total") > 0 &&
+           std::ranges::all_of(nodes, [](const NodeStatus& node) {
+             return node.info.kind != NodeKind::kStore || node.report.used_bytes < kFileBytes / 2;
+           });
+  }));
+  EXPECT_THAT(WaitForOverhead(3), IsOk());
+  ExpectContent(client_->reader());
 }
 
 TEST_F(ErasureCodingTest, DataFollowsAClusterThatGrowsAndShrinks) {

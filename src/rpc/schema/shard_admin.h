@@ -192,11 +192,20 @@ struct SetFenceRequest {
   RequestId request_id;
 };
 
+// How far a series of CollectGarbageRequests has come. It bounds the series while writes keep making garbage.
+struct CollectionProgress {
+  uint32_t compaction_pass_count = 0;
+  std::optional<WallTime> compaction_end_time;
+};
+
 struct GarbageReport {
   uint64_t deleted_object_count = 0;
   uint64_t deleted_bytes = 0;
   uint64_t relocated_bytes = 0;
   bool has_more_work = false;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  std::optional<CollectionProgress> progress;  // For the next request. Set if this request's was.
 };
 
 // Does a bounded amount of reclamation, compaction and deletion now, without the grace period. It also purges the
@@ -206,6 +215,9 @@ struct CollectGarbageRequest {
   using Response = GarbageReport;
 
   GroupId group;
+
+  static constexpr size_t kBaseFieldCount = 1;
+  std::optional<CollectionProgress> progress;
 };
 
 // Sent when a write finds the stores full. The response is true if the shard has freed space or is about to.
