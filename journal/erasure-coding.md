@@ -43,6 +43,9 @@ such a group could never be repaired, and then readers find only k fragments unt
 A simulator test found that a reader with an old epoch could wait for a replaced, dead member while its replacement had
 the fragment: only a store that lacks an object says that the epoch is stale. A failed read now retries if the epoch has changed.
 
+Three fragments with one bad block each once made an object irreparable. A failed rebuild now bisects the rows until k
+fragments, including the store's own, have a range intact. Reading every row singly would cost up to 1,024 calls per source.
+
 ## Measurements
 
 One 32-vCPU VM whose 7 stores share one virtio disk, 4+2, three runs each.

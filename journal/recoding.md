@@ -53,6 +53,19 @@ That includes the objects of deleted volumes, which at first were skipped, so th
 
 ## Lost objects
 
-One lost object failed its whole batch in every pass, and so kept up to 4 MiB as copies. Such a batch is now bisected down to
-the size from which objects are coded, which takes at most about 64 attempts. An object whose copies are all corrupt still
-fails its batch, because its error is that of unreachable stores.
+One lost object failed its whole batch in every pass, and so kept up to 4 MiB as copies. Bisecting such a batch took
+up to 64 attempts, left up to 256 KiB, and missed corrupt objects, whose error is that of unreachable stores. The leader now
+inspects the sources of a failed batch, as `fsck` does, and repeats it without the unreadable ones.
+
+## Old data after growth
+
+64 groups of copies have 192 memberships, so on 240 stores no assignment is even: the fill was 0.00 to 2.70 of the share.
+`FillBalancer` therefore moves objects, by forwarding. A group's pressure is the sum of its members' signed squared
+deviations, and an object moves from a group with positive pressure to the one with the least. Squares favour the outliers.
+Shards do not coordinate, so each counts its moves once per shard that has volumes. Weighting group moves by bytes was not
+built: it would move less for coded data, but cannot split a group.
+
+## `gc` under overwrites
+
+It repeated compaction until a pass moved nothing, which steady overwrites prevent. The caller now returns the shard's
+progress with each request: at most three compaction passes, and then one recoding pass per volume.
