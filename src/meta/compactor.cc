@@ -68,6 +68,7 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
     }
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
+      rewriter_.RecordResult(byte_count.code());
       if (byte_count.ok()) report.relocated_bytes += *byte_count;
     }
     // Commits and validations share this loop, and get it to themselves for half of the time.

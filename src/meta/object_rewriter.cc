@@ -18,4 +18,10 @@ Task<Result<Attachment::ObjectReservation>> ObjectRewriter::Rewrite(std::vector<
   co_return status;
 }
 
+void ObjectRewriter::RecordResult(ErrorCode code) {
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kBusy) {
+    last_unavailable_time_ = context_.runtime.Now();
+  }
+}
+
 }  // namespace rowan

@@ -17,6 +17,11 @@ class ObjectRewriter {
   Task<Result<Attachment::ObjectReservation>> Rewrite(std::vector<ObjectRange> sources, PlacementChoice choice,
                                                       PutOptions options);
 
+  // Records the result of a relocation or a recoding, including its choice of a group and its commit.
+  void RecordResult(ErrorCode code);
+  // True if one has failed since `time` because a store or the shard was slow or unreachable.
+  bool HasBeenUnavailableSince(TimePoint time) const { return last_unavailable_time_ >= time; }
+
   PayloadClient& payload() { return payload_; }
   Attachment& attachment() { return attachment_; }
 
@@ -24,6 +29,7 @@ class ObjectRewriter {
   NodeContext context_;
   PayloadClient& payload_;
   Attachment attachment_;
+  std::optional<TimePoint> last_unavailable_time_;
 };
 
 }  // namespace rowan

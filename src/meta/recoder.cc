@@ -119,6 +119,7 @@ Task<> Recoder::RecodeVolume(VolumeId volume, RecodingScanner& scanner, std::opt
 Task<Status> Recoder::RecodeBatch(std::vector<ObjectRange> objects, uint32_t data_fragment_count,
                                   GarbageReport& report) {
   const Result<uint64_t> byte_count = co_await ForwardToNewObject(objects, data_fragment_count);
+  rewriter_.RecordResult(byte_count.code());
   if (byte_count.ok()) {
     report.relocated_bytes += *byte_count;
     context_.runtime.metrics().GetValue("shard_recoded_bytes_total") += *byte_count;

@@ -187,7 +187,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       rewriter(context, shard.group().id(), payload),
       compactor(context, shard, rewriter, options),
       recoder(context, shard, rewriter, options),
-      space_reclaimer(context.runtime, compactor, recoder, garbage_collector),
+      space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
       backup_worker(context, shard, *leases, *recalls) {}
 

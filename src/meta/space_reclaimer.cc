@@ -8,6 +8,8 @@ constexpr Duration kCompactionDuration = 500ms;
 constexpr Duration kRecentDeletionPeriod = 2s;
 // A pass can fail only because it did not yet know which stores are full.
 constexpr int kMaxIdlePasses = 3;
+// While rewrites time out, writes wait for this long after the last deletion. A store may also be down for good.
+constexpr Duration kMaxUnavailableDuration = 1min;
 
 }  // namespace
 
@@ -25,11 +27,13 @@ Task<> SpaceReclaimer::RunRound() {
 }
 
 Task<Result<bool>> SpaceReclaimer::FreeSpace() {
+  const TimePoint start_time = runtime_.Now();
   // Deletion copies nothing, so it comes first.
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport collection, co_await collector_.Collect(Duration::zero()));
   if (collection.deleted_bytes > 0 || collection.has_more_work) co_return true;
 
   const TimePoint deadline = runtime_.Now() + kCompactionDuration;
+  bool has_relocated = false;
   for (int idle_pass_count = 0; idle_pass_count > 0 || runtime_.Now() < deadline;) {
     // Small overwrites of coded data are copied, and so take more space than what they replace. Recoding them comes
     // first, because each of its commits frees space, while compaction must fit a whole pass into the reserve.
@@ -41,7 +45,13 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await collector_.Collect(Duration::zero()));
     idle_pass_count = report.relocated_bytes > 0 || report.has_more_work ? 0 : idle_pass_count + 1;
-    if (idle_pass_count == kMaxIdlePasses) co_return collector_.HasDeletedSince(runtime_.Now() - kRecentDeletionPeriod);
+    has_relocated |= report.relocated_bytes > 0;
+    if (idle_pass_count == kMaxIdlePasses) {
+      // The write failed before `start_time`, so the period counts from there however long the passes took.
+      const Duration period =
+          rewriter_.HasBeenUnavailableSince(start_time) ? kMaxUnavailableDuration : kRecentDeletionPeriod;
+      co_return has_relocated || collector_.HasDeletedSince(start_time - period);
+    }
   }
   co_return true;
 }

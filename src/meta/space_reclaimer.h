@@ -10,8 +10,9 @@ namespace rowan {
 
 class SpaceReclaimer {
  public:
-  SpaceReclaimer(Runtime& runtime, Compactor& compactor, Recoder& recoder, GarbageCollector& collector)
-      : runtime_(runtime), compactor_(compactor), recoder_(recoder), collector_(collector) {}
+  SpaceReclaimer(Runtime& runtime, const ObjectRewriter& rewriter, Compactor& compactor, Recoder& recoder,
+                 GarbageCollector& collector)
+      : runtime_(runtime), rewriter_(rewriter), compactor_(compactor), recoder_(recoder), collector_(collector) {}
   ~SpaceReclaimer() { outcome_.Set(MakeError(ErrorCode::kNotLeader)); }
 
   // As ReclaimSpaceRequest. Concurrent calls share one round, and the task may outlive this object.
@@ -22,6 +23,7 @@ class SpaceReclaimer {
   Task<Result<bool>> FreeSpace();
 
   Runtime& runtime_;
+  const ObjectRewriter& rewriter_;
   Compactor& compactor_;
   Recoder& recoder_;
   GarbageCollector& collector_;

@@ -107,10 +107,13 @@ def test_store_that_loses_its_writes_during_a_member_change(create_cluster, is_w
     cluster.start_node("store-1")
     workload.files = write_files(workload.mount.path, 48, seed="after the backup")
     wait_until_consistent(cluster)
+    # Every changed group has all six remaining stores, so no change can finish while this one is paused.
+    cluster.pause_node("store-3")
     drain = cluster.spawn("node", "drain", "store-0")
     wait_until(lambda: get_status(cluster)["changing_placement_group_count"], "the drain has begun", TIMEOUT)
     cluster.kill_nodes("store-1")
     assert get_status(cluster)["changing_placement_group_count"] > 0
+    cluster.resume_node("store-3")
     cluster.wipe_node("store-1") if is_wiped else roll_back()
     cluster.start_node("store-1")
     assert drain.wait(TIMEOUT) == 0, drain.stderr.read()
