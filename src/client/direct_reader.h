@@ -19,6 +19,10 @@ class DirectReader {
   Task<Result<ReadResponse>> Read(ServerPool::Attempts& attempts, ReadRequest request);
 
  private:
+  // When all stores are slow, unlimited hedges would fetch most bytes twice (journal/direct-path.md).
+  static constexpr double kHedgesPerRead = 0.02;
+  static constexpr double kMaxHedgeBudget = 32;
+
   // These two race to set `result`. The first does so only if it succeeds, and always sets `status`.
   Task<> ReadFromStores(DirectReadPlan plan, ReadResponse response, Future<Result<ReadResponse>> result,
                         Future<Status> status);
@@ -30,6 +34,7 @@ class DirectReader {
   bool expects_plans_ = true;
   // A moving average of the plans' durations.
   Duration typical_duration_ = 25ms;
+  double hedge_budget_ = kMaxHedgeBudget;
   Cooldown cooldown_;
   TaskGroup store_reads_;
 };
