@@ -8,6 +8,7 @@
 #include "fuse/release_exec.h"
 #include "fuse/release_mount.h"
 #include "nbd/nbd_server.h"
+#include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/site.h"
 #include "runtime/local_files.h"
 
@@ -54,15 +55,20 @@ Status ValidateSelinuxContexts(const SelinuxContexts& contexts) {
 }
 
 struct MountArguments {
-  VolumeReference volume;
+  std::string source;  // With --all, the mount point.
   LiveMountOptions mount;
+  std::optional<Duration> idle_timeout;
   bool uses_write_back = false;
   std::optional<ByteSize> mapping_memory;
   ClientServiceArguments service;
 
   void Declare(Command& command) {
-    command.AddParameter("VOLUME", volume, "A file volume, or VOLUME@SNAPSHOT");
-    command.AddParameter("MOUNT_POINT", mount.mount_point, "An existing directory");
+    command.AddParameter("[VOLUME]", source, "VOLUME[@SNAPSHOT][:PATH] of a file volume; required without --all");
+    command.AddParameter("[MOUNT_POINT]", mount.mount_point, "An existing directory; required");
+    command.AddFlag("--all", mount.has_all_volumes, "Show every granted file volume, as MOUNT_POINT/VOLUME");
+    command.AddParameter(
+        "--idle-timeout DURATION", idle_timeout,
+        "With --all: end the session of a volume that is unused for this long (default 60s; 0 is never)");
     service.Declare(command, NodeKind::kGateway);
     command.AddFlag("--write-back", uses_write_back,
                     "Save writes at fsync and close, as a local disk does, not at each write");
@@ -79,24 +85,58 @@ struct MountArguments {
   }
 };
 
+// Completes the source and the mount point of `mount`. The result names no volume for --all.
+Result<VolumeReference> ParseMountSource(const MountArguments& arguments, LiveMountOptions& mount) {
+  if (arguments.source.empty() || mount.has_all_volumes != mount.mount_point.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "expected either VOLUME MOUNT_POINT or --all MOUNT_POINT");
+  }
+  if (mount.has_all_volumes) {
+    mount.mount_point = arguments.source;
+    mount.source_name = kAllVolumesSource;
+    mount.idle_timeout = arguments.idle_timeout.value_or(mount.idle_timeout);
+    if (mount.idle_timeout == Duration::zero()) {
+      mount.idle_timeout = Duration::max();
+    }
+    return VolumeReference();
+  }
+  if (arguments.idle_timeout) {
+    return MakeError(ErrorCode::kInvalidArgument, "--idle-timeout needs --all");
+  }
+  ROWAN_ASSIGN_OR_RETURN(const VolumeLocation location, ParseVolumeLocation(arguments.source));
+  // Usually an unset shell variable, which must not select the whole volume.
+  if (location.path == "") {
+    return MakeError(ErrorCode::kInvalidArgument, "the PATH of {:?} is empty", arguments.source);
+  }
+  mount.source_name = arguments.source;
+  mount.directory_path = location.path.value_or("");
+  return location.reference;
+}
+
 Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
   LiveMountOptions mount = arguments.mount;
+  ROWAN_ASSIGN_OR_RETURN(const VolumeReference volume, ParseMountSource(arguments, mount));
   ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);
-  mount.source_name = arguments.volume.ToString();
   if (arguments.mapping_memory) {
     mount.mapping_memory_bytes = arguments.mapping_memory->bytes;
   }
-  VolumeClientOptions client_options = GetVolumeClientOptions(arguments.volume, mount.is_read_only);
+  VolumeClientOptions client_options = GetVolumeClientOptions(volume, mount.is_read_only);
   client_options.uses_write_back = arguments.uses_write_back;
   const auto serve = [&](PosixRuntime& runtime, const ClientConfig&, ServerPool& pool, SupervisorLink& supervisor) {
+    if (volume.snapshot_name.empty()) {
+      return ServeLiveMount(runtime, pool, client_options, mount, supervisor);
+    }
     return ServeClient<VolumeClient>(pool, client_options, &supervisor, [&](VolumeClient& client) {
-      return ServeLiveMount(runtime, client, mount, supervisor);
+      return ServeSnapshotMount(runtime, client, mount, supervisor);
     });
   };
-  return RunClientService(options, arguments.service,
-                          {NodeKind::kGateway, mount.source_name, mount.mount_point, nullptr, serve,
-                           MakeAccessCheck(FindVolumeRequest{arguments.volume.volume_name})});
+  ClientService service{NodeKind::kGateway, mount.source_name, mount.mount_point, nullptr, serve};
+  if (mount.has_all_volumes) {
+    service.check_access = MakeAccessCheck(ListGrantedVolumesRequest{});
+  } else {
+    service.check_access = MakeAccessCheck(FindVolumeRequest{volume.volume_name});
+  }
+  return RunClientService(options, arguments.service, service);
 }
 
 struct NbdArguments {

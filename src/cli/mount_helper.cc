@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <set>
 
+#include "cli/volume_reference.h"
+
 namespace rowan {
 namespace {
 
@@ -89,6 +91,10 @@ Result<std::vector<std::string>> TranslateMountHelperArguments(const std::vector
     if (IsIgnoredOption(option.substr(0, name_size)) || (is_release && option == "ro")) continue;
     std::replace(option.begin(), option.begin() + static_cast<ptrdiff_t>(name_size), '_', '-');
     command.push_back(option == "ro" ? "--read-only" : "--" + option);
+  }
+  if (paths[0] == kAllVolumesSource && !is_release) {
+    command.insert(command.end(), {"--all", "--", paths[1]});
+    return command;
   }
   ROWAN_ASSIGN_OR_RETURN(const std::string source, RecoverSourceName(paths[0]));
   command.insert(command.end(), {"--", source, paths[1]});

@@ -66,10 +66,9 @@ Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint st
 }
 
 Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bool is_import) {
-  const size_t colon_index = arguments.location.find(':');
-  if (colon_index != std::string::npos) arguments.transfer.volume_path = arguments.location.substr(colon_index + 1);
-  VolumeReference reference;
-  ROWAN_RETURN_IF_ERROR(ParseValue(arguments.location.substr(0, colon_index), reference));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeLocation location, ParseVolumeLocation(arguments.location));
+  arguments.transfer.volume_path = location.path.value_or(arguments.transfer.volume_path);
+  const VolumeReference& reference = location.reference;
   if (is_import && !reference.snapshot_name.empty()) {
     return MakeError(ErrorCode::kReadOnly, "cannot import into snapshot {:?}: it is read-only", reference.ToString());
   }

@@ -13,4 +13,14 @@ Status ParseValue(std::string_view text, VolumeReference& reference) {
   return ValidateName("snapshot", reference.snapshot_name);
 }
 
+Result<VolumeLocation> ParseVolumeLocation(std::string_view text) {
+  const size_t colon_index = text.find(':');
+  VolumeLocation location;
+  ROWAN_RETURN_IF_ERROR(ParseValue(text.substr(0, colon_index), location.reference));
+  if (colon_index != std::string_view::npos) {
+    location.path = text.substr(colon_index + 1);
+  }
+  return location;
+}
+
 }  // namespace rowan

@@ -24,6 +24,8 @@ class ReadCache {
 
   // `file` was fresh, under `ticket`, when the read began. Nothing if the caller should read directly.
   Task<std::optional<BufferList>> Read(Attributes file, LeaseTicket ticket, ByteRange range);
+  void Clear() { blocks_.Clear(); }
+  size_t size_bytes() const { return blocks_.total_cost(); }
 
  private:
   using BlockKey = std::pair<uint64_t, uint64_t>;  // Stamp and block index.

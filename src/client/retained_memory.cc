@@ -33,9 +33,42 @@ struct RetainedMemory::Block {
   RecordKind kind;
   uint32_t value_bytes;
   uint32_t chunk_index;
+  uint32_t scope;
 };
 
-struct alignas(kMinBlockBytes) RetainedMemory::ChunkHeader {
+// The blocks of all scopes.
+class RetainedMemory::Storage {
+ public:
+  explicit Storage(int file);
+
+  std::map<RecordKind, std::vector<Block*>>& GetInheritedBlocks(uint32_t scope) { return inherited_blocks_[scope]; }
+  void EnableErasure();
+  Block* WriteBlock(uint32_t scope, RecordKind kind, std::string_view bytes, Block* old_block);
+  void EraseBlock(Block* block);
+
+ private:
+  struct ChunkHeader;
+  // Its blocks have one size.
+  struct Chunk {
+    ChunkHeader* header = nullptr;
+    std::vector<Block*> free_blocks;
+  };
+
+  Block* AllocateBlock(size_t byte_count);
+  void FreeBlock(Block* block);
+  static bool IsFull(const Chunk& chunk);
+
+  SharedMemory memory_;
+  std::deque<Chunk> chunks_;
+  // By block size, the indexes of the chunks that are not full.
+  std::map<size_t, std::vector<uint32_t>> available_chunks_;
+  std::map<uint32_t, std::map<RecordKind, std::vector<Block*>>> inherited_blocks_;  // By scope.
+  uint64_t last_sequence_ = 0;
+  bool is_erasure_enabled_ = false;
+  std::vector<Block*> deferred_erasures_;
+};
+
+struct alignas(kMinBlockBytes) RetainedMemory::Storage::ChunkHeader {
   Block* GetBlock(size_t index) {
     return reinterpret_cast<Block*>(reinterpret_cast<char*>(this + 1) + index * block_bytes);
   }
@@ -45,7 +78,7 @@ struct alignas(kMinBlockBytes) RetainedMemory::ChunkHeader {
   uint64_t block_count;
 };
 
-RetainedMemory::RetainedMemory(int file) : memory_(file, kChunkBytes) {
+RetainedMemory::Storage::Storage(int file) : memory_(file, kChunkBytes) {
   std::vector<Block*> used_blocks;
   uint64_t replaced_sequence = 0;
   for (char* address : memory_.chunks()) {
@@ -61,24 +94,21 @@ RetainedMemory::RetainedMemory(int file) : memory_(file, kChunkBytes) {
   }
   // Only the last store can have been interrupted.
   for (Block* block : used_blocks) {
-    block->sequence == replaced_sequence ? FreeBlock(block) : inherited_blocks_[block->kind].push_back(block);
+    block->sequence == replaced_sequence ? FreeBlock(block)
+                                         : inherited_blocks_[block->scope][block->kind].push_back(block);
   }
 }
 
-std::vector<RetainedRecord> RetainedMemory::TakeInheritedRecords(RecordKind kind) {
-  std::vector<RetainedRecord> records;
-  for (Block* block : std::exchange(inherited_blocks_[kind], {})) records.emplace_back(this, kind).block_ = block;
-  return records;
-}
-
-void RetainedMemory::EnableErasure() {
+void RetainedMemory::Storage::EnableErasure() {
   is_erasure_enabled_ = true;
   for (Block* block : std::exchange(deferred_erasures_, {})) FreeBlock(block);
 }
 
-RetainedMemory::Block* RetainedMemory::WriteBlock(RecordKind kind, std::string_view bytes, Block* old_block) {
+RetainedMemory::Block* RetainedMemory::Storage::WriteBlock(uint32_t scope, RecordKind kind, std::string_view bytes,
+                                                           Block* old_block) {
   Block* block = AllocateBlock(sizeof(Block) + bytes.size());
   block->replaced_sequence = old_block != nullptr ? old_block->sequence : 0;
+  block->scope = scope;
   block->kind = kind;
   block->value_bytes = bytes.size();
   bytes.copy(reinterpret_cast<char*>(block + 1), bytes.size());
@@ -89,16 +119,16 @@ RetainedMemory::Block* RetainedMemory::WriteBlock(RecordKind kind, std::string_v
   return block;
 }
 
-void RetainedMemory::EraseBlock(Block* block) {
+void RetainedMemory::Storage::EraseBlock(Block* block) {
   is_erasure_enabled_ ? FreeBlock(block) : deferred_erasures_.push_back(block);
 }
 
-bool RetainedMemory::IsFull(const Chunk& chunk) {
+bool RetainedMemory::Storage::IsFull(const Chunk& chunk) {
   return chunk.free_blocks.empty() &&
          sizeof(ChunkHeader) + (chunk.header->block_count + 1) * chunk.header->block_bytes > kChunkBytes;
 }
 
-RetainedMemory::Block* RetainedMemory::AllocateBlock(size_t byte_count) {
+RetainedMemory::Block* RetainedMemory::Storage::AllocateBlock(size_t byte_count) {
   const size_t block_bytes = RoundUpToBlockSize(byte_count);
   ROWAN_CHECK(block_bytes < kChunkBytes);
   std::vector<uint32_t>& available = available_chunks_[block_bytes];
@@ -116,7 +146,7 @@ RetainedMemory::Block* RetainedMemory::AllocateBlock(size_t byte_count) {
   return block;
 }
 
-void RetainedMemory::FreeBlock(Block* block) {
+void RetainedMemory::Storage::FreeBlock(Block* block) {
   block->sequence = 0;
   OrderStores();
   Chunk& chunk = chunks_[block->chunk_index];
@@ -129,6 +159,32 @@ void RetainedMemory::FreeBlock(Block* block) {
   chunk.free_blocks = std::vector<Block*>();
   SharedMemory::DiscardPages({reinterpret_cast<char*>(header.GetBlock(0)), touched_bytes});
 }
+
+RetainedMemory::RetainedMemory(int file) : storage_(std::make_shared<Storage>(file)) {}
+
+std::vector<RetainedRecord> RetainedMemory::TakeInheritedRecords(RecordKind kind) {
+  std::vector<RetainedRecord> records;
+  if (const auto blocks = storage_->GetInheritedBlocks(scope_).extract(kind)) {
+    for (Block* block : blocks.mapped()) {
+      records.emplace_back(this, kind).block_ = block;
+    }
+  }
+  return records;
+}
+
+void RetainedMemory::DiscardInheritedRecords() {
+  for (const auto& blocks = storage_->GetInheritedBlocks(scope_); !blocks.empty();) {
+    TakeInheritedRecords(blocks.begin()->first);
+  }
+}
+
+void RetainedMemory::EnableErasure() { storage_->EnableErasure(); }
+
+RetainedMemory::Block* RetainedMemory::WriteBlock(RecordKind kind, std::string_view bytes, Block* old_block) {
+  return storage_->WriteBlock(scope_, kind, bytes, old_block);
+}
+
+void RetainedMemory::EraseBlock(Block* block) { storage_->EraseBlock(block); }
 
 std::string_view RetainedRecord::GetBytes() const {
   return {reinterpret_cast<const char*>(block_ + 1), block_->value_bytes};

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/codec.h"
@@ -39,6 +40,7 @@ enum class RecordKind : uint32_t {
   kPins,
   kDirectoryCookie,
   kPageLimit,
+  kMountedVolume,
 };
 
 class RetainedRecord;
@@ -48,36 +50,29 @@ class RetainedMemory {
   // `file` is as for SharedMemory.
   explicit RetainedMemory(int file);
 
+  // A part of the same memory that has its own records, such as those of one volume among many. This object is scope 0.
+  RetainedMemory GetScope(uint32_t scope) const { return {storage_, scope}; }
+
   // The predecessor's records of `kind`, in no particular order. Later calls return none.
   std::vector<RetainedRecord> TakeInheritedRecords(RecordKind kind);
+  // Erases the predecessor's records of every kind.
+  void DiscardInheritedRecords();
   // Until this call, erased records stay in the memory, so that a process that fails to start destroys nothing.
   void EnableErasure();
 
  private:
   friend class RetainedRecord;
   struct Block;
-  struct ChunkHeader;
-  // Its blocks have one size.
-  struct Chunk {
-    ChunkHeader* header = nullptr;
-    std::vector<Block*> free_blocks;
-  };
+  class Storage;
+
+  RetainedMemory(std::shared_ptr<Storage> storage, uint32_t scope) : storage_(std::move(storage)), scope_(scope) {}
 
   // Returns the block that replaces `old_block`, which may be null.
   Block* WriteBlock(RecordKind kind, std::string_view bytes, Block* old_block);
   void EraseBlock(Block* block);
-  Block* AllocateBlock(size_t byte_count);
-  void FreeBlock(Block* block);
-  static bool IsFull(const Chunk& chunk);
 
-  SharedMemory memory_;
-  std::deque<Chunk> chunks_;
-  // By block size, the indexes of the chunks that are not full.
-  std::map<size_t, std::vector<uint32_t>> available_chunks_;
-  std::map<RecordKind, std::vector<Block*>> inherited_blocks_;
-  uint64_t last_sequence_ = 0;
-  bool is_erasure_enabled_ = false;
-  std::vector<Block*> deferred_erasures_;
+  std::shared_ptr<Storage> storage_;
+  uint32_t scope_ = 0;
 };
 
 // One value in a RetainedMemory, which it erases when it is destroyed.

@@ -12,12 +12,8 @@ Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) 
   co_return generation;
 }
 
-Session::Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, SessionId id)
-    : pool_(pool),
-      reader_(reader),
-      journal_(journal),
-      state_{id},
-      record_(pool.options().retained_memory, RecordKind::kSession) {}
+Session::Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, RetainedMemory* memory, SessionId id)
+    : pool_(pool), reader_(reader), journal_(journal), state_{id}, record_(memory, RecordKind::kSession) {}
 
 bool Session::TryResume(RetainedRecord& record) {
   auto state = record.Load<State>();

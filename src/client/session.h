@@ -21,7 +21,7 @@ struct MutationOptions {
 class Session {
  public:
   // With SessionId(), it can only send OpenSession.
-  Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, SessionId id);
+  Session(ServerPool& pool, ViewReader& reader, MutationJournal& journal, RetainedMemory* memory, SessionId id);
 
   // Continues where the process that has left `record` has stopped. Returns false if it is that of another session.
   bool TryResume(RetainedRecord& record);

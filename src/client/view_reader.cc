@@ -96,6 +96,13 @@ ViewReader::ViewReader(ServerPool& pool, View view) : pool_(pool), view_(view) {
 
 ViewReader::~ViewReader() = default;
 
+size_t ViewReader::GetCachedBytes() const { return leased_->answers.size_bytes() + leased_->blocks.size_bytes(); }
+
+void ViewReader::ClearCaches() {
+  leased_->answers.Clear();
+  leased_->blocks.Clear();
+}
+
 Task<> ViewReader::ReturnLeases() {
   if (leased_) co_await leased_->leases.Close();
 }

@@ -76,6 +76,10 @@ class ViewReader {
   // Updates the caches from the result of this host's own mutation.
   void RecordMutation(const Operation& operation, const MutationResult& result);
 
+  // Of a live volume's data and answers.
+  size_t GetCachedBytes() const;
+  void ClearCaches();
+
   // Call it before the process ends, so that no writer has to wait for its leases.
   Task<> ReturnLeases();
 

@@ -60,11 +60,13 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
       const auto inode = lock.Load<InodeId>();
       locked_inodes_.emplace(inode, std::move(lock));
     }
-    session_ = std::make_shared<Session>(pool_, reader_, journal_, state.session);
+    session_ = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), state.session);
     for (RetainedRecord& session : TakeInheritedRecords(retained_memory(), RecordKind::kSession)) {
       if (session_->TryResume(session)) break;
     }
-    tasks_.Spawn(pool_.StartBalancing(volume_.id));
+    if (options_.chooses_gateway) {
+      tasks_.Spawn(pool_.StartBalancing(volume_.id));
+    }
     StartWriteBack();
     // The predecessor's delegated locks and lost writes outlast the option.
     if (state.has_write_back_state && !write_back_) {
@@ -77,7 +79,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   const VolumeInfo& volume() const override { return volume_; }
   SessionId session() const override { return session_ ? session_->id() : SessionId(); }
   ViewReader& reader() override { return reader_; }
-  RetainedMemory* retained_memory() const override { return pool_.options().retained_memory; }
+  RetainedMemory* retained_memory() const override { return options_.retained_memory; }
   MutationJournal& mutation_journal() override { return journal_; }
   FeatureVersion feature_version() const override { return pool_.feature_version(); }
 
@@ -202,7 +204,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   }
 
   Task<Result<MutationResult>> SendOpenSession(SessionId predecessor) {
-    Session opener(pool_, reader_, journal_, SessionId());
+    Session opener(pool_, reader_, journal_, retained_memory(), SessionId());
     while (true) {
       Result<MutationResult> opened =
           co_await opener.Mutate(OpenSession{options_.host_name,
@@ -220,7 +222,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult opened, co_await SendOpenSession(predecessor));
     // Saved before its first use, so that a successor can close every session that has mutations in flight.
     co_await SaveState(opened.session);
-    auto successor = std::make_shared<Session>(pool_, reader_, journal_, opened.session);
+    auto successor = std::make_shared<Session>(pool_, reader_, journal_, retained_memory(), opened.session);
     co_await ReclaimLocks(*successor, predecessor);
     if (const Version snapshot = reader_.view().snapshot) {
       const Status status = (co_await successor->Mutate(CreatePin{snapshot})).status();
@@ -289,8 +291,10 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
 };
 
 Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeClientOptions options) {
-  if (auto records = TakeInheritedRecords(pool.options().retained_memory, RecordKind::kVolumeClient);
-      !records.empty()) {
+  if (options.retained_memory == nullptr) {
+    options.retained_memory = pool.options().retained_memory;
+  }
+  if (auto records = TakeInheritedRecords(options.retained_memory, RecordKind::kVolumeClient); !records.empty()) {
     const auto state = records.front().Load<RetainedState>();
     options.is_writer &= !state.snapshot;
     auto client = std::make_unique<SessionVolumeClient>(pool, std::move(options), state.volume, state.snapshot);
@@ -298,7 +302,9 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
     co_return std::unique_ptr<VolumeClient>(std::move(client));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VolumeInfo volume, co_await pool.Call(FindVolumeRequest{options.volume_name}));
-  co_await pool.StartBalancing(volume.id);
+  if (options.chooses_gateway) {
+    co_await pool.StartBalancing(volume.id);
+  }
   Version snapshot;
   if (!options.snapshot_name.empty()) {
     ROWAN_CO_ASSIGN_OR_RETURN(snapshot, co_await FindSnapshot(pool, volume, options.snapshot_name));

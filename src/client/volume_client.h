@@ -36,6 +36,10 @@ struct VolumeClientOptions {
   // empty, nothing is saved.
   std::string state_path;
   Duration renewal_interval = 5s;
+  // For one of several clients of a pool: replaces the pool's memory.
+  RetainedMemory* retained_memory = nullptr;
+  // Moves the pool to the gateway that suits this volume, which ends the leases of the pool's other clients.
+  bool chooses_gateway = true;
 };
 
 class VolumeClient {

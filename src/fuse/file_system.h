@@ -8,10 +8,11 @@
 #include <string>
 
 #include "client/view_reader.h"
-#include "fuse/directory_offsets.h"
 #include "fuse/fuse_session.h"
 
 namespace rowan {
+
+class MutationJournal;
 
 class FileSystem {
  public:
@@ -25,8 +26,13 @@ class FileSystem {
                                                               pid_t /*thread_id*/) {
     return std::nullopt;
   }
-  // Null for a file system that makes no mutations.
-  virtual MutationJournal* GetMutationJournal() { return nullptr; }
+  // The file system whose libfuse callback is running, if this one forwards to others.
+  virtual FileSystem& GetCallbackTarget() { return *this; }
+  virtual bool ReceivesWrites() const { return false; }
+  // Null if the requests for `node` make no mutations.
+  virtual MutationJournal* FindMutationJournal(fuse_ino_t /*node*/) { return nullptr; }
+  // As in MutationJournal, for every journal.
+  virtual void SetRequestFilter(const std::function<bool(uint64_t request_id)>& /*is_unanswered*/) {}
   // Saves what a successor cannot inherit. The process exits afterwards.
   virtual Task<> PrepareHandover() { co_return; }
 
@@ -64,7 +70,7 @@ class FileSystem {
   static void StartHandler(Task<Status> (Derived::*handler)(fuse_req_t, Parameters...), RequestKind kind,
                            fuse_req_t request, Arguments&&... arguments) {
     FuseSession& session = FuseSession::FromRequest(request);
-    auto& self = static_cast<Derived&>(session.file_system());
+    auto& self = static_cast<Derived&>(session.file_system().GetCallbackTarget());
     session.StartHandler(request, kind, (self.*handler)(request, std::forward<Arguments>(arguments)...));
   }
 
@@ -86,14 +92,13 @@ class FileSystem {
       [](fuse_req_t request, auto... arguments) { StartHandler(kHandler, kKind, request, CopyArgument(arguments)...); };
 
   FuseSession& session() const { return session_; }
-  DirectoryOffsets& directory_offsets() { return directory_offsets_; }
+  DirectoryOffsets& directory_offsets() { return session_.directory_offsets(); }
   Runtime& runtime() const { return session_.runtime(); }
 
  private:
   Task<Status> ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity);
 
   FuseSession& session_;
-  DirectoryOffsets directory_offsets_{&session_.retained_memory()};
 };
 
 }  // namespace rowan

@@ -264,6 +264,15 @@ void FuseSession::StartHandler(fuse_req_t request, RequestKind kind, Task<Status
   handlers_.Spawn(RunHandler(request, kind, may_precede_unmount, std::move(handler)));
 }
 
+void FuseSession::DispatchAgain(fuse_req_t request) {
+  fuse_reply_none(request);
+  dispatcher_->DispatchCurrentRequestAgain();
+}
+
+std::vector<uint64_t> FuseSession::ListNodesOfRequests() const {
+  return dispatcher_ ? dispatcher_->ListNodesOfRequests() : std::vector<uint64_t>();
+}
+
 Task<> FuseSession::RunHandler(fuse_req_t request, RequestKind kind, bool may_precede_unmount, Task<Status> handler) {
   const TimePoint start_time = runtime_.Now();
   std::optional<Status> status;

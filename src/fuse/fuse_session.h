@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 
+#include "fuse/directory_offsets.h"
 #include "fuse/interrupt_policy.h"
 #include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
@@ -45,6 +46,10 @@ class FuseSession {
 
   static FuseSession& FromRequest(fuse_req_t request) { return *static_cast<FuseSession*>(fuse_req_userdata(request)); }
   void StartHandler(fuse_req_t request, RequestKind kind, Task<Status> handler);
+  // In place of a reply: passes the handler's request to its libfuse callback once more.
+  void DispatchAgain(fuse_req_t request);
+  // The node of each request in progress.
+  std::vector<uint64_t> ListNodesOfRequests() const;
 
   void ReplyWithData(fuse_req_t request, BufferList data);
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
@@ -78,6 +83,7 @@ class FuseSession {
   bool is_resuming() const { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const { return supervisor_.fails_inherited_requests(); }
   RetainedMemory& retained_memory() const { return supervisor_.retained_memory(); }
+  DirectoryOffsets& directory_offsets() { return directory_offsets_; }
 
  private:
   Status Mount();
@@ -94,6 +100,7 @@ class FuseSession {
   SupervisorLink& supervisor_;
   FuseOptions options_;
   RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
+  DirectoryOffsets directory_offsets_{&retained_memory()};
   FileSystem* file_system_ = nullptr;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;

@@ -31,18 +31,20 @@ fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
   operations.opendir = operations.open;
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-    static_cast<Self&>(FuseSession::FromRequest(request).file_system())
+    static_cast<Self&>(FuseSession::FromRequest(request).file_system().GetCallbackTarget())
         .Forget(node, static_cast<int64_t>(lookup_count));
     fuse_reply_none(request);
   };
   return operations;
 }
 
-Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader) {
+Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader,
+                                              Task<Result<InodeId>> find_directory) {
   InheritNodes([&](View) { return reader; });
   if (FindNode(FUSE_ROOT_ID) != nullptr) co_return Status{};
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
-  SetRoot(attributes, MakeDirectoryKey(reader->view().volume, kRootInode, ReleaseNumber()), reader);
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId directory, co_await find_directory);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader, directory));
+  SetRoot(attributes, MakeDirectoryKey(reader->view().volume, directory, ReleaseNumber()), reader);
   co_return Status{};
 }
 
@@ -98,9 +100,9 @@ bool ImmutableFileSystem::IsAlreadyCounted(Node& node) {
 }
 
 // A lookup in the root is about to follow, so its listing is fetched in the same round trip.
-Task<Result<Attributes>> ImmutableFileSystem::GetRootAttributes(std::shared_ptr<ViewReader> reader) {
-  directories_.Prefetch(reader, kRootInode);
-  co_return co_await reader->Ask(GetAttributesQuery{kRootInode});
+Task<Result<Attributes>> ImmutableFileSystem::GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root) {
+  directories_.Prefetch(reader, root);
+  co_return co_await reader->Ask(GetAttributesQuery{root});
 }
 
 ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& directory_key,
@@ -142,7 +144,9 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
   node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
   node.readers.push_back(tree);
   RetainNode(id, node);
-  return MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
+  fuse_entry_param entry = MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
+  entry.entry_timeout = GetEntryTimeout(key);
+  return entry;
 }
 
 void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {

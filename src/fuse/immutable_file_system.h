@@ -24,10 +24,12 @@ class ImmutableFileSystem : public FileSystem {
   static constexpr unsigned kCapabilities =
       FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
 
-  explicit ImmutableFileSystem(FuseSession& session) : FileSystem(session) {}
+  explicit ImmutableFileSystem(FuseSession& session, NodeIdTable node_ids = NodeIdTable())
+      : FileSystem(session), node_ids_(std::move(node_ids)) {}
 
-  // Shows `reader`'s tree at the mount point.
-  Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader);
+  // Shows a directory of `reader`'s tree at the mount point. A successor inherits it, and does not run
+  // `find_directory`.
+  Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader, Task<Result<InodeId>> find_directory);
   fuse_lowlevel_ops GetOperations() const override;
 
  protected:
@@ -62,15 +64,18 @@ class ImmutableFileSystem : public FileSystem {
                              const std::shared_ptr<ViewReader>& reader);
   DirectoryCache& directories() { return directories_; }
   static Status ReplyAbsent(fuse_req_t request);
-  Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader);
+  Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root = kRootInode);
 
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+
+  // Of the name that leads to the node `key`, in seconds.
+  virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
   // A negative `lookup_count` adds lookups.
   virtual void Forget(fuse_ino_t node, int64_t lookup_count);
   virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
 
  private:
-  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   bool MayHaveXattrs(fuse_ino_t node) const override;
   static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
   static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);

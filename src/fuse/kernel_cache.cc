@@ -34,8 +34,8 @@ Duration GetNameExpiry() {
 
 }  // namespace
 
-KernelCache::KernelCache(FuseSession& session, ViewReader& reader, bool is_enabled)
-    : session_(session), reader_(reader), is_enabled_(is_enabled) {
+KernelCache::KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled)
+    : session_(session), nodes_(nodes), reader_(reader), is_enabled_(is_enabled) {
   reader_.SetExternalCache(this);
 }
 
@@ -74,7 +74,7 @@ bool KernelCache::TryReplyEntry(fuse_req_t request, const LookupQuery& lookup) {
   if (++record->lookup_count < kMinLookupCount || expiry_wait_count_ > 0) return false;
   record->has_cached_name = true;
   unconfirmed_names_[thread] = {directory->keys.entry, directory->expiry_time};
-  fuse_entry_param entry = MakeEntry(directory->attributes, directory->attributes.inode.value(), 0);
+  fuse_entry_param entry = MakeEntry(directory->attributes, nodes_.GetNode(directory->attributes.inode), 0);
   entry.entry_timeout = ConvertToSeconds(kTimeout);
   session_.ReplyEntryBefore(directory->expiry_time - kTermMargin, request, entry);
   return true;
@@ -86,7 +86,7 @@ bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
   if (record == nullptr || record->use_time < record->bypass_end_time) return false;
   record->cached_inode = inode;
   session_.ReplyAttributesBefore(directory->expiry_time - kTermMargin, request,
-                                 ConvertToStat(directory->attributes, inode.value()), kTimeout);
+                                 ConvertToStat(directory->attributes, nodes_.GetNode(inode)), kTimeout);
   return true;
 }
 
@@ -107,7 +107,8 @@ void KernelCache::Bypass(InodeId directory) {
 
 // The kernel also discards the reply to any GETATTR that it sent before the notification.
 void KernelCache::DropAttributes(Record& record) {
-  if (const InodeId inode = std::exchange(record.cached_inode, {})) session_.InvalidateAttributes(inode.value());
+  if (const InodeId inode = std::exchange(record.cached_inode, {}))
+    session_.InvalidateAttributes(nodes_.GetNode(inode));
 }
 
 bool KernelCache::MayHaveName(LeaseKey key) const {

@@ -13,12 +13,13 @@
 
 #include "client/view_reader.h"
 #include "fuse/fuse_session.h"
+#include "fuse/node_map.h"
 
 namespace rowan {
 
 class KernelCache final : public ExternalCache {
  public:
-  KernelCache(FuseSession& session, ViewReader& reader, bool is_enabled);
+  KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled);
   ~KernelCache() override;
 
   // Each returns true if it has replied, with a timeout.
@@ -57,6 +58,7 @@ class KernelCache final : public ExternalCache {
   Task<> WaitForExpiry(std::vector<LeaseKey> keys);
 
   FuseSession& session_;
+  const NodeMap nodes_;
   ViewReader& reader_;
   bool is_enabled_;
   absl::flat_hash_map<LeaseKey, Record> records_;

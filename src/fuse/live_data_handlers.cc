@@ -26,11 +26,12 @@ void LiveFileSystem::JoinSplitCalls(size_t request_page_count) {
       },
       std::bind_front(&LiveFileSystem::FetchAttributes, this));
   if (session().is_resuming()) split_reads_->ExpectUnknownFirstParts();
-  split_writes_.emplace(session().runtime(), session().retained_memory(), request_page_count);
+  split_writes_.emplace(session().runtime(), *client_.retained_memory(), request_page_count);
 }
 
 Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
-  return baselines_.RecordExtension(InodeId(node), std::bind_front(&FuseSession::CountCachedBytes, &session(), node));
+  return baselines_.RecordExtension(
+      InodeId(node), std::bind_front(&FuseSession::CountCachedBytes, &session(), nodes_.GetNode(InodeId(node))));
 }
 
 bool LiveFileSystem::MayHaveDirtyPages(fuse_ino_t node) const {
@@ -78,7 +79,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
     open_file->RecordPageFault(thread_id, handle);
     open_file->MarkPageCached();
     if (open_file->needs_mapping_lock() &&
-        co_await MayHaveSharedWritableMapping(session().runtime(), thread_id, inode)) {
+        co_await MayHaveSharedWritableMapping(session().runtime(), thread_id, InodeId(nodes_.GetNode(inode)))) {
       ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
     }
     if (open_file->has_writable_handles()) {
@@ -97,7 +98,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
 
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
   // The invalidation writes the dirty pages, which would otherwise be reported as holes.
-  if (MayHaveDirtyPages(node)) co_await session().InvalidateContent(node);
+  if (MayHaveDirtyPages(node)) co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)));
   co_return co_await FileSystem::Seek(request, node, offset, whence, file);
 }
 
@@ -187,7 +188,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
   // The kernel would zero a part of a page in place, which would then differ from its baseline.
   if (allocation.punches_hole && open_file->is_page_cached()) {
-    co_await session().InvalidateContent(node, allocation.range);
+    co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)), allocation.range);
   }
   if (allocation.extends_size) co_await page_cache_.PrepareExtension(allocation.inode, offset + length);
   co_return ReplySuccess(request);

@@ -58,7 +58,7 @@ class LiveFileSystem::PendingHandle {
   Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
     const bool keeps_pages =
         co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
-    const fuse_entry_param entry = MakeEntry(attributes, inode_.value(), 0);
+    const fuse_entry_param entry = MakeEntry(attributes, owner_.nodes_.GetNode(inode_), 0);
     owner_.session().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
                                            has_entry ? &entry : nullptr);
     co_return Status{};
@@ -72,7 +72,7 @@ class LiveFileSystem::PendingHandle {
 };
 
 void LiveFileSystem::InheritOpenFiles() {
-  for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kOpenFile)) {
+  for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
     const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
     for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
@@ -217,11 +217,12 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   const auto open_file = FindOpenFile(node);
   // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
   // holder's changes are in the mapping once a lock is granted.
-  if (lock.type != LockType::kExclusive && open_file->is_page_cached()) co_await session().InvalidateContent(node);
+  if (lock.type != LockType::kExclusive && open_file->is_page_cached())
+    co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)));
   while (true) {
     const Status status = co_await open_file->SetLock(lock, handle);
     if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
-      co_await session().InvalidateContent(node);
+      co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)));
     }
     if (status.ok()) co_return ReplySuccess(request);
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;

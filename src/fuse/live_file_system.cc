@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "fuse/replies.h"
+#include "fuse/snapshot_file_system.h"
 
 namespace rowan {
 namespace {
@@ -21,16 +22,20 @@ uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpa
 
 }  // namespace
 
-LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options)
+LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeMap nodes, SnapshotFileSystem& snapshots,
+                               const LiveMountOptions& options)
     : FileSystem(session),
       client_(client),
+      nodes_(nodes),
+      snapshots_(snapshots),
       allows_split_io_(options.allows_split_io),
-      kernel_cache_(session, client.reader(), options.uses_kernel_cache),
-      baselines_(
-          session.runtime(), session.retained_memory(), getpagesize(),
-          options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
-          [&session](InodeId inode, ByteRange range) { return session.InvalidateContent(inode.value(), range); }),
-      page_cache_(session, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      kernel_cache_(session, nodes, client.reader(), options.uses_kernel_cache),
+      baselines_(session.runtime(), *client.retained_memory(), getpagesize(),
+                 options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
+                 [&session, nodes](InodeId inode, ByteRange range) {
+                   return session.InvalidateContent(nodes.GetNode(inode), range);
+                 }),
+      page_cache_(session, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       busy_entries_(session.runtime()),
       directory_checks_(session.runtime(), client.reader()),
       recent_lookups_(session.runtime(), client.reader()),
@@ -128,7 +133,7 @@ Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operat
 Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
   co_await page_cache_.PrepareReply(attributes);
-  co_return ReplyEntry(request, MakeEntry(attributes, attributes.inode.value(), 0));
+  co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
 }
 
 // The kernel checks other permissions for an absent name than for one that exists, so both must have the same outcome.
@@ -150,7 +155,7 @@ Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery l
   std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  if (!repeated_answer && co_await MayClaimAbsence(caller, lookup)) {
+  if (!repeated_answer && lookup.name != kSnapshotListName && co_await MayClaimAbsence(caller, lookup)) {
     recent_lookups_.ForgetName(caller.thread_id(), lookup);
     co_return MakeError(ErrorCode::kNotFound);
   }
@@ -174,6 +179,10 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   Caller caller = GetCaller(request);
   const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
   Result<Attributes> found = co_await FindEntry(caller, lookup);
+  if (found.code() == ErrorCode::kNotFound && lookup.name == kSnapshotListName) {
+    co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
+                                               nodes_.GetNode(lookup.directory));
+  }
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   // With a cached name, a squashed root would pass the directory unchecked.
@@ -185,7 +194,7 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   } else if (S_ISREG(found->mode)) {
     co_await page_cache_.PrepareReply(*found);
   }
-  co_return ReplyEntry(request, MakeEntry(*found, found->inode.value(), 0));
+  co_return ReplyEntry(request, MakeEntry(*found, nodes_.GetNode(found->inode), 0));
 }
 
 // Neither an outage nor one caller's lack of permission may make the kernel take a busy name for removed.
@@ -194,7 +203,7 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
   if (error.code == ErrorCode::kPermissionDenied) {
     const Result<Attributes> child = co_await client_.reader().Ask(lookup);
     if (!child.ok()) co_return error;
-    if (S_ISDIR(child->mode)) inode = child->inode;
+    if (S_ISDIR(child->mode)) inode = InodeId(nodes_.GetNode(child->inode));
   } else if (ConvertToErrno(error.code) != EIO) {
     co_return error;
   }
@@ -232,7 +241,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     recent_lookups_.ForgetThread(thread_id);
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions,
                               co_await directory_checks_.AnswerCheck(thread_id, InodeId(node)));
-    co_return ReplyAttributes(request, permissions, node, 0);
+    co_return ReplyAttributes(request, permissions, nodes_.GetNode(InodeId(node)), 0);
   }
   recent_lookups_.ForgetEarlierCall(thread_id);
   std::optional<Attributes> found = co_await recent_lookups_.FindFileOfCall(thread_id, InodeId(node));
@@ -247,7 +256,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
   // Programs take a file without blocks for one hole.
   if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
-  co_return ReplyAttributes(request, attributes, node, 0);
+  co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 
 Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
@@ -283,7 +292,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (open_file && change.size == 0) open_file->ClearFailure();
   if (!change.size) co_await page_cache_.PrepareReply(attributes);
   page_cache_.RecordExactSize(attributes);
-  co_return ReplyAttributes(request, attributes, node, 0);
+  co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }
 
 Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
@@ -292,11 +301,12 @@ Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, 
   const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
                                  reply.GetMaxEntryCount()};
   ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().Ask(query));
-  reply.AddDotEntries(node, page.parent ? page.parent.value() : node);
+  reply.AddDotEntries(nodes_.GetNode(query.directory), nodes_.GetNode(page.parent ? page.parent : query.directory));
   for (size_t index = 0; index < page.entries.size(); ++index) {
     const auto& [name, cookie, attributes] = page.entries[index];
     const auto next_offset = directory_offsets().AssignOffset(page.entries, index, page.is_last);
-    if (!next_offset || !reply.AddWithoutLookup(name, attributes.inode.value(), attributes.mode, *next_offset)) break;
+    if (!next_offset || !reply.AddWithoutLookup(name, nodes_.GetNode(attributes.inode), attributes.mode, *next_offset))
+      break;
   }
   co_return reply.Send();
 }

@@ -1,5 +1,7 @@
-// A live volume. A FUSE node id is the inode id. Every answer is a fresh read (I5), and the kernel caches only what
-// KernelCache allows. Only mmap and splice go through the page cache, which PageCache keeps consistent.
+// A live volume. Every answer is a fresh read (I5), and the kernel caches only what KernelCache allows. Only mmap and
+// splice go through the page cache, which PageCache keeps consistent.
+//
+// The handlers receive inodes, which RoutingFileSystem has converted. Every id that goes to the kernel needs `nodes_`.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +11,7 @@
 #include "fuse/file_system.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
+#include "fuse/node_map.h"
 #include "fuse/open_file.h"
 #include "fuse/page_baselines.h"
 #include "fuse/page_cache.h"
@@ -21,16 +24,19 @@
 
 namespace rowan {
 
+class SnapshotFileSystem;
+
 class LiveFileSystem final : public FileSystem {
  public:
   static constexpr unsigned kCapabilities = FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
                                             FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
 
-  LiveFileSystem(FuseSession& session, VolumeClient& client, const LiveMountOptions& options);
+  LiveFileSystem(FuseSession& session, VolumeClient& client, NodeMap nodes, SnapshotFileSystem& snapshots,
+                 const LiveMountOptions& options);
   ~LiveFileSystem() override;
 
   fuse_lowlevel_ops GetOperations() const override;
-  MutationJournal* GetMutationJournal() override { return &client_.mutation_journal(); }
+  bool HasOpenFiles() const { return !open_files_.empty(); }
   Task<> PrepareHandover() override;
   // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
   void JoinSplitCalls(size_t request_page_count);
@@ -108,6 +114,8 @@ class LiveFileSystem final : public FileSystem {
                              int flags);
 
   VolumeClient& client_;
+  const NodeMap nodes_;
+  SnapshotFileSystem& snapshots_;
   const bool allows_split_io_;
   bool has_refused_foreign_read_ = false;
   KernelCache kernel_cache_;

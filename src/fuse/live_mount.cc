@@ -4,7 +4,8 @@
 
 #include "base/log.h"
 #include "fuse/immutable_file_system.h"
-#include "fuse/live_file_system.h"
+#include "fuse/routing_file_system.h"
+#include "rpc/schema/granted_volumes.h"
 
 namespace rowan {
 namespace {
@@ -23,56 +24,87 @@ unsigned RaisePageLimit() {
   return kMaxRequestPages;
 }
 
-void AdaptToKernel(LiveFileSystem& file_system, const KernelFeatures& features, unsigned page_limit) {
+void AdaptToKernel(VolumeTable& volumes, const KernelFeatures& features, unsigned page_limit) {
   if (const unsigned page_count = features.GetRequestPageCount(page_limit); page_count < kMaxRequestPages) {
     LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
-    file_system.JoinSplitCalls(page_count);
+    volumes.JoinSplitCalls(page_count);
   }
   if (!features.AllowsSharedMappings()) {
     LogWarning("mmap with MAP_SHARED fails with ENODEV on this live mount: it needs Linux 6.6 or later");
   }
 }
 
-Task<Status> ServeSnapshot(PosixRuntime& runtime, ViewReader& reader, FuseOptions options, SupervisorLink& supervisor) {
-  options.is_read_only = true;
-  options.capabilities = ImmutableFileSystem::kCapabilities;
-  FuseSession session(runtime, supervisor, std::move(options));
-  ImmutableFileSystem file_system(session);
-  ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(std::shared_ptr<ViewReader>(&reader, [](ViewReader*) {})));
-  co_return co_await session.Serve(file_system);
+FuseOptions MakeFuseOptions(const LiveMountOptions& options, unsigned capabilities) {
+  return {.mount_point = options.mount_point,
+          .source_name = options.source_name,
+          .allows_other_users = options.allows_other_users,
+          .selinux_contexts = options.selinux_contexts,
+          .is_read_only = options.is_read_only,
+          .capabilities = capabilities};
 }
 
 }  // namespace
 
-Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                            SupervisorLink& supervisor) {
+Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMountOptions& options) {
   if (client.volume().is_block) {
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a block volume: use `rowan nbd`",
                         client.volume().name);
   }
+  if (options.directory_path.empty()) {
+    co_return kRootInode;
+  }
+  const Result<Attributes> directory = co_await client.reader().ResolvePath(options.directory_path);
+  if (!directory.ok()) {
+    co_return MakeError(directory.code(), "cannot mount {:?}: {}", options.source_name, directory.status());
+  }
+  if (!S_ISDIR(directory->mode)) {
+    co_return MakeError(ErrorCode::kNotDirectory, "cannot mount {:?}: it is {}", options.source_name,
+                        S_ISLNK(directory->mode) ? "a symbolic link" : "not a directory");
+  }
+  co_return directory->inode;
+}
+
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
+                                SupervisorLink& supervisor) {
+  options.is_read_only = true;
+  FuseSession session(runtime, supervisor, MakeFuseOptions(options, ImmutableFileSystem::kCapabilities));
+  ImmutableFileSystem file_system(session);
+  const std::shared_ptr<ViewReader> reader(&client.reader(), [](ViewReader*) {});
+  ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(reader, FindMountedDirectory(client, options)));
+  co_return co_await session.Serve(file_system);
+}
+
+Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
+                            LiveMountOptions options, SupervisorLink& supervisor) {
   if (options.mapping_memory_bytes && *options.mapping_memory_bytes < kMinMappingMemoryBytes) {
     co_return MakeError(ErrorCode::kInvalidArgument, "--mapping-memory of {} bytes is below the minimum of {} MiB",
                         *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
   }
-  FuseOptions fuse_options{.mount_point = options.mount_point,
-                           .source_name = options.source_name,
-                           .allows_other_users = options.allows_other_users,
-                           .selinux_contexts = options.selinux_contexts,
-                           .is_read_only = options.is_read_only,
-                           .capabilities = LiveFileSystem::kCapabilities};
-  if (client.reader().view().snapshot) {
-    co_return co_await ServeSnapshot(runtime, client.reader(), fuse_options, supervisor);
+  if (options.has_all_volumes && !supervisor.is_resuming()) {
+    if (pool.feature_version() < kFeatureVersion2) {
+      co_return MakeError(ErrorCode::kNotSupported, "--all needs feature version 2: run `rowan cluster upgrade`");
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
   }
+  FuseOptions fuse_options = MakeFuseOptions(options, LiveFileSystem::kCapabilities);
   // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
   page_limit_record.Store(page_limit);
   fuse_options.page_limit = page_limit;
   FuseSession session(runtime, supervisor, fuse_options);
-  LiveFileSystem file_system(session, client, options);
-  ROWAN_CO_RETURN_IF_ERROR(
-      co_await session.Serve(file_system, [&] { AdaptToKernel(file_system, session.kernel_features(), page_limit); }));
-  co_return co_await file_system.Shutdown();
+  RoutingFileSystem file_system(session, pool, options, std::move(client_options));
+  VolumeTable& volumes = file_system.volumes();
+  Status status = co_await volumes.Start();
+  if (status.ok()) {
+    status =
+        co_await session.Serve(file_system, [&] { AdaptToKernel(volumes, session.kernel_features(), page_limit); });
+  }
+  if (supervisor.is_resuming()) {
+    co_return status;
+  }
+  const Status shutdown_status = co_await volumes.Shutdown();
+  co_return status.ok() ? shutdown_status : status;
 }
 
 }  // namespace rowan

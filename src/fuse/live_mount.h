@@ -1,4 +1,4 @@
-// Mounts a file volume, or a snapshot of one, through FUSE.
+// Mounts a file volume, a snapshot of one, or all granted file volumes, through FUSE.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,12 @@ struct LiveMountOptions {
   std::string mount_point;
   // Shown in /proc/mounts, such as "shots" or "shots@monday".
   std::string source_name;
+  // The path in the volume or snapshot that appears at the mount point. If empty, its root does.
+  std::string directory_path;
+  // Shows every granted file volume as a subdirectory.
+  bool has_all_volumes = false;
+  // With `has_all_volumes`: a volume is detached once it has had no request for this long, and has no open file.
+  Duration idle_timeout = 60s;
   // Lets other users access the mount. A mount made by root always does.
   bool allows_other_users = false;
   SelinuxContexts selinux_contexts;
@@ -33,8 +39,14 @@ struct LiveMountOptions {
   std::optional<uint64_t> mapping_memory_bytes;
 };
 
-// Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller closes `client` afterwards.
-Task<Status> ServeLiveMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                            SupervisorLink& supervisor);
+// Resolves `options.directory_path`, and refuses a block volume.
+Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMountOptions& options);
+
+// These complete after an unmount, or unmount at SIGINT or SIGTERM.
+Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
+                            LiveMountOptions options, SupervisorLink& supervisor);
+// The caller closes `client` afterwards.
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
+                                SupervisorLink& supervisor);
 
 }  // namespace rowan

@@ -4,7 +4,6 @@ namespace rowan {
 namespace {
 
 constexpr uint32_t kMinId = 2;
-constexpr uint64_t kLongIdBit = uint64_t{1} << 62;
 
 }  // namespace
 

@@ -13,6 +13,9 @@ namespace rowan {
 
 class NodeIdTable {
  public:
+  // Set in exactly the ids that are assigned once the table is full.
+  static constexpr uint64_t kLongIdBit = uint64_t{1} << 62;
+
   // The default capacity takes 72 MiB once it is reached.
   explicit NodeIdTable(size_t capacity = 7'000'000) : capacity_(capacity) {}
 

@@ -44,10 +44,11 @@ struct PageCache::File {
   Task<> WaitForSplices(PosixRuntime& runtime) const {
     std::set<pid_t> thread_ids;
     for (const auto& [handle, thread_id] : opener_ids) thread_ids.insert(thread_id);
-    return WaitForPreemptedFileUsers(runtime, inode, std::move(thread_ids));
+    return WaitForPreemptedFileUsers(runtime, InodeId(node), std::move(thread_ids));
   }
 
   InodeId inode;
+  fuse_ino_t node = 0;
   std::map<uint64_t, int> handle_flags;
   std::map<uint64_t, pid_t> opener_ids;  // By handle; 0 if unknown.
   std::optional<Attributes> attributes;
@@ -73,8 +74,11 @@ struct PageCache::File {
   WaitQueue quiet_end_changed;
 };
 
-PageCache::PageCache(FuseSession& session, AttributeFetcher fetch_attributes)
-    : session_(session), fetch_attributes_(std::move(fetch_attributes)), closed_file_sizes_(kMaxClosedFileCount) {}
+PageCache::PageCache(FuseSession& session, NodeMap nodes, AttributeFetcher fetch_attributes)
+    : session_(session),
+      nodes_(nodes),
+      fetch_attributes_(std::move(fetch_attributes)),
+      closed_file_sizes_(kMaxClosedFileCount) {}
 
 PageCache::~PageCache() = default;
 
@@ -95,7 +99,7 @@ bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
 
 std::shared_ptr<PageCache::File> PageCache::AddHandle(InodeId inode, uint64_t handle, int flags) {
   std::shared_ptr<File>& file = open_files_[inode];
-  if (!file) file = std::make_shared<File>(inode);
+  if (!file) file = std::make_shared<File>(inode, nodes_.GetNode(inode));
   file->handle_flags[handle] = flags;
   if ((flags & O_DIRECT) != 0) StartPolling();
   return file;
@@ -165,7 +169,7 @@ Task<Status> PageCache::RefreshSize(InodeId inode) {
 Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
   if (const auto file = FindFile(attributes.inode)) {
     const Semaphore::Permit permit = co_await LockFile(*file);
-    session_.InvalidateAttributes(attributes.inode.value());  // The kernel then ignores those of the reply.
+    session_.InvalidateAttributes(nodes_.GetNode(attributes.inode));  // The kernel then ignores those of the reply.
     attributes.size = file->size.bytes;
   } else {
     if (const KernelSize* size = closed_file_sizes_.Find(attributes.inode)) attributes.size = size->bytes;
@@ -214,7 +218,7 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
   if (FindFile(file->inode) != file) co_return co_await PrepareReply(attributes);  // It has been closed meanwhile.
   // A newer reply has overtaken this one, or this host has truncated the file.
   if (is_outdated() && file->attributes->size < attributes.size) {
-    co_return session_.InvalidateAttributes(file->inode.value());
+    co_return session_.InvalidateAttributes(nodes_.GetNode(file->inode));
   }
   const bool has_grown =
       attributes.size > file->size.bytes || (attributes.size == file->size.bytes && file->size.may_be_smaller);
@@ -234,15 +238,15 @@ Task<> PageCache::RecordSmallerSize(File& file, uint64_t size) {
     file.size = {.bytes = size, .may_be_larger = true};
     file.min_size = std::min(file.min_size, size);
   } else {
-    session_.InvalidateAttributes(file.inode.value());  // The reply precedes a write of this host.
+    session_.InvalidateAttributes(nodes_.GetNode(file.inode));  // The reply precedes a write of this host.
   }
 }
 
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
   file.size.bytes = size;
   file.size.may_be_smaller = true;
-  if (size > 0 && file.was_readable) co_await session_.RaiseCachedSize(file.inode.value(), size);
-  if (size > 0 && !file.was_readable) session_.RaiseCachedSizeWithoutPages(file.inode.value(), size);
+  if (size > 0 && file.was_readable) co_await session_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
+  if (size > 0 && !file.was_readable) session_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
   file.size.may_be_smaller = file.size.bytes != size;
   file.min_size = file.size.bytes;
 }
@@ -254,7 +258,7 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
   file.next_size = next_size;
   const absl::Cleanup finish = [&] { file.next_size = 0; };
   if (file.page_end_offset > range.offset) {
-    co_await session_.InvalidateContent(file.inode.value(), range);
+    co_await session_.InvalidateContent(nodes_.GetNode(file.inode), range);
     if (range.length == 0 && read_count == file.started_read_count) file.page_end_offset = range.offset;
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
@@ -313,7 +317,8 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   if (file.shrinking_handle != 0 && runtime.Now() < file.quiet_end_time) co_return false;
   if (!is_untouched()) {
     file.shrinking_handle = 0;
-    session_.InvalidateAttributes(file.inode.value());  // The kernel now ignores the replies that are on their way.
+    session_.InvalidateAttributes(
+        nodes_.GetNode(file.inode));  // The kernel now ignores the replies that are on their way.
     file.refused_ranges.clear();
   }
   if (file.mutex.available() > 0) file.refused_ranges.push_back(range);
@@ -362,7 +367,7 @@ Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
   const Result<Attributes> current = co_await fetch_attributes_(inode);
   if (current.ok() && current->size <= file->min_size) co_return;
   TaskGroup drop;
-  drop.Spawn(session_.InvalidateContent(inode.value(), {.offset = file->min_size}));
+  drop.Spawn(session_.InvalidateContent(nodes_.GetNode(inode), {.offset = file->min_size}));
   co_await JoinWithTimeout(session_.runtime(), drop, kTruncationDropTimeout);
   co_await file->WaitForSplices(session_.runtime());
 }

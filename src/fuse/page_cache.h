@@ -14,6 +14,7 @@
 #include "base/lru_cache.h"
 #include "fuse/call_layout.h"
 #include "fuse/fuse_session.h"
+#include "fuse/node_map.h"
 
 namespace rowan {
 
@@ -21,7 +22,7 @@ class PageCache {
  public:
   using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
-  PageCache(FuseSession& session, AttributeFetcher fetch_attributes);
+  PageCache(FuseSession& session, NodeMap nodes, AttributeFetcher fetch_attributes);
   ~PageCache();
 
   // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
@@ -82,6 +83,7 @@ class PageCache {
   Task<> PollFiles();
 
   FuseSession& session_;
+  const NodeMap nodes_;
   AttributeFetcher fetch_attributes_;
   std::map<InodeId, std::shared_ptr<File>> open_files_;
   LruCache<InodeId, KernelSize> closed_file_sizes_;

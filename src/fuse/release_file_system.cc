@@ -7,6 +7,7 @@
 #include <set>
 
 #include "fuse/job_tag.h"
+#include "fuse/virtual_directory.h"
 
 namespace rowan {
 namespace {
@@ -23,22 +24,6 @@ constexpr Duration kMaxInvalidationInterval = 30s;
 constexpr Duration kForgetDelay = 100ms;
 
 std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}", kReleaseListName, number); }
-
-// A link count of 1 tells find(1) that the number of subdirectories is unknown.
-Attributes MakeAttributes(uint32_t mode, WallTime time, uint64_t size = 0) {
-  return {
-      .mode = mode, .link_count = 1, .size = size, .access_time = time, .modification_time = time, .change_time = time};
-}
-
-Attributes MakeDirectoryAttributes(WallTime time) { return MakeAttributes(S_IFDIR | 0555, time); }
-
-// The kernel never caches the ACL of a mount's root, and would ask for it in every path walk of a user other than the
-// owner, unless the group bits are 0. The group is one that has no members.
-Attributes MakeRootAttributes(WallTime time) {
-  Attributes attributes = MakeAttributes(S_IFDIR | 0505, time);
-  attributes.group_id = UINT32_MAX - 1;
-  return attributes;
-}
 
 }  // namespace
 
@@ -60,7 +45,7 @@ ReleaseFileSystem::~ReleaseFileSystem() {
 Task<> ReleaseFileSystem::RestoreState() {
   InheritNodes([this](View view) { return std::make_shared<ViewReader>(sites_, view); });
   if (const Node* root = FindNode(FUSE_ROOT_ID)) mount_time_ = root->attributes.change_time;
-  SetRoot(MakeRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
+  SetRoot(MakeVirtualRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
   for (RetainedRecord& record : session().retained_memory().TakeInheritedRecords(RecordKind::kRelease)) {
     const auto release = record.Load<Release>();
     releases_[release.number] = {release, std::move(record), runtime().Now()};
@@ -96,8 +81,8 @@ Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory,
   if (kind == NodeKind::kRelease) co_return co_await LookUpVolume(request, directory, number, std::move(name));
   if (name == kCurrentName) co_return co_await LookUpCurrent(request);
   if (name != kReleaseListName) co_return ReplyAbsent(request);
-  co_return ReplyEntry(
-      request, AddLookup(directory, MakeKey(NodeKind::kReleaseList), MakeDirectoryAttributes(mount_time_), nullptr));
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kReleaseList),
+                                          MakeVirtualDirectoryAttributes(mount_time_), nullptr));
 }
 
 Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
@@ -109,7 +94,8 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
     ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
   }
   releases_[number].last_lookup_time = runtime().Now();
-  const Attributes attributes = MakeAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
+  const Attributes attributes =
+      MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
   entry.entry_timeout = 0;
   current_links_.AddLink(number, entry);
@@ -151,7 +137,7 @@ Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t dir
     use.release = *std::move(release);
     use.last_lookup_time = runtime().Now();
   }
-  const Attributes attributes = MakeDirectoryAttributes(releases_.at(number).release->creation_time);
+  const Attributes attributes = MakeVirtualDirectoryAttributes(releases_.at(number).release->creation_time);
   co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));
 }
 

@@ -26,23 +26,20 @@ RequestDispatcher::RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supe
     : supervisor_(supervisor),
       session_(session),
       file_system_(file_system),
-      journal_(file_system.GetMutationJournal()),
       device_(supervisor.mount().device.get()),
       request_count_(runtime.metrics().GetValue("fuse_requests_total")),
       init_record_(&supervisor.retained_memory(), RecordKind::kFuseConnection),
-      slots_(supervisor.request_file(), /*receives_writes=*/journal_ != nullptr),
+      slots_(supervisor.request_file(), file_system.ReceivesWrites()),
       threads_(runtime, device_, slots_, *this) {}
 
-RequestDispatcher::~RequestDispatcher() {
-  if (journal_ != nullptr) journal_->SetRequestFilter(nullptr);
-}
+RequestDispatcher::~RequestDispatcher() { file_system_.SetRequestFilter(nullptr); }
 
 void RequestDispatcher::Start(std::function<void()> on_ready) {
   on_ready_ = std::move(on_ready);
   supervisor_.retained_memory().EnableErasure();
   if (const auto message = init_record_.Inherit<std::string>()) HandleInit(*message);
   for (RequestSlot* request : slots_.TakeInheritedSlots()) RepeatRequest(*request);
-  if (journal_ != nullptr) journal_->SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
+  file_system_.SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
   threads_.Start(/*has_permanent_thread=*/file_system_.HasConcurrentLookups());
 }
 
@@ -53,6 +50,11 @@ void RequestDispatcher::RepeatRequest(RequestSlot& request) {
     if (ExpectsReply(request.header.opcode)) WriteError(id, EIO);
     return slots_.Free(request);
   }
+  DispatchAgain(request);
+}
+
+void RequestDispatcher::DispatchAgain(RequestSlot& request) {
+  const uint64_t id = request.header.unique;
   const bool was_interrupted = request.is_interrupted;
   HandleRequest(request);
   if (was_interrupted && requests_.contains(id)) HandleInterrupt(id | kInterruptBit, id);
@@ -138,6 +140,15 @@ void RequestDispatcher::ProcessMessage(std::span<char> message) {
   fuse_session_process_buf(&session_, &buffer);
 }
 
+std::vector<uint64_t> RequestDispatcher::ListNodesOfRequests() const {
+  std::vector<uint64_t> nodes;
+  nodes.reserve(requests_.size());
+  for (const auto& [id, request] : requests_) {
+    nodes.push_back(request->header.nodeid);
+  }
+  return nodes;
+}
+
 void RequestDispatcher::HandleDisconnection(int error_number) {
   const bool is_unmounted = error_number == ENODEV || error_number == ECONNABORTED;
   disconnection_.Set(is_unmounted ? Status() : MakeSystemError(error_number, "cannot read /dev/fuse"));
@@ -147,12 +158,13 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
   const uint64_t id = static_cast<const fuse_out_header*>(parts.front().iov_base)->unique;
   const auto request = requests_.extract(id);
   if (request.empty()) return;  // The repeated INIT.
-  const bool has_mutations = journal_ != nullptr && journal_->HasEntries(id);
+  MutationJournal* const journal = file_system_.FindMutationJournal(request.mapped()->header.nodeid);
+  const bool has_mutations = journal != nullptr && journal->HasEntries(id);
   if (!is_immediate && !has_mutations) {
     return threads_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
   }
   threads_.WriteReply(*request.mapped(), parts);
-  if (has_mutations) journal_->FinishRequest(id);
+  if (has_mutations) journal->FinishRequest(id);
 }
 
 }  // namespace rowan

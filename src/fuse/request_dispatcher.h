@@ -13,7 +13,6 @@
 namespace rowan {
 
 class FileSystem;
-class MutationJournal;
 
 class RequestDispatcher final : private DeviceThreads::Handler {
  public:
@@ -29,6 +28,9 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
 
+  // libfuse must have released the request.
+  void DispatchCurrentRequestAgain() { DispatchAgain(*requests_.at(current_task_context)); }
+  std::vector<uint64_t> ListNodesOfRequests() const;
   const fuse_in_header& GetCurrentRequest() const { return requests_.at(current_task_context)->header; }
   const KernelFeatures& kernel_features() const { return kernel_features_; }
 
@@ -41,6 +43,7 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   void HandleInterrupt(uint64_t interrupt_id, uint64_t request_id);
   void ProcessMessage(std::span<char> message);
   void RepeatRequest(RequestSlot& request);
+  void DispatchAgain(RequestSlot& request);
   bool IsUnanswered(const RequestSlot& request) const;
   // Returns false if the kernel does not know `id`.
   bool WriteError(uint64_t id, int error_number) const;
@@ -48,7 +51,6 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   SupervisorLink& supervisor_;
   fuse_session& session_;
   FileSystem& file_system_;
-  MutationJournal* const journal_;
   const int device_;
   uint64_t& request_count_;
   std::function<void()> on_ready_;

@@ -2,6 +2,8 @@
 
 #include "gateway/gateway_worker.h"
 #include "gateway/session_balancer.h"
+#include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/granted_volumes.h"
 #include "store_client/shared_block_cache.h"
 
 namespace rowan {
@@ -15,9 +17,33 @@ struct GatewayServer::State {
     co_return volume;
   }
 
-  Task<Result<std::optional<Endpoint>>> HandleChooseGateway(const PeerIdentity& peer, ChooseGatewayRequest request) {
+  Task<Result<std::vector<VolumeInfo>>> HandleListVolumes(const PeerIdentity& peer, ListGrantedVolumesRequest) {
+    constexpr Duration kCatalogTimeout = 1500ms;  // A server must answer within 2 s (I8).
+    auto overviews = co_await context.cluster.GetGroupClient(kCatalogGroup).Call(ListVolumesRequest{}, kCatalogTimeout);
+    if (!overviews.ok()) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot list the catalog's volumes: {}", overviews.status());
+    }
+    std::vector<VolumeInfo> volumes;
+    for (VolumeOverview& overview : *overviews) {
+      const Status access = context.cluster.CheckAccess(peer, GrantScope::kVolume, overview.info.name, Access::kRead);
+      if (IsRetryable(access.code)) {
+        co_return access;
+      }
+      if (access.ok() && !overview.info.is_block) {
+        volumes.push_back(std::move(overview.info));
+      }
+    }
+    co_return volumes;
+  }
+
+  Task<Result<VolumeInfo>> HandleDescribeVolume(const PeerIdentity& peer, DescribeVolumeRequest request) {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context.cluster.FindVolume(request.volume));
     ROWAN_CO_RETURN_IF_ERROR(context.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, Access::kRead));
+    co_return volume;
+  }
+
+  Task<Result<std::optional<Endpoint>>> HandleChooseGateway(const PeerIdentity& peer, ChooseGatewayRequest request) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await HandleDescribeVolume(peer, {request.volume}));
     co_return balancer.ChooseGateway(volume.group, request);
   }
 
@@ -41,6 +67,8 @@ Task<> GatewayServer::Drain() {
 Task<Status> GatewayServer::Start() {
   RpcServer& server = state_->context.rpc_server;
   server.Register(state_.get(), &State::HandleFindVolume);
+  server.Register(state_.get(), &State::HandleListVolumes);
+  server.Register(state_.get(), &State::HandleDescribeVolume);
   server.Register(state_.get(), &State::HandleChooseGateway);
   state_->workers.emplace(state_->context, state_->options.workers,
                           [&shared = state_->shared](NodeContext context, size_t index) {

@@ -13,7 +13,11 @@ namespace {
 Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
   if (const auto* list = std::get_if<ListSnapshotsQuery>(&query)) {
-    return Answer(ListNamedSnapshots(volume, list->lists_deleted));
+    if (list->name.empty()) {
+      return Answer(ListNamedSnapshots(volume, list->lists_deleted));
+    }
+    const std::optional<NamedSnapshot> snapshot = FindNamedSnapshot(volume, list->name, list->lists_deleted);
+    return Answer(snapshot ? std::vector{snapshot->GetInfo()} : std::vector<SnapshotInfo>());
   }
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (std::holds_alternative<GetUsageQuery>(query)) {

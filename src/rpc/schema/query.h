@@ -211,6 +211,9 @@ struct ListSnapshotsQuery {
   using Answer = std::vector<SnapshotInfo>;
   bool lists_deleted = false;  // Instead of the others.
 
+  static constexpr size_t kBaseFieldCount = 1;
+  std::string name;  // If set, the server may leave out the snapshots with other names.
+
   QueryProperties GetProperties() const {
     return {InodeId(), RequiredAccess::kNone, AnswerLease::kNone, BufferedWrites::kIrrelevant, kLargeAnswerCost};
   }

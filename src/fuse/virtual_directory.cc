@@ -1,0 +1,30 @@
+#include "fuse/virtual_directory.h"
+
+#include <sys/stat.h>
+
+#include "base/checksum.h"
+
+namespace rowan {
+
+// A link count of 1 tells find(1) that the number of subdirectories is unknown.
+Attributes MakeVirtualAttributes(uint32_t mode, WallTime time, uint64_t size) {
+  return {
+      .mode = mode, .link_count = 1, .size = size, .access_time = time, .modification_time = time, .change_time = time};
+}
+
+Attributes MakeVirtualDirectoryAttributes(WallTime time) { return MakeVirtualAttributes(S_IFDIR | 0555, time); }
+
+// The kernel never caches the ACL of a mount's root, and would ask for it in every path walk of a user other than the
+// owner, unless the group bits are 0. The group is one that has no members.
+Attributes MakeVirtualRootAttributes(WallTime time) {
+  Attributes attributes = MakeVirtualAttributes(S_IFDIR | 0505, time);
+  attributes.group_id = UINT32_MAX - 1;
+  return attributes;
+}
+
+uint64_t ComputeNameCookie(std::string_view name) {
+  constexpr uint64_t kMinCookie = 3;
+  return kMinCookie + (ComputeChecksum(name) >> 2);
+}
+
+}  // namespace rowan

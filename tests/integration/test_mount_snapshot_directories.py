@@ -1,0 +1,142 @@
+"""The unlisted `.snapshots` of every directory of a live mount."""
+
+import errno
+import fcntl
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from mount_support import MIB, expect_errno, requires_root, run, run_as_user, try_lock
+
+
+@pytest.mark.old_kernel
+def test_old_file_is_restored_with_ordinary_tools(shots_cluster):
+    root = shots_cluster.mount("shots").path
+    shots_cluster.run("snapshot", "create", "shots", "sunday")
+    (root / "a/b").mkdir(parents=True)
+    live, old = root / "a/b/file", root / "a/b/.snapshots/monday/file"
+    live.write_text("old")
+    os.setxattr(live, "user.take", b"1")
+    (root / "a/link").symlink_to("b/file")
+    assert os.listdir(root / "a/.snapshots") == [] and not old.exists()
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    live.write_text("new")
+    os.utime(live, ns=(0, old.stat().st_mtime_ns))
+
+    assert os.listdir(root) == ["a"] and os.listdir(root / "a/b") == ["file"]
+    assert sorted(os.listdir(root / ".snapshots")) == ["monday", "sunday"]
+    assert os.listdir(root / "a/.snapshots") == ["monday"] and not (root / "a/.snapshots/sunday").exists()
+    assert (root / ".snapshots/monday/a/link").read_text() == "old" and os.getxattr(old, "user.take") == b"1"
+    # The same directory of the snapshot has two paths, and the use of one must not move the other.
+    script = f"ls -l {old.parent} {old.parent.parent} && df . && cat ../link && /bin/pwd"
+    output = run("sh", "-c", script, cwd=root / ".snapshots/monday/a/b", capture_output=True, text=True).stdout
+    assert output.endswith(f"old{root}/.snapshots/monday/a/b\n")
+    assert subprocess.run(["diff", old, live], capture_output=True).returncode == 1
+    run("cp", "-a", old, live)
+    assert live.read_text() == "old"
+    shutil.rmtree(root / "a")
+    run("cp", "-a", root / ".snapshots/monday/a", root)
+    assert (root / "a/link").read_text() == "old"
+
+
+def test_snapshot_is_read_only_and_leaves_live_files_their_locks(shots_cluster, mounts):
+    root = mounts[0]
+    (root / "file").write_text("old")
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    old = root / ".snapshots/monday/file"
+    for call in (old.unlink, old.with_name("new").touch, (root / ".snapshots/new").mkdir, old.parent.rmdir,
+                 lambda: open(old, "r+"), lambda: os.open(old, os.O_TRUNC), lambda: old.chmod(0o777),
+                 lambda: os.setxattr(old, "user.a", b""), lambda: old.rename(old.with_name("new")),
+                 lambda: old.with_name("new").symlink_to("file")):
+        with expect_errno(errno.EROFS):
+            call()
+    for call in (lambda: old.rename(root / "new"), lambda: os.link(old, root / "new"),
+                 lambda: (root / "file").rename(old)):
+        with expect_errno(errno.EXDEV):
+            call()
+    with open(old) as file:
+        os.fsync(file.fileno())
+        for lock in (fcntl.flock, fcntl.lockf):
+            lock(file, fcntl.LOCK_SH)
+    with open(root / "file", "r+") as file, open(mounts[1] / "file", "r+") as other_file:
+        for lock in (fcntl.flock, fcntl.lockf):
+            lock(file, fcntl.LOCK_EX)
+            assert not try_lock(lock, other_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_stored_entry_hides_the_snapshots(shots_cluster, mounts):
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    assert [os.listdir(root / ".snapshots") for root in mounts] == [["monday"]] * 2
+    (mounts[0] / "stored/file").mkdir(parents=True)
+    run("mv", "-T", mounts[0] / "stored", mounts[0] / ".snapshots")
+    assert [os.listdir(root) + os.listdir(root / ".snapshots") for root in mounts] == [[".snapshots", "file"]] * 2
+    shutil.rmtree(mounts[1] / ".snapshots")
+    assert [os.listdir(root / ".snapshots") for root in mounts] == [["monday"]] * 2
+
+
+def test_snapshots_of_releases_are_not_shown(cluster, fuse):
+    cluster.run("volume", "create", "shots")
+    cluster.run("release", "publish", "shots")
+    assert os.listdir(cluster.mount("shots").path / ".snapshots") == []
+
+
+def test_open_file_survives_restarts_and_never_shows_another_snapshot(shots_cluster):
+    client = shots_cluster.mount("shots", "--gateway", "gateway-0")
+    live, old = client.path / "file", client.path / ".snapshots/monday/file"
+    offsets = range(0, 4096 * MIB, 16 * MIB)
+
+    def fill_file(byte):
+        with open(live, "wb") as file:
+            for offset in offsets:
+                os.pwrite(file.fileno(), byte, offset)
+        shots_cluster.run("snapshot", "create", "shots", "monday")
+
+    fill_file(b"a")
+    unread_offsets = iter(offsets)
+    with open(old, "rb") as file:
+        def is_stale():
+            try:
+                assert os.pread(file.fileno(), 1, next(unread_offsets)) == b"a"
+            except OSError as error:
+                assert error.errno in (errno.ESTALE, errno.EIO)
+                return True
+            return False
+
+        for fault in (client.kill_server, client.start, lambda: shots_cluster.kill_nodes("gateway-0")):
+            fault()
+            assert not is_stale() and old.stat().st_ino == os.fstat(file.fileno()).st_ino
+        shots_cluster.run("snapshot", "delete", "shots", "monday")
+        assert not old.exists() and os.listdir(client.path / ".snapshots") == []
+        shots_cluster.run("snapshot", "delete", "shots", "monday", "--purge")
+        fill_file(b"b")
+        with open(old, "rb") as new_file:
+            assert new_file.read(1) == b"b"
+        wait_until(is_stale, "the purged snapshot gives an error")
+
+
+@requires_root
+def test_permissions_are_those_of_the_snapshot(shots_cluster):
+    root = shots_cluster.mount("shots").path
+    (root / "home").mkdir(0o700)
+    for name, mode in (("secret", 0o600), ("shared", 0o600), ("private", 0o600), ("public", 0o644), ("home/a", 0o644)):
+        (root / name).touch(mode)
+    for name in ("private", "home"):
+        os.chown(root / name, 1000, 1000)
+    run("setfacl", "-m", "u:1000:r", root / "shared")
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    (root / "secret").chmod(0o644)
+    config = Path(shots_cluster.run_json("access", "issue", "host", shots_cluster.root / "host")["config"])
+    shots_cluster.run("access", "grant", "host", "--volume", "shots", "--write", "--root-squash")
+    squashed_root = shots_cluster.mount("shots", config=config).path
+    for directory in (root, squashed_root):
+        assert run_as_user("cd .snapshots/monday && cat shared private public home/a", directory)
+        assert not run_as_user("cat .snapshots/monday/secret", directory)
+    snapshot = squashed_root / ".snapshots/monday"
+    assert (snapshot / "public").read_text() == ""
+    for call in ((snapshot / "private").read_text, (snapshot / "home/a").stat, lambda: os.listdir(snapshot / "home")):
+        with expect_errno(errno.EACCES):
+            call()
