@@ -17,6 +17,10 @@ missing=$(echo "$packages" | grep -vxF "${installed:-none}" | xargs)
 echo "Installing $missing"
 as_root="env DEBIAN_FRONTEND=noninteractive"
 [ "$(id -u)" = 0 ] || as_root="sudo $as_root"
+# The tests start their own smbd, so a Samba that is installed only for them must not run as a system service.
+if echo " $missing " | grep -q " samba " && [ -d /run/systemd/system ]; then
+  $as_root systemctl mask smbd.service nmbd.service samba-ad-dc.service
+fi
 # A failure of one package source need not prevent the installation.
 $as_root apt-get -qq update || true
 # shellcheck disable=SC2086

@@ -1,0 +1,78 @@
+"""The re-export of docs/samba.md: smbclient on one side, and a second mount on the other."""
+
+import fcntl
+import os
+import re
+import subprocess
+
+from harness import wait_until
+from harness.samba import share_directory
+from mount_support import MIB, requires_root, try_lock
+
+pytestmark = requires_root
+
+
+def test_changes_are_visible_in_both_directions(shots_cluster):
+    exported, other = shots_cluster.mount("shots", "--gateway", "gateway-0"), shots_cluster.mount("shots").path
+    data = os.urandom(9 * MIB)
+    with share_directory(shots_cluster, exported.path) as client:
+        client.run("mkdir comp")
+        client.write_file("comp/plate 1.exr", data)
+        assert (other / "comp/plate 1.exr").read_bytes() == data
+        shots_cluster.run("snapshot", "create", "shots", "monday")
+        (other / "comp/plate 1.exr").write_bytes(b"second")
+        assert client.read_file("COMP/Plate 1.exr") == b"second"
+        assert client.read_file("comp/.snapshots/monday/plate 1.exr") == data
+        exported.kill_server()
+        shots_cluster.kill_nodes("gateway-0")
+        client.run('rename "comp/plate 1.exr" final.exr; rmdir comp')
+        assert os.listdir(other) == ["final.exr"]
+        (other / "final.exr").unlink()
+        assert "final.exr" not in client.run("ls")
+
+
+def test_lock_of_another_host_stops_reads_and_writes(shots_cluster, mounts):
+    with share_directory(shots_cluster, mounts[0]) as client:
+        client.write_file("scene", b"first")
+        with open(mounts[1] / "scene", "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            for command in ("get scene download", "put upload scene"):
+                assert "NT_STATUS_FILE_LOCK_CONFLICT" in client.try_run(command).stdout
+        client.write_file("scene", b"second")
+        assert (mounts[1] / "scene").read_bytes() == b"second"
+
+
+def test_lock_of_an_smb_client_excludes_other_hosts(shots_cluster, mounts):
+    (mounts[1] / "scene").write_bytes(bytes(32))
+    # smbclient can lock only through the POSIX extensions of SMB1.
+    with share_directory(shots_cluster, mounts[0], "server min protocol = NT1", "client min protocol = NT1") as client:
+        command = ["stdbuf", "-i0", "-oL", *client.command, "--max-protocol", "NT1"]
+        with open(mounts[1] / "scene", "r+b") as file:
+            def is_locked(offset):
+                file.seek(offset)
+                try:
+                    return not try_lock(os.lockf, file.fileno(), os.F_TEST, 1)
+                except PermissionError:
+                    return True
+
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as shell:
+                print("posix\nposix_open scene 0644", file=shell.stdin, flush=True)
+                handle = next(match[1] for line in shell.stdout if (match := re.search(r"fnum (\d+)", line)))
+                print(f"lock {handle} w 0 8", file=shell.stdin, flush=True)
+                wait_until(lambda: is_locked(7), "the second mount sees the lock")
+                assert not is_locked(8)
+            wait_until(lambda: not is_locked(7), "the disconnection has ended the lock")
+
+
+def test_current_leads_to_the_newest_release(cluster, fuse):
+    cluster.run("volume", "create", "assets")
+    texture = cluster.mount("assets").path / "texture"
+    texture.write_text("first")
+    cluster.run("release", "publish", "assets")
+    with share_directory(cluster, cluster.mount_release("assets").path) as client:
+        assert client.read_file("current/assets/texture") == b"first"
+        texture.write_text("second")
+        cluster.run("release", "publish", "assets")
+        assert client.read_file("current/assets/texture") == b"second"
+        assert client.read_file("releases/1/assets/texture") == b"first"
+        assert "NT_STATUS_MEDIA_WRITE_PROTECTED" in client.try_run("put download current/assets/new").stdout
