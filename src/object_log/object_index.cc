@@ -61,6 +61,7 @@ Task<Status> ObjectIndex::Open() {
   }
   store_ = std::make_unique<WriteBehindStore>(*backing_store_);
   location_cache_.Clear();
+  new_buckets_.Clear();
   is_dirty_ = true;
   summary_ = {.id = runtime_.GetRandom()};
   if (const auto value = store_->Get(MakeKey(kSummaryTable))) summary_ = DecodeEntry<Summary>(*value);
@@ -134,9 +135,26 @@ std::optional<ObjectLocation> ObjectIndex::Find(const ObjectId& object) {
   return location_cache_.Insert(object, DecodeEntry<ObjectLocation>(*value));
 }
 
+bool ObjectIndex::TestAndSetInserted(const ObjectId& object) {
+  const BucketId bucket = GetBucket(object);
+  const std::string key = MakeBucketKey(bucket);
+  InsertedSequences* sequences = new_buckets_.Find(key);
+  if (sequences == nullptr) {
+    if (GetBucketDigest(bucket).object_count > 0) {
+      return true;
+    }
+    sequences = &new_buckets_.Insert(key, {});
+  }
+  const size_t index = object.sequence % BucketId::kSequencesPerBucket;
+  const bool was_inserted = sequences->test(index);
+  sequences->set(index);
+  return was_inserted;
+}
+
 void ObjectIndex::Insert(const LogRecord& record) {
   if (!store_) return;
-  const std::optional<ObjectLocation> old_location = Find(record.object);
+  const std::optional<ObjectLocation> old_location =
+      TestAndSetInserted(record.object) ? Find(record.object) : std::nullopt;
   old_location ? AddLiveBytes(*old_location, -1) : AddToDigests(record.object, 1);
   AddLiveBytes(record.location, 1);
   store_->Put(MakeObjectKey(record.object), EncodeToString(record.location));

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <bitset>
 #include <functional>
 
 #include "object_log/log_record.h"
@@ -81,6 +82,12 @@ class ObjectIndex {
     uint64_t live_bytes = 0;
   };
 
+  // Of a bucket that was empty at some time after the last Open: the sequences that have been inserted since.
+  using InsertedSequences = std::bitset<BucketId::kSequencesPerBucket>;
+  static constexpr size_t kMaxNewBucketCount = 4096;
+
+  // Returns false if `object` is certainly not in the index, which spares most puts a lookup in the backing store.
+  bool TestAndSetInserted(const ObjectId& object);
   template <typename T>
   T DecodeEntry(std::string_view value);
   void LoadTotals();
@@ -95,6 +102,7 @@ class ObjectIndex {
   std::unique_ptr<KeyValueStore> backing_store_;
   std::unique_ptr<WriteBehindStore> store_;
   LruCache<ObjectId, ObjectLocation> location_cache_;
+  LruCache<std::string, InsertedSequences> new_buckets_{kMaxNewBucketCount};  // By bucket key.
 
   Summary summary_;
   absl::btree_map<SegmentNumber, uint64_t> live_bytes_by_segment_;
