@@ -7,11 +7,7 @@
 namespace rowan {
 namespace {
 
-constexpr size_t kMinBulkObjectBytes = 128 * kKiB;
-
-bool IsBulk(const LogRecord& record) {
-  return record.object.placement.is_coded() || record.location.size >= kMinBulkObjectBytes;
-}
+bool IsBulk(const LogRecord& record) { return IsBulkObject(record.object, record.location.size); }
 
 }  // namespace
 

@@ -16,6 +16,11 @@
 
 namespace rowan {
 
+inline bool IsBulkObject(const ObjectId& object, size_t size) {
+  constexpr size_t kMinBulkObjectBytes = 128 * kKiB;
+  return object.placement.is_coded() || size >= kMinBulkObjectBytes;
+}
+
 class LogWriter {
  public:
   LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "object_log/log_compactor.h"
+#include "object_log/recent_puts.h"
 
 namespace rowan {
 namespace {
@@ -181,8 +182,14 @@ struct ObjectLog::State {
     const uint64_t step = options.checkpoint_bytes / 16 + 1;
     if (bytes_since_checkpoint % step + size >= step) RequestMaintenance();
     bytes_since_checkpoint += size;
-    const CachePolicy policy = kind == PutKind::kStandby ? CachePolicy::kUncached : CachePolicy::kCached;
-    const Status status = co_await writer.Append(object, std::move(blocks), std::nullopt, policy).Take();
+    const bool is_retained =
+        options.retains_recent_puts && kind == PutKind::kNew && IsBulkObject(object, GetDecodedSize(blocks.size()));
+    const bool bypasses_page_cache = kind == PutKind::kStandby || (is_retained && recent_puts.HasHighHitRate());
+    const CachePolicy policy = bypasses_page_cache ? CachePolicy::kUncached : CachePolicy::kCached;
+    const Status status = co_await writer.Append(object, blocks, std::nullopt, policy).Take();
+    if (status.ok() && is_retained) {
+      recent_puts.Insert(object, std::move(blocks));
+    }
     if (status.ok()) co_return status;
     RequestMaintenance();
     ROWAN_CO_RETURN_IF_ERROR(GetStatus());
@@ -219,6 +226,7 @@ struct ObjectLog::State {
   ObjectIndex index;
   LogWriter writer;
   LogCompactor compactor;
+  RecentPuts recent_puts{runtime};
 
   bool is_recovering = true;
   bool is_put_blocked = false;
@@ -267,13 +275,21 @@ Task<Result<Buffer>> ObjectLog::ReadBlocks(ObjectId object, uint32_t first_block
   }
 }
 
+std::optional<Buffer> ObjectLog::FindRecentBlocks(const ObjectId& object, uint32_t first_block, uint32_t block_count) {
+  std::optional<Buffer> blocks = state_->recent_puts.ReadBlocks(object, first_block, block_count);
+  return blocks && state_->Locate(object).ok() ? std::move(blocks) : std::nullopt;
+}
+
 Task<Result<BufferList>> ObjectLog::ReadRange(ObjectRange range) {
   ROWAN_CO_RETURN_IF_ERROR(ValidateObjectRange(range));
   if (range.length == 0) co_return BufferList();
   const uint32_t first_block = range.offset / kChecksumBlockBytes;
   const uint32_t block_count = CountBlocks(range.offset + range.length) - first_block;
-  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await ReadBlocks(range.object, first_block, block_count));
-  const Buffer data = StripChecksums(blocks.view());
+  std::optional<Buffer> blocks = FindRecentBlocks(range.object, first_block, block_count);
+  if (!blocks) {
+    ROWAN_CO_ASSIGN_OR_RETURN(blocks, co_await ReadBlocks(range.object, first_block, block_count));
+  }
+  const Buffer data = StripChecksums(blocks->view());
   const size_t skipped_size = range.offset % kChecksumBlockBytes;
   if (skipped_size + range.length > data.size()) {
     co_return MakeError(ErrorCode::kOutOfRange, "object {} ends before offset {}", range.object,

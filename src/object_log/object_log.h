@@ -32,6 +32,9 @@ struct ObjectLogOptions {
   size_t index_cache_entries = 256 * 1024;
   // Compaction starts when garbage exceeds this fraction of the live bytes, plus what was put in the last seconds.
   double max_garbage_ratio = 0.2;
+  // See RecentPuts. Stores turn it on. A site does not, because its peers' reads of what it has just staged are
+  // followed by those of its hosts, which need the page cache.
+  bool retains_recent_puts = false;
 };
 
 struct ObjectLogUsage {
@@ -71,6 +74,8 @@ class ObjectLog : public RangeReader {
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
   // Verified blocks with their checksums; fewer than `block_count` at the end of the object.
   Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
+  // The same from memory, for an object that has just been put. Unlike ReadBlocks, it does not check the disk.
+  std::optional<Buffer> FindRecentBlocks(const ObjectId& object, uint32_t first_block, uint32_t block_count);
   // Returns kNotFound for an absent object.
   Result<uint32_t> GetObjectSize(const ObjectId& object);
 

@@ -124,6 +124,9 @@ class StoreService {
 
   Task<Result<Buffer>> ReadBlocks(const PeerIdentity&, ReadBlocksRequest request) {
     ++read_count_;
+    if (auto recent = context_.log.FindRecentBlocks(request.object, request.first_block, request.block_count)) {
+      co_return *std::move(recent);
+    }
     Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
     if (blocks.code() == ErrorCode::kNotFound) {
       const PlacementGroup* group = context_.FindGroup(request.object.placement.group());
@@ -224,6 +227,7 @@ struct StoreServer::State {
 
 StoreServer::StoreServer(NodeContext context, StoreOptions options) : state_(new State{context, options}) {
   state_->options.log.capacity_bytes = options.capacity_bytes;
+  state_->options.log.retains_recent_puts = true;
 }
 
 StoreServer::~StoreServer() = default;

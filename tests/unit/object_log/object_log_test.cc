@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.h"
+#include "object_log/recent_puts.h"
 #include "runtime/disk.h"
 #include "runtime/synchronization.h"
 #include "simulator/simulator.h"
@@ -350,6 +351,84 @@ TEST_P(ObjectLogTest, IdleLogFreesDeadShortRecordsBesideBulkData) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_P(ObjectLogTest, RepeatedPutReplacesTheObjectAlsoAfterARestart) {
+  ASSERT_EQ(Start(), Status());
+  PutObjects(40, 100);
+  const uint64_t live_bytes = log_->GetUsage().live_bytes;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const auto& [object, size] : sizes_) {
+      ASSERT_EQ(simulator_.Run(log_->Put(object, MakeObjectData(object, size))), Status());
+    }
+    EXPECT_EQ(log_->GetUsage().live_bytes, live_bytes);
+    ExpectDigestsMatchModel();
+    ASSERT_EQ(simulator_.Run(log_->Compact()), Status());
+    host_.Kill();
+    ASSERT_EQ(Start(), Status());
+  }
+}
+
+class RecentPutsTest : public ObjectLogTest {
+ protected:
+  static constexpr uint32_t kObjectBytes = 256 * kKiB;
+
+  void SetUp() override {
+    options_ = {.retains_recent_puts = true};
+    ASSERT_EQ(Start(), Status());
+  }
+
+  Task<Status> PutObject(PutKind kind) {
+    const ObjectId object = MakeObjectId(++last_sequence_, 1);
+    sizes_[object] = kObjectBytes;
+    return log_->PutBlocks(object, EncodeBlocks(object, MakeObjectData(object, kObjectBytes)), kind);
+  }
+
+  void PutNewObjects(size_t count, bool reads_each_object) {
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_EQ(simulator_.Run(PutObject(PutKind::kNew)), Status());
+      if (reads_each_object) {
+        const ObjectId object = sizes_.rbegin()->first;
+        ASSERT_EQ(*simulator_.Run(log_->ReadRange({object, 5000, kObjectBytes - 6000})),
+                  MakeObjectData(object, kObjectBytes).Slice(5000, kObjectBytes - 6000));
+      }
+    }
+  }
+
+  uint64_t CountFlushesOfNewAndStandbyPut() {
+    const uint64_t initial_count = GetMetric("flushes_total");
+    std::vector<Task<Status>> puts;
+    puts.push_back(PutObject(PutKind::kNew));
+    puts.push_back(PutObject(PutKind::kStandby));
+    EXPECT_EQ(simulator_.Run(RunAll(std::move(puts))), std::vector<Status>(2));
+    return GetMetric("flushes_total") - initial_count;
+  }
+};
+
+TEST_P(RecentPutsTest, ObjectsBypassThePageCacheOnlyWhileTheyAreReadSoon) {
+  PutNewObjects(16, /*reads_each_object=*/true);
+  EXPECT_EQ(GetMetric("recent_put_hits_total"), 16);
+  EXPECT_EQ(CountFlushesOfNewAndStandbyPut(), 1);
+  PutNewObjects(20, /*reads_each_object=*/false);
+  EXPECT_EQ(CountFlushesOfNewAndStandbyPut(), 2);
+  host_.Kill();
+  ASSERT_EQ(Start(), Status());
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
+TEST_P(RecentPutsTest, RetainedObjectHidesNeitherDeletionNorDiskDamage) {
+  PutNewObjects(2, /*reads_each_object=*/true);
+  const ObjectId damaged = sizes_.begin()->first;
+  const ObjectId deleted = sizes_.rbegin()->first;
+  ASSERT_EQ(log_->Delete(deleted), Status());
+  EXPECT_EQ(simulator_.Run(log_->ReadRange({deleted, 0, 1})).code(), ErrorCode::kNotFound);
+
+  ASSERT_EQ(simulator_.Run(OpenRandomSegment()->Write(100, Buffer::Copy("damage"), Durability::kSynced)), Status());
+  EXPECT_TRUE(log_->FindRecentBlocks(damaged, 0, 1));
+  EXPECT_EQ(simulator_.Run(log_->ReadBlocks(damaged, 0, 1)).code(), ErrorCode::kCorrupt);
+  simulator_.RunFor(2 * RecentPuts::kLifetime);
+  EXPECT_FALSE(log_->FindRecentBlocks(damaged, 0, 1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecentPutsTest, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, ObjectLogTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
