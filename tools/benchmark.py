@@ -29,6 +29,8 @@ from harness.peers.releases import create_release_directory, publish_release
 Report = dict[str, Any]
 
 ROWAN = "rowan"
+# The options with which each variant of Rowan creates the volume that a workload writes.
+VOLUME_OPTIONS: dict[str, list[str]] = {ROWAN: [], "rowan-copies": ["--redundancy", "copies"]}
 HOST_COUNT = 4
 COMMAND_TIMEOUT = 3600
 # The gateways together cache less than half of the load's 2 GiB, as a farm's caches hold a fraction of its working set.
@@ -61,8 +63,8 @@ def parse_arguments() -> argparse.Namespace:
                           ("load", "bench load")]:
         parser.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
                             help=f"more options for `rowan {command}`, as in --{name}-options='--NAME VALUE'")
-    parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[ROWAN, *PEERS], metavar="SYSTEM",
-                        help=f"any of {ROWAN} (default), {', '.join(PEERS)}; all but {ROWAN} need root and "
+    parser.add_argument("--systems", nargs="+", default=[ROWAN], choices=[*VOLUME_OPTIONS, *PEERS], metavar="SYSTEM",
+                        help=f"any of {ROWAN} (default), rowan-copies, {', '.join(PEERS)}; peers need root and "
                              "tools/packages-peers.txt; moosefs-cached has hour-long asset caches")
     parser.add_argument("--file-scale", type=float, default=1, metavar="FACTOR",
                         help="multiplies the sizes of the file and block workloads (default: 1)")
@@ -120,10 +122,10 @@ def write_assets(directory: Path, version: int, arguments: argparse.Namespace) -
     run_rowan("bench", "assets", directory, version, *arguments.assets_options, timeout=COMMAND_TIMEOUT)
 
 
-def measure_rowan_render_wave(arguments: argparse.Namespace) -> Report:
+def measure_rowan_render_wave(system: str, arguments: argparse.Namespace) -> Report:
     with start_cluster(*arguments.cluster_options) as cluster:
         cluster.run("volume", "create", "assets")
-        cluster.run("volume", "create", "shots")
+        cluster.run("volume", "create", "shots", *VOLUME_OPTIONS[system])
         workstation = cluster.mount("assets").path
         write_assets(workstation, 1, arguments)
         cluster.run("release", "publish", "assets")
@@ -132,7 +134,7 @@ def measure_rowan_render_wave(arguments: argparse.Namespace) -> Report:
         hosts = [(cluster.mount_release("assets", "--site", sites[index % len(sites)]).path / "current/assets",
                   cluster.mount("shots", "--gateway", gateways[index % len(gateways)], *arguments.mount_options).path)
                  for index in range(HOST_COUNT)]
-        return run_wave(ROWAN, arguments, hosts, lambda: cluster.run("release", "publish", "assets"),
+        return run_wave(system, arguments, hosts, lambda: cluster.run("release", "publish", "assets"),
                         "--cluster-directory", cluster.directory)
 
 
@@ -150,17 +152,17 @@ def measure_peer_render_wave(system: str, arguments: argparse.Namespace) -> Repo
 
 def measure_render_wave(arguments: argparse.Namespace) -> Iterator[Report]:
     for system in arguments.systems:
-        yield measure_rowan_render_wave(arguments) if system == ROWAN else measure_peer_render_wave(system, arguments)
+        yield (measure_peer_render_wave if system in PEERS else measure_rowan_render_wave)(system, arguments)
 
 
 @contextmanager
 def start_two_mounts(system: str, arguments: argparse.Namespace) -> Iterator[list[Path]]:
-    if system != ROWAN:
+    if system in PEERS:
         with start_peer(system) as peer:
             yield [peer.mount(), peer.mount()]
         return
     with start_cluster(*arguments.cluster_options) as cluster:
-        cluster.run("volume", "create", "files")
+        cluster.run("volume", "create", "files", *VOLUME_OPTIONS[system])
         gateways = cluster.list_nodes("gateway")
         yield [cluster.mount("files", "--gateway", gateway, *arguments.mount_options).path
                for gateway in (gateways[0], gateways[-1])]
@@ -178,12 +180,12 @@ def measure_file_workloads(arguments: argparse.Namespace) -> Iterator[Report]:
 @contextmanager
 def start_block_device(system: str, size: str, arguments: argparse.Namespace) -> Iterator[list[str] | None]:
     """Yields the start of a fio command, or None if `system` has no block devices."""
-    if system != ROWAN:
+    if system in PEERS:
         with start_peer(system) as peer:
             yield peer.create_block_device(size)
         return
     with start_cluster(*arguments.cluster_options) as cluster:
-        cluster.run("volume", "create", "disk", "--block", size)
+        cluster.run("volume", "create", "disk", "--block", size, *VOLUME_OPTIONS[system])
         yield ["fio", "--ioengine=nbd", f"--uri={cluster.serve_nbd('disk').uri}"]
 
 
