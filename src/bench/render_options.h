@@ -34,6 +34,7 @@ struct RenderOptions {
   OutputSharing output_sharing = OutputSharing::kWave;
   // Each call resolves the asset directory's symlinks, instead of each task.
   bool opens_through_current = false;
+  bool keeps_frames = false;
 
   // Processes with one `wave_id` and distinct `part_index` values form one wave. Part 0 replaces the live cache file.
   std::optional<uint64_t> wave_id;

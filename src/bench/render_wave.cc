@@ -1,8 +1,10 @@
 #include "bench/render_wave.h"
 
 #include <algorithm>
-#include <future>
+#include <condition_variable>
+#include <functional>
 #include <latch>
+#include <mutex>
 #include <thread>
 
 #include "bench/asset_reader.h"
@@ -21,6 +23,31 @@ constexpr Duration kFailureDelay = 10ms;
 constexpr uint32_t kMaxConcurrentTaskCount = 4096;
 constexpr uint64_t kMinFrameBytes = kKiB;
 constexpr uint64_t kMinWriteBytes = 8;
+
+// Runs one job at a time. A new thread per job would cost 3% of a task's CPU time, in page faults and TLB flushes.
+class JobThread {
+ public:
+  // Waits until the previous job has ended. The destructor does too.
+  void StartJob(std::function<void()> job) {
+    std::unique_lock lock(mutex_);
+    job_changed_.wait(lock, [this] { return !job_; });
+    job_ = std::move(job);
+    job_changed_.notify_all();
+  }
+
+ private:
+  void RunJobs(const std::stop_token& stop) {
+    for (std::unique_lock lock(mutex_); job_changed_.wait(lock, stop, [this] { return job_ != nullptr; });) {
+      std::exchange(job_, nullptr)();
+      job_changed_.notify_all();
+    }
+  }
+
+  std::mutex mutex_;  // Held during a job.
+  std::condition_variable_any job_changed_;
+  std::function<void()> job_;
+  std::jthread thread_{std::bind_front(&JobThread::RunJobs, this)};
+};
 
 class RenderWave {
  public:
@@ -68,7 +95,7 @@ class RenderWave {
     RandomGenerator random(CreateRandomSeed());
     CallProfile profile;
     CallProfile compositor_profile;
-    std::future<void> compositor;
+    auto compositor = std::make_unique<JobThread>();
     start_barrier_.arrive_and_wait();
     for (bool is_cold = true; is_cold || Clock::now() < deadline_; is_cold = false) {
       const uint64_t frame_number = next_frame_number_++;
@@ -79,14 +106,11 @@ class RenderWave {
         continue;
       }
       // One frame per thread at most waits for the compositor, which bounds the disk space.
-      if (compositor.valid()) {
-        const PhaseTimer timer(profile, "wait_for_compositor");
-        compositor.wait();
-      }
-      compositor = std::async(std::launch::async, &RenderWave::CompositeFrame, this, worker_index, frame_number,
-                              *asset_version, std::ref(compositor_profile));
+      const PhaseTimer timer(profile, "wait_for_compositor");
+      compositor->StartJob(std::bind_front(&RenderWave::CompositeFrame, this, worker_index, frame_number,
+                                           *asset_version, std::ref(compositor_profile)));
     }
-    if (compositor.valid()) compositor.wait();
+    compositor.reset();
     RecordProfile(profile);
     RecordProfile(compositor_profile);
   }
@@ -125,13 +149,13 @@ class RenderWave {
     RecordLatency(report_.task_latencies, start_time);
     RecordLatency(is_cold ? report_.cold_task_latencies : report_.warm_task_latencies, start_time);
     if (cache_status.ok()) return assets.manifest().version;
-    failures_.Record(shots_.CheckAndDeleteFrame(worker_index, frame_number));
+    failures_.Record(shots_.ConsumeFrame(worker_index, frame_number));
     return cache_status;
   }
 
   void CompositeFrame(size_t worker_index, uint64_t frame_number, uint32_t asset_version, CallProfile& profile) {
     const PhaseTimer timer(profile, "composite");
-    if (!failures_.Record(shots_.CheckAndDeleteFrame(worker_index, frame_number))) return;
+    if (!failures_.Record(shots_.ConsumeFrame(worker_index, frame_number))) return;
     const std::lock_guard lock(report_mutex_);
     ++report_.task_counts[asset_version];
   }

@@ -75,12 +75,15 @@ Status ShotDirectory::WriteFrame(size_t worker_index, uint64_t frame_number) con
                             options_.write_sizes[frame_number % options_.write_sizes.size()]);
 }
 
-Status ShotDirectory::CheckAndDeleteFrame(size_t worker_index, uint64_t frame_number) const {
+Status ShotDirectory::ConsumeFrame(size_t worker_index, uint64_t frame_number) const {
   const std::string path = GetCompositorPath(worker_index) + GetFrameName(worker_index, frame_number);
   {
     ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file,
                            VersionedFileReader::Open(path, GetFrameId(frame_number), kFirstReadBytes));
     ROWAN_RETURN_IF_ERROR(file.CheckRemainder(options_.frame_bytes));
+  }
+  if (options_.keeps_frames) {
+    return {};
   }
   if (TimeCall("unlink", [&] { return unlink(path.c_str()); }) != 0) return MakeSystemError(errno, "unlink " + path);
   return {};

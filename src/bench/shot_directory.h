@@ -29,7 +29,7 @@ class ShotDirectory {
 
   // Worker N runs on host N modulo the number of hosts.
   Status WriteFrame(size_t worker_index, uint64_t frame_number) const;
-  Status CheckAndDeleteFrame(size_t worker_index, uint64_t frame_number) const;
+  Status ConsumeFrame(size_t worker_index, uint64_t frame_number) const;
 
   // The workers of one host share a log.
   Status AppendToLog(size_t worker_index, uint64_t frame_number, uint32_t line_index);

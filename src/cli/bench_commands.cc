@@ -78,6 +78,7 @@ struct RenderArguments {
     command.AddParameter("--start-at UNIX_SECONDS", render.start_time, "Start together with the other parts");
     command.AddFlag("--through-current", render.opens_through_current,
                     "Resolve the symlinks of --assets in every call, instead of once per task");
+    command.AddFlag("--keep-frames", render.keeps_frames, "Do not delete a frame after the compositor has checked it");
     DeclareClusterDirectory(command, render.cluster_directory);
   }
 

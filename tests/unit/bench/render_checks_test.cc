@@ -109,8 +109,18 @@ TEST_F(RenderChecksTest, DetectsAStaleLiveCacheAndAWrongFrame) {
 
   ASSERT_EQ(shots.WriteFrame(0, 1).message, "");
   fs::copy(directory / "frames/frame-0-000001.exr", directory / "frames/frame-0-000002.exr");
-  EXPECT_EQ(shots.CheckAndDeleteFrame(1, 1).message, "");
-  EXPECT_THAT(shots.CheckAndDeleteFrame(1, 2).message, HasSubstr("are not those of"));
+  EXPECT_EQ(shots.ConsumeFrame(1, 1).message, "");
+  EXPECT_THAT(shots.ConsumeFrame(1, 2).message, HasSubstr("are not those of"));
+}
+
+TEST_F(RenderChecksTest, DeletesACheckedFrameUnlessFramesAreKept) {
+  for (const bool keeps_frames : {false, true}) {
+    ShotDirectory shots({.shot_directories = {root_}, .frame_bytes = 100'000, .keeps_frames = keeps_frames});
+    ASSERT_EQ(shots.Create().message, "");
+    ASSERT_EQ(shots.WriteFrame(0, 1).message, "");
+    ASSERT_EQ(shots.ConsumeFrame(0, 1).message, "");
+    EXPECT_EQ(fs::exists(shots.GetHostPath(0) + "/frames/frame-0-000001.exr"), keeps_frames);
+  }
 }
 
 TEST_F(RenderChecksTest, DetectsLostAndRepeatedLogLines) {
