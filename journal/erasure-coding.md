@@ -116,3 +116,9 @@ fragments limits it rather than their bytes.
 | Copies first, coded later | 99, 100 | 115, 109 | 1,107, 1,007 |
 
 The wave deletes each frame at once, so the last row does not even include the cost of recoding.
+
+## Refilling a store
+
+A wiped store first refilled at 21 MiB/s, against 108 with copies, which looked like a fault of the rebuild. Repeated on the same
+busy disk, the rates were 107 and 95; repair yields to a disk whose writes are slow. In memory they are 133 and 424. A rebuild at
+4+2 receives four bytes for each that it writes, so both take in 420 to 530 MiB/s. One run each.

@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -143,6 +144,21 @@ def test_full_stores_refuse_writes_until_files_are_deleted(create_cluster):
     files |= {f"new/{name}": content for name, content in write_files(directory / "new", 12, seed="new").items()}
     verify_files(cluster, files)
     wait_until_consistent(cluster)
+
+
+def test_gc_finishes_during_steady_overwrites(create_cluster):
+    cluster = create_cluster()
+    cluster.run("volume", "create", "files")
+    path = cluster.mount("files", *WAIT_FOREVER).path / "file"
+    path.write_bytes(content := bytearray(generate_data("initial", 8 * MIB)))
+    generator = random.Random(1)
+    overwrite_blocks(path, content, generator, 500, 16384)
+    with ThreadPoolExecutor() as executor:
+        collection = executor.submit(cluster.run, "gc")
+        while not collection.done():
+            overwrite_blocks(path, content, generator, 20, 16384)
+        collection.result()
+    verify_files(cluster, {"file": content})
 
 
 @pytest.mark.parametrize("write_size", [64 * 1024, MIB])
