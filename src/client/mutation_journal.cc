@@ -14,6 +14,7 @@ MutationJournal::MutationJournal(RetainedMemory* memory, std::function<void(cons
   for (RetainedRecord& record : TakeInheritedRecords(memory, RecordKind::kMutation)) {
     inherited.push_back({.entry = record.Load<Entry>(), .record = std::move(record), .is_inherited = true});
   }
+  inherited_count_ = inherited.size();
   std::ranges::sort(inherited, {}, [](const StoredEntry& stored) { return stored.entry.sequence; });
   for (StoredEntry& stored : inherited) {
     const uint64_t request_id = stored.entry.request_id;
@@ -46,10 +47,13 @@ std::vector<uint64_t> MutationJournal::ListInheritedSequences(SessionId session)
 }
 
 std::optional<MutationJournal::Handle> MutationJournal::ResumeMutation(uint64_t fingerprint) {
+  // Without FUSE, all mutations in progress have the same context, and the search would take quadratic time.
+  if (inherited_count_ == 0) return std::nullopt;
   for (auto [handle, end] = entries_.equal_range(current_task_context); handle != end; ++handle) {
     StoredEntry& stored = handle->second;
     if (!stored.is_inherited || stored.entry.fingerprint != fingerprint) continue;
     stored.is_inherited = false;
+    --inherited_count_;
     stored.is_running = true;
     return handle;
   }
@@ -93,11 +97,13 @@ void MutationJournal::FinishRequest(uint64_t request_id) {
   for (auto [handle, end] = entries_.equal_range(request_id); handle != end;) {
     const StoredEntry& stored = handle->second;
     if (stored.is_inherited && !stored.entry.result) on_abandoned_(stored.entry);
+    if (stored.is_inherited) --inherited_count_;
     handle = stored.is_running ? std::next(handle) : entries_.erase(handle);
   }
 }
 
 bool MutationJournal::HasInheritedMutation() const {
+  if (inherited_count_ == 0) return false;
   const auto [begin, end] = entries_.equal_range(current_task_context);
   return std::any_of(begin, end, [](const auto& entry) { return entry.second.is_inherited; });
 }

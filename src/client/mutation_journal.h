@@ -63,6 +63,7 @@ class MutationJournal {
   const std::function<void(const Entry&)> on_abandoned_;
   std::function<bool(uint64_t)> is_unanswered_;
   std::multimap<uint64_t, StoredEntry> entries_;  // By request id, and then in the order of their sequences.
+  size_t inherited_count_ = 0;
 };
 
 }  // namespace rowan
