@@ -21,6 +21,9 @@ constexpr size_t kMinConnectAttempts = 4;
 constexpr Duration kMinReturnInterval = 15s;
 constexpr Duration kMaxReturnInterval = 8min;
 constexpr Duration kAdviceInterval = 1s;
+// The clients of a failed gateway land unevenly, and so ask more often for a while. They are too few to overshoot.
+constexpr Duration kAdviceIntervalAfterFailover = 200ms;
+constexpr Duration kRebalancingDuration = 5s;
 constexpr Duration kAdviceTimeout = 400ms;
 // A client with fewer operations per interval adds too little load to be worth moving.
 constexpr size_t kMinBalancedOperationCount = 8;
@@ -34,7 +37,7 @@ constexpr Duration kMaxNearRoundTripTime = 1ms;
 constexpr size_t kMaxNearSiteCount = 4;
 constexpr Duration kMinHealthyDuration = 10s;
 // A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
-constexpr Duration kMaxSlownessProbeDelay = 200ms;
+constexpr Duration kMinSlownessProbeDelay = 50ms;
 constexpr Duration kSlownessProbeInterval = 500ms;
 
 struct RetainedServers {
@@ -57,9 +60,9 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t spread_bytes)
 
 ServerPool::Attempts::~Attempts() {
   if (is_retrying_) pool_.retry_budget_.RecordSuccess();
-  if (pool_.options_.allows_failover && pool_.slowness_check_.size() == 0 && GetElapsedTime() >= kMinSlowResponseTime) {
-    pool_.slowness_check_.Spawn(pool_.LeaveServerIfSlow(address_));
-  }
+  if (!has_host_io_ || !pool_.options_.allows_failover || GetElapsedTime() < kMinSlowResponseTime) return;
+  pool_.suspected_address_ = address_;
+  if (pool_.slowness_check_.size() == 0) pool_.slowness_check_.Spawn(pool_.CheckSuspectedServers());
 }
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
@@ -210,9 +213,14 @@ Task<> ServerPool::ReturnToPreferredServer() {
   }
 }
 
+Task<> ServerPool::CheckSuspectedServers() {
+  while (!suspected_address_.empty()) co_await LeaveServerIfSlow(std::exchange(suspected_address_, {}));
+}
+
 Task<> ServerPool::LeaveServerIfSlow(Address address) {
-  const Duration delay = runtime().GetRandomDuration(kMaxSlownessProbeDelay);
-  if (co_await MeasureResponseTime(rpc_client_, address, delay) < kMinSlowResponseTime) {
+  if (address != current_address_ && IsAvoided(address)) co_return;
+  const Duration delay = kMinSlownessProbeDelay + runtime().GetRandomDuration(kMinSlownessProbeDelay);
+  if (co_await MeasureResponseTime(rpc_client_, address, delay, kMinSlowResponseTime) < kMinSlowResponseTime) {
     comparison_backoff_.Reset();
     co_return co_await runtime().Sleep(kSlownessProbeInterval);
   }
@@ -230,7 +238,12 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
   LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
   ++runtime().metrics().GetValue("client_slow_servers_total");
   AvoidServer(address);
-  if (current_address_ == address) current_address_ = alternative;
+  if (current_address_ == address) {
+    current_address_ = alternative;
+    last_failover_time_ = runtime().Now();
+  }
+  // The slow server would need seconds for the requests that it already has.
+  transfer_paths_.AbandonCalls(address);
 }
 
 Task<> ServerPool::StartBalancing(VolumeId volume) {
@@ -242,7 +255,9 @@ Task<> ServerPool::StartBalancing(VolumeId volume) {
 
 Task<> ServerPool::RunBalancing(VolumeId volume) {
   while (true) {
-    co_await runtime().Sleep(kAdviceInterval / 2 + runtime().GetRandomDuration(kAdviceInterval));
+    const bool is_rebalancing = last_failover_time_ > runtime().Now() - kRebalancingDuration;
+    const Duration interval = is_rebalancing ? kAdviceIntervalAfterFailover : kAdviceInterval;
+    co_await runtime().Sleep(interval / 2 + runtime().GetRandomDuration(interval));
     if (std::exchange(operation_count_, 0) >= kMinBalancedOperationCount) co_await FollowAdvice({volume});
   }
 }

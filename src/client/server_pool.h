@@ -56,6 +56,7 @@ class ServerPool {
     const Address& address() const { return address_; }
     template <typename Request>
     Task<Result<typename Request::Response>> Call(const Request& request) {
+      has_host_io_ |= Request::kMethod.kind == MethodKind::kHostIo;
       return path_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
@@ -72,6 +73,8 @@ class ServerPool {
     size_t failure_count_ = 0;
     // True from the start of a repeated attempt until it has failed.
     bool is_retrying_ = false;
+    // Other requests, such as long polls, may take long on a fast server.
+    bool has_host_io_ = false;
     Backoff backoff_;
   };
 
@@ -126,6 +129,7 @@ class ServerPool {
   const Address& SelectAddress(size_t path_index) const;
   void AvoidServer(const Address& address);
   Task<> ReturnToPreferredServer();
+  Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
@@ -149,6 +153,8 @@ class ServerPool {
   // Servers that this client could not use, or found slow. Until the given time, only a failover leads there.
   std::map<Address, TimePoint> avoided_until_;
   TimePoint last_failover_time_ = TimePoint::min();
+  // The server of the latest slow operation, until its check begins.
+  Address suspected_address_;
   Backoff comparison_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
