@@ -1,3 +1,4 @@
+#include <pwd.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -16,11 +17,13 @@ constexpr Duration kMinInterval = 100ms;
 struct TopArguments {
   Duration interval = 1s;
   size_t row_limit = 10;
+  std::string order = "requests";
   bool is_one_shot = false;
 
   void Declare(Command& command) {
     command.AddParameter("--interval SECONDS", interval, "The time over which rates are measured (default 1)");
     command.AddParameter("--limit COUNT", row_limit, "The most rows in each table (default 10)");
+    command.AddParameter("--sort ORDER", order, "requests (default) or bytes");
     command.AddFlag("--once", is_one_shot, "Print one interval and exit; implied by --json, or without a terminal");
   }
 };
@@ -44,6 +47,16 @@ std::vector<std::string> FormatLoadRow(const std::string& name, const Json& load
   return row;
 }
 
+// Adds the login name that this machine has for a numeric user id.
+std::string FormatUser(const std::string& user_id) {
+  const Result<uint64_t> id = ParseCount(user_id, UINT32_MAX);
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> buffer{};
+  if (id.ok()) getpwuid_r(static_cast<uid_t>(*id), &entry, buffer.data(), buffer.size(), &found);
+  return found == nullptr ? user_id : fmt::format("{} ({})", found->pw_name, user_id);
+}
+
 std::string FormatLoad(const ClusterSample& sample, const Json& load, size_t row_limit) {
   Table table;
   const auto add_header = [&](const char* title, bool has_latency) {
@@ -63,6 +76,10 @@ std::string FormatLoad(const ClusterSample& sample, const Json& load, size_t row
   add_rows(load["volumes"]);
   add_header("CLIENT", /*has_latency=*/false);
   add_rows(load["clients"]);
+  add_header("HOST", /*has_latency=*/false);
+  add_rows(load["hosts"]);
+  add_header("USER", /*has_latency=*/false);
+  for (const Json& user : load["users"]) table.push_back(FormatLoadRow(FormatUser(user["name"]), user));
   const bool is_healthy = sample.catalog_error.ok() && sample.status.is_healthy;
   return fmt::format("{}  {}\n{}", FormatTime(sample.time),
                      is_healthy ? "The cluster is healthy." : "The cluster needs attention: see `rowan status`.",
@@ -86,13 +103,17 @@ Status RunTop(const GlobalOptions& options, const TopArguments& arguments) {
     return MakeError(ErrorCode::kInvalidArgument, "--interval {:g} is below the minimum of {:g} s",
                      ConvertToSeconds(arguments.interval), ConvertToSeconds(kMinInterval));
   }
+  if (arguments.order != "requests" && arguments.order != "bytes") {
+    return MakeError(ErrorCode::kInvalidArgument, "--sort {:?} is neither requests nor bytes", arguments.order);
+  }
+  const LoadOrder order = arguments.order == "bytes" ? LoadOrder::kBytes : LoadOrder::kRequests;
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const auto sampler, StartSampler(*session));
   const bool is_one_shot = arguments.is_one_shot || options.is_json || isatty(STDOUT_FILENO) == 0;
   do {
     session->runtime().Run(session->runtime().Sleep(arguments.interval));
     session->runtime().Run(sampler->Update());
-    const Json load = ConvertLoadToJson(sampler->sample(), arguments.row_limit);
+    const Json load = ConvertLoadToJson(sampler->sample(), arguments.row_limit, order);
     const std::string clear_screen = is_one_shot ? "" : "\x1b[H\x1b[J";
     PrintResult(options, load, clear_screen + FormatLoad(sampler->sample(), load, arguments.row_limit));
   } while (!is_one_shot);
@@ -125,7 +146,7 @@ Status RunDashboard(const GlobalOptions& options, const DashboardArguments& argu
 }  // namespace
 
 void AddMonitorCommands(Command& root) {
-  root.AddCommand("top", "Show the load by gateway, site, volume and client", RunTop);
+  root.AddCommand("top", "Show the load by gateway, site, volume, client, host and user", RunTop);
   root.AddCommand("dashboard", "Serve the status page and the cluster's metrics over HTTP", RunDashboard);
 }
 

@@ -42,6 +42,10 @@ void AddLoadReport(const LoadReport& part, LoadReport& sum) {
   sum.waiting_request_count += part.waiting_request_count;
   for (const auto& [volume, counters] : part.volumes) AddCounters(counters, sum.volumes[volume]);
   for (const auto& [client, counters] : part.clients) AddCounters(counters, sum.clients[client]);
+  for (const auto& [host, users] : part.hosts) {
+    for (const auto& [user_id, counters] : users) AddCounters(counters, sum.hosts[host][user_id]);
+  }
+  sum.host_reset_count += part.host_reset_count;
   for (size_t kind = 0; kind < kLoadKindNames.size(); ++kind) {
     sum.latencies[kind].total_latency += part.latencies[kind].total_latency;
     for (size_t bucket = 0; bucket < kLatencyBucketCount; ++bucket) {
@@ -55,7 +59,7 @@ LoadMeter::LoadMeter(Runtime& runtime)
       start_time_(runtime.Now()),
       latencies_(kLoadKindNames.size(), {std::vector<uint64_t>(kLatencyBucketCount)}) {}
 
-void LoadMeter::Record(const std::string& client_name, const Sample& sample, ErrorCode outcome, Duration latency) {
+void LoadMeter::Record(const PeerIdentity& peer, const Sample& sample, ErrorCode outcome, Duration latency) {
   LatencyCounts& counts = latencies_[static_cast<size_t>(sample.kind)];
   ++counts.bucket_counts[FindLatencyBucket(latency)];
   counts.total_latency += latency;
@@ -65,12 +69,28 @@ void LoadMeter::Record(const std::string& client_name, const Sample& sample, Err
   AddSample(counted, is_failure, total_);
   // Only a success proves that the volume exists.
   AddSample(counted, is_failure, FindCounters(volumes_, sample.volume, /*may_insert=*/is_ok));
-  AddSample(counted, is_failure, FindCounters(clients_, client_name, /*may_insert=*/true));
+  AddSample(counted, is_failure, FindCounters(clients_, peer.name, /*may_insert=*/true));
+  // Hosts and users come and go, so old ones must not keep new ones out.
+  if (host_user_count_ == kMaxKeyCount) {
+    hosts_.clear();
+    host_user_count_ = 0;
+    ++host_reset_count_;
+  }
+  const auto [user, is_new] = hosts_[peer.host_name].try_emplace(sample.user_id);
+  host_user_count_ += is_new ? 1 : 0;
+  AddSample(counted, is_failure, user->second);
 }
 
 LoadReport LoadMeter::CreateReport() const {
-  return {start_time_.time_since_epoch(),     runtime_.Now().time_since_epoch(), total_, latencies_,
-          {volumes_.begin(), volumes_.end()}, {clients_.begin(), clients_.end()}};
+  return {start_time_.time_since_epoch(),
+          runtime_.Now().time_since_epoch(),
+          total_,
+          latencies_,
+          {volumes_.begin(), volumes_.end()},
+          {clients_.begin(), clients_.end()},
+          /*waiting_request_count=*/0,
+          {hosts_.begin(), hosts_.end()},
+          host_reset_count_};
 }
 
 }  // namespace rowan

@@ -1,4 +1,4 @@
-// Counts and times the client requests of a gateway or site, at two clock reads and two hash lookups per request.
+// Counts and times the client requests of a gateway or site, at two clock reads and four lookups per request.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,6 +20,7 @@ class LoadMeter {
     LoadKind kind = LoadKind::kRead;
     VolumeId volume;
     uint64_t byte_count = 0;
+    uint32_t user_id = current_task_user_id;
   };
 
   explicit LoadMeter(Runtime& runtime);
@@ -34,7 +35,7 @@ class LoadMeter {
     });
   }
 
-  void Record(const std::string& client_name, const Sample& sample, ErrorCode outcome, Duration latency);
+  void Record(const PeerIdentity& peer, const Sample& sample, ErrorCode outcome, Duration latency);
   LoadReport CreateReport() const;
 
  private:
@@ -55,7 +56,7 @@ class LoadMeter {
       } else if constexpr (std::is_same_v<Response, PlanReadResponse>) {
         sample.byte_count = response.ok() ? response->GetDataSize() : 0;
       }
-      Record(peer.name, sample, response.code(), runtime_.Now() - start_time);
+      Record(peer, sample, response.code(), runtime_.Now() - start_time);
       return std::move(response);
     };
     co_return record(co_await ByReference(std::move(call)));
@@ -67,6 +68,9 @@ class LoadMeter {
   std::vector<LatencyCounts> latencies_;
   absl::flat_hash_map<VolumeId, LoadCounters> volumes_;
   absl::flat_hash_map<std::string, LoadCounters> clients_;
+  absl::flat_hash_map<std::string, std::map<uint32_t, LoadCounters>> hosts_;
+  size_t host_user_count_ = 0;
+  uint64_t host_reset_count_ = 0;
 };
 
 }  // namespace rowan

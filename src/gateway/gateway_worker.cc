@@ -4,6 +4,7 @@
 #include "cluster/load_meter.h"
 #include "gateway/session_balancer.h"
 #include "gateway/squashed_reads.h"
+#include "rpc/client_throttle.h"
 
 namespace rowan {
 namespace {
@@ -167,6 +168,7 @@ Task<Result<PlanReadResponse>> GatewayWorker::HandlePlanRead(const PeerIdentity&
     return response.plan ? std::optional(response.plan->length) : std::nullopt;
   };
   ROWAN_CO_ASSIGN_OR_RETURN(response.read, co_await ResolveRouteAndRead(peer, request.read, &plan));
+  if (response.plan) context_.cluster.client_throttle().ChargeBytes(peer.name, response.plan->length);
   co_return response;
 }
 
@@ -185,6 +187,9 @@ Task<Result<UploadReservation>> GatewayWorker::HandleReserveUploads(const PeerId
 Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& peer, MutateRequest request) {
   Mutation& mutation = request.mutation;
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
+  if (request.uploaded_range) {
+    context_.cluster.client_throttle().ChargeBytes(peer.name, request.uploaded_range->length);
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
                             co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation.operation)));
   mutation.principal = GetPrincipal(peer);

@@ -18,11 +18,16 @@ void AddRates(const LoadCounters& previous, const LoadCounters& current, double 
 }
 
 template <typename Key>
+LoadCounters GetCounters(const std::map<Key, LoadCounters>& counters, const Key& key) {
+  const auto found = counters.find(key);
+  return found != counters.end() ? found->second : LoadCounters();
+}
+
+template <typename Key>
 void AddKeyedRates(const std::map<Key, LoadCounters>& previous, const std::map<Key, LoadCounters>& current,
                    double seconds, std::map<Key, LoadRates>& rates) {
   for (const auto& [key, counters] : current) {
-    const auto found = previous.find(key);
-    AddRates(found != previous.end() ? found->second : LoadCounters(), counters, seconds, rates[key]);
+    AddRates(GetCounters(previous, key), counters, seconds, rates[key]);
   }
 }
 
@@ -63,6 +68,17 @@ void ClusterRates::AddInterval(const std::string& server_name, const LoadReport&
   }
   AddKeyedRates(base.volumes, current.volumes, seconds, volumes);
   AddKeyedRates(base.clients, current.clients, seconds, clients);
+  if (base.host_reset_count != current.host_reset_count) return;
+  const std::map<uint32_t, LoadCounters> no_users;
+  for (const auto& [host, current_users] : current.hosts) {
+    const auto found = base.hosts.find(host);
+    const auto& base_users = found != base.hosts.end() ? found->second : no_users;
+    for (const auto& [user_id, counters] : current_users) {
+      for (LoadRates* rates : {&hosts[host], &users[user_id]}) {
+        AddRates(GetCounters(base_users, user_id), counters, seconds, *rates);
+      }
+    }
+  }
 }
 
 }  // namespace rowan

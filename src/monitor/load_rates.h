@@ -20,6 +20,7 @@ struct LoadRates {
   double errors = 0;
 
   double GetRequestRate() const { return reads + writes + metadata_requests + errors; }
+  double GetByteRate() const { return read_bytes + written_bytes; }
 };
 
 struct ServerLoad {
@@ -35,6 +36,8 @@ struct ClusterRates {
   std::map<std::string, ServerLoad> servers;
   std::map<VolumeId, LoadRates> volumes;
   std::map<std::string, LoadRates> clients;
+  std::map<std::string, LoadRates> hosts;
+  std::map<uint32_t, LoadRates> users;
 
   // Adds the server's rates between two of its reports, or since its start if it restarted between them.
   void AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current);

@@ -9,6 +9,7 @@ namespace rowan {
 namespace {
 
 constexpr char kOtherName[] = "(other)";
+constexpr char kUnknownName[] = "(unknown)";
 
 Json ConvertToJson(const NodeStatus& node, bool has_version) {
   Json json{{"name", node.info.name},
@@ -53,16 +54,15 @@ Json ConvertToJson(const LoadRates& rates) {
 
 template <typename Load>
 struct LoadRow {
-  double request_rate = 0;
+  double rate = 0;
   std::string name;
   const Load* load = nullptr;
 };
 
 template <typename Load>
 Json ListBusiest(std::vector<LoadRow<Load>> rows, size_t row_limit) {
-  std::ranges::sort(rows, {}, [](const LoadRow<Load>& row) {
-    return std::pair<double, std::string_view>(-row.request_rate, row.name);
-  });
+  std::ranges::sort(rows, {},
+                    [](const LoadRow<Load>& row) { return std::pair<double, std::string_view>(-row.rate, row.name); });
   rows.resize(std::min(rows.size(), row_limit));
   Json json = Json::array();
   for (const LoadRow<Load>& row : rows) {
@@ -151,26 +151,30 @@ Json ConvertToJson(const ServerLoad& load) {
   return json;
 }
 
-Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit) {
-  std::vector<LoadRow<ServerLoad>> servers;
-  for (const auto& [name, load] : sample.load.servers) servers.push_back({load.rates.GetRequestRate(), name, &load});
-  std::vector<LoadRow<LoadRates>> volumes;
-  for (const auto& [id, rates] : sample.load.volumes) {
-    const auto found = sample.volume_names.find(id);
-    if (rates.GetRequestRate() == 0) continue;
-    volumes.push_back(
-        {rates.GetRequestRate(), found != sample.volume_names.end() ? found->second : kOtherName, &rates});
-  }
-  std::vector<LoadRow<LoadRates>> clients;
-  for (const auto& [name, rates] : sample.load.clients) {
-    if (rates.GetRequestRate() > 0) {
-      clients.push_back({rates.GetRequestRate(), name.empty() ? kOtherName : name, &rates});
+Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit, LoadOrder order) {
+  const auto get_rate = order == LoadOrder::kBytes ? &LoadRates::GetByteRate : &LoadRates::GetRequestRate;
+  const auto list_active = [&](const auto& rates_by_key, const auto& get_name) {
+    std::vector<LoadRow<LoadRates>> rows;
+    for (const auto& [key, rates] : rates_by_key) {
+      if (rates.GetRequestRate() > 0) rows.push_back({(rates.*get_rate)(), get_name(key), &rates});
     }
-  }
+    return ListBusiest(std::move(rows), row_limit);
+  };
+  const auto get_volume_name = [&](VolumeId id) {
+    const auto found = sample.volume_names.find(id);
+    return found != sample.volume_names.end() ? found->second : kOtherName;
+  };
+  const auto get_client_name = [](const std::string& name) { return name.empty() ? kOtherName : name; };
+  const auto get_host_name = [](const std::string& name) { return name.empty() ? kUnknownName : name; };
+  const auto get_user_name = [](uint32_t id) { return id == kUnknownUserId ? kUnknownName : std::to_string(id); };
+  std::vector<LoadRow<ServerLoad>> servers;
+  for (const auto& [name, load] : sample.load.servers) servers.push_back({(load.rates.*get_rate)(), name, &load});
   return {{"total", ConvertToJson(sample.load.total)},
-          {"volumes", ListBusiest(std::move(volumes), row_limit)},
+          {"volumes", list_active(sample.load.volumes, get_volume_name)},
           {"servers", ListBusiest(std::move(servers), sample.load.servers.size())},
-          {"clients", ListBusiest(std::move(clients), row_limit)}};
+          {"clients", list_active(sample.load.clients, get_client_name)},
+          {"hosts", list_active(sample.load.hosts, get_host_name)},
+          {"users", list_active(sample.load.users, get_user_name)}};
 }
 
 }  // namespace rowan

@@ -26,7 +26,9 @@ bool HasNodeVersions(const ClusterStatus& status);
 Json ConvertToJson(const ClusterStatus& status);
 Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites);
 Json ConvertToJson(const ServerLoad& load);
-// The total, every server, and the `row_limit` busiest volumes and clients; each list is sorted by request rate.
-Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit);
+
+enum class LoadOrder : uint8_t { kRequests, kBytes };
+// The total, every server, and the `row_limit` busiest volumes, clients, hosts and users.
+Json ConvertLoadToJson(const ClusterSample& sample, size_t row_limit, LoadOrder order = LoadOrder::kRequests);
 
 }  // namespace rowan

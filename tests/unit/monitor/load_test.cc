@@ -43,10 +43,10 @@ TEST(LoadTest, RatesSumOverServersAndSurviveRestart) {
 TEST(LoadTest, MeterBoundsItsKeysAndCountsOnlyServiceFailuresAsErrors) {
   const auto runtime = *PosixRuntime::Create({});
   LoadMeter meter(*runtime);
-  meter.Record("host", {LoadKind::kQuery, VolumeId(1)}, ErrorCode::kNotFound, 1ms);
-  meter.Record("host", {LoadKind::kWrite, VolumeId(1), 100}, ErrorCode::kUnavailable, 1ms);
+  meter.Record({"host"}, {LoadKind::kQuery, VolumeId(1)}, ErrorCode::kNotFound, 1ms);
+  meter.Record({"host"}, {LoadKind::kWrite, VolumeId(1), 100}, ErrorCode::kUnavailable, 1ms);
   for (size_t index = 1; index <= 2 * LoadMeter::kMaxKeyCount; ++index) {
-    meter.Record(std::to_string(index), {LoadKind::kRead, VolumeId(index), 10}, ErrorCode::kOk, 1ms);
+    meter.Record({std::to_string(index)}, {LoadKind::kRead, VolumeId(index), 10}, ErrorCode::kOk, 1ms);
   }
   const LoadReport report = meter.CreateReport();
   EXPECT_EQ(report.total.error_count, 1);
@@ -55,6 +55,34 @@ TEST(LoadTest, MeterBoundsItsKeysAndCountsOnlyServiceFailuresAsErrors) {
   EXPECT_EQ(report.total.read_bytes, 20 * LoadMeter::kMaxKeyCount);
   EXPECT_EQ(report.volumes.size(), LoadMeter::kMaxKeyCount);
   EXPECT_EQ(report.clients.at("").read_count, LoadMeter::kMaxKeyCount + 1);
+}
+
+TEST(LoadTest, HostsAndUsersOfOneCertificateAreCountedSeparately) {
+  const auto runtime = *PosixRuntime::Create({});
+  LoadMeter meter(*runtime);
+  const auto record_read = [&](const std::string& host_name, uint32_t user_id, uint64_t byte_count) {
+    meter.Record({.name = "farm", .host_name = host_name}, {LoadKind::kRead, VolumeId(1), byte_count, user_id},
+                 ErrorCode::kOk, 1ms);
+  };
+  auto measure_second = [&, previous = meter.CreateReport()]() mutable {
+    LoadReport current = meter.CreateReport();
+    current.time = previous.time + 1s;
+    ClusterRates load;
+    load.AddInterval("gateway", std::exchange(previous, current), current);
+    return load;
+  };
+  record_read("render-1", 1000, 1);
+  record_read("render-1", 1001, 20);
+  record_read("render-2", 1001, 300);
+  ClusterRates load = measure_second();
+  EXPECT_EQ(load.hosts["render-1"].read_bytes, 21);
+  EXPECT_EQ(load.users[1001].read_bytes, 320);
+
+  for (uint32_t user_id = 0; user_id < LoadMeter::kMaxKeyCount; ++user_id) record_read("render-3", user_id, 1);
+  record_read("render-2", 1001, 5);
+  EXPECT_TRUE(measure_second().hosts.empty()) << "an interval with a reset has no rates";
+  record_read("render-2", 1001, 7);
+  EXPECT_EQ(measure_second().hosts["render-2"].read_bytes, 7);
 }
 
 TEST(MetricSetTest, EscapesLabelValues) {
