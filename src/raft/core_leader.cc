@@ -131,11 +131,14 @@ Status RaftCore::BeginTransfer(NodeId target) {
 
 void RaftCore::ContinueTransfer() {
   if (!transfer_target_ || is_transfer_request_sent_) return;
-  if (is_transfer_delayed_ && time_since_transfer_ < config_.options.heartbeat_interval) return;
-  if (replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) return;
-  // Waiting for the commit gives every pending proposal a definite result. A leader without a store has no proposals,
-  // and may be unable to commit because it cannot send snapshots.
-  if (commit_index_ < log_.last_index() && !needs_snapshot_) return;
+  // Each wait could cost a slow leader another pause. Its target receives the last entries before the request.
+  if (!host_condition_.is_slow) {
+    if (is_transfer_delayed_ && time_since_transfer_ < config_.options.heartbeat_interval) return;
+    if (replicator_->GetDurableIndex(transfer_target_) < log_.last_index()) return;
+    // Waiting for the commit gives every pending proposal a definite result. A leader without a store has no proposals,
+    // and may be unable to commit because it cannot send snapshots.
+    if (commit_index_ < log_.last_index() && !needs_snapshot_) return;
+  }
   is_transfer_request_sent_ = true;
   Send({transfer_target_, FindReplica(log_.membership(), transfer_target_)->address},
        TransferRequest{replicator_->ListRestartEpochs()});

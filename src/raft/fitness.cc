@@ -9,6 +9,7 @@ constexpr int kMaxRecoveryFactor = 64;
 
 constexpr Duration kMaxLatenessPerTick = 400ms;
 constexpr Duration kSlownessThreshold = 500ms;
+constexpr Duration kNearSlownessThreshold = 280ms;
 constexpr Duration kMaxLostTime = 1s;
 
 }  // namespace
@@ -34,5 +35,6 @@ void SlownessDetector::RecordTick(Duration tick_interval, Duration lateness) {
 }
 
 bool SlownessDetector::IsSlow() const { return lost_time_ >= kSlownessThreshold; }
+bool SlownessDetector::IsNearlySlow() const { return lost_time_ >= kNearSlownessThreshold; }
 
 }  // namespace rowan

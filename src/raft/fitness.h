@@ -37,6 +37,8 @@ class SlownessDetector {
   // `lateness` is how long after its due time a timer of `tick_interval` has fired.
   void RecordTick(Duration tick_interval, Duration lateness);
   bool IsSlow() const;
+  // Whether one more long pause would make it slow.
+  bool IsNearlySlow() const;
 
  private:
   // A leaky bucket, which grows while the loop loses more than half of its time.

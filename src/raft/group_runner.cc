@@ -73,6 +73,10 @@ Task<> GroupRunner::RunSteps() {
   }
 }
 
+void GroupRunner::AnticipateTransfer() {
+  if (is_running() && GetLeaderTerm() && prepare_transfer_) prepare_transfer_();
+}
+
 Task<> GroupRunner::PrepareTransfer() {
   while (core_->is_transferring() && !prepare_transfer_()) co_await host_.runtime.Sleep(kPollInterval);
   ScheduleStep();

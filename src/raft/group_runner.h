@@ -38,6 +38,8 @@ class GroupRunner : public RaftGroup {
   // Nothing else may be called until it has succeeded.
   Task<Status> Start();
   void Tick();
+  // Starts the preparation of a transfer, for which a leader that is short of CPU time could not wait later.
+  void AnticipateTransfer();
   void Receive(RaftMessage message);
   Result<TermReport> GetTermReport() const;
   Task<Status> ReceiveSnapshotChunk(SnapshotChunkRequest chunk);

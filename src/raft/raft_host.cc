@@ -41,6 +41,7 @@ struct RaftHost::State {
       co_await context.runtime.Sleep(interval);
       slowness.RecordTick(interval, context.runtime.Now() - due_time);
       context.condition.is_slow = slowness.IsSlow();
+      if (slowness.IsNearlySlow()) group->AnticipateTransfer();
       group->Tick();
     }
   }
