@@ -254,11 +254,16 @@ Task<> ServerPool::StartBalancing(VolumeId volume) {
 }
 
 Task<> ServerPool::RunBalancing(VolumeId volume) {
-  while (true) {
-    const bool is_rebalancing = last_failover_time_ > runtime().Now() - kRebalancingDuration;
-    const Duration interval = is_rebalancing ? kAdviceIntervalAfterFailover : kAdviceInterval;
-    co_await runtime().Sleep(interval / 2 + runtime().GetRandomDuration(interval));
-    if (std::exchange(operation_count_, 0) >= kMinBalancedOperationCount) co_await FollowAdvice({volume});
+  for (bool is_active = true;;) {
+    const TimePoint due_time = runtime().Now() + kAdviceInterval / 2 + runtime().GetRandomDuration(kAdviceInterval);
+    // Only an active client wakes up in between, to see whether it has failed over.
+    do {
+      const Duration delay = due_time - runtime().Now();
+      co_await runtime().Sleep(is_active ? std::min(delay, kAdviceIntervalAfterFailover) : delay);
+    } while (runtime().Now() < due_time && (last_failover_time_ < runtime().Now() - kRebalancingDuration ||
+                                            operation_count_ < kMinBalancedOperationCount));
+    is_active = std::exchange(operation_count_, 0) >= kMinBalancedOperationCount;
+    if (is_active) co_await FollowAdvice({volume});
   }
 }
 

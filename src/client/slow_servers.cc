@@ -1,6 +1,7 @@
 #include "client/slow_servers.h"
 
 #include <algorithm>
+#include <map>
 
 #include "rpc/schema/gateway.h"
 #include "runtime/synchronization.h"
@@ -9,7 +10,8 @@ namespace rowan {
 namespace {
 
 constexpr int kProbeCount = 5;
-constexpr Duration kProbeInterval = 60ms;
+// A majority of the probes must not fit into one burst of a starved server.
+constexpr Duration kProbeInterval = 100ms;
 constexpr int kMinSlowdownFactor = 8;
 
 // It waits for `address` only until that is certain.
@@ -34,12 +36,15 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
 }
 
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
-  std::vector<Task<bool>> comparisons;
-  comparisons.reserve(kProbeCount);
-  for (int index = 0; index < kProbeCount; ++index) {
-    comparisons.push_back(IsProbeMuchSlower(rpc_client, address, reference_address, index * kProbeInterval));
-  }
-  co_return std::ranges::count(co_await RunAll(std::move(comparisons)), true) > kProbeCount / 2;
+  std::map<bool, int> result_counts;
+  const Future<bool> majority_result;
+  const auto compare = [&](Duration delay) -> Task<> {
+    const bool is_slower = co_await IsProbeMuchSlower(rpc_client, address, reference_address, delay);
+    if (++result_counts[is_slower] > kProbeCount / 2) majority_result.Set(is_slower);
+  };
+  TaskGroup comparisons;
+  for (int index = 0; index < kProbeCount; ++index) comparisons.Spawn(compare(index * kProbeInterval));
+  co_return co_await majority_result.Get();
 }
 
 }  // namespace rowan

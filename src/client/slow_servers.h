@@ -15,7 +15,7 @@ inline constexpr Duration kProbeTimeout = 1s;
 // Sends one probe after `delay`. A failure counts as `timeout`.
 Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay = {},
                                    Duration timeout = kProbeTimeout);
-// Probes both servers at the same times for about 0.3 s, so that a slow client or uplink affects both.
+// Probes both servers at the same times for 0.2 to 0.5 s, so that a slow client or uplink affects both.
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
 
 }  // namespace rowan
