@@ -13,7 +13,7 @@ from measure_overload import format_report, get_rate, run_load, start_cluster
 
 LOAD_OPTIONS = ("--threads=6", "--sessions=48", "--size=2G")
 LOAD_FRACTION = 0.7
-ROLES = ["meta", "gateway", "store"]
+ROLES = ["meta", "follower", "gateway", "store"]
 FAULTS = ["kill", "pause", "starve"]
 # In seconds since the start of the measurement.
 FAULT_TIME = 3
@@ -59,6 +59,12 @@ def is_leadership_balanced(cluster: Cluster) -> bool:
     return {group["leader"] for group in groups if group["name"] != "catalog"} == set(cluster.list_nodes("meta"))
 
 
+def choose_node(cluster: Cluster, role: str) -> str:
+    """The role "meta" is the leader of the loaded shard, and "follower" another of its members."""
+    leader = cluster.get_leader("bench-load-0")
+    return {"meta": leader, "follower": max(set(cluster.list_nodes("meta")) - {leader})}.get(role, f"{role}-0")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
@@ -74,8 +80,7 @@ def main() -> None:
                 cluster.wait_until_healthy()
                 wait_until(lambda: is_leadership_balanced(cluster), "each meta server leads a shard")
                 rate = arguments.rate or int(LOAD_FRACTION * get_rate(peak))
-                name = cluster.get_leader("bench-load-0") if role == "meta" else f"{role}-0"
-                print(measure_fault(cluster, name, fault, rate), flush=True)
+                print(f"{role}: {measure_fault(cluster, choose_node(cluster, role), fault, rate)}", flush=True)
 
 
 if __name__ == "__main__":
