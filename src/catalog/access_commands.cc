@@ -1,4 +1,4 @@
-// Commands that change grants and revoke certificates.
+// Commands that change grants and rate limits, and revoke certificates.
 #include <algorithm>
 
 #include "catalog/catalog_commands.h"
@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxGrants = 65536;
 constexpr size_t kMaxRevokedCertificates = 65536;
 constexpr size_t kMaxSerialBytes = 128;
+constexpr size_t kMaxRateLimits = 1024;
+// Lower rates would make a single host's calls time out.
+constexpr RateLimit kMinRateLimit{.requests_per_second = 10, .bytes_per_second = kMiB};
 
 }  // namespace
 
@@ -60,6 +63,27 @@ Status ApplyCommand(ApplyContext& context, const RevokeCertificateCommand& comma
     return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} revoked certificates", kMaxRevokedCertificates);
   }
   context.topology_change = {.added_revoked_serials = {command.serial}};
+  return {};
+}
+
+Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command) {
+  ROWAN_RETURN_IF_ERROR(ValidateName("client", command.client_name));
+  for (const auto& [field, unit] :
+       {std::pair(&RateLimit::requests_per_second, "requests"), std::pair(&RateLimit::bytes_per_second, "bytes")}) {
+    if (command.limit.*field != 0 && command.limit.*field < kMinRateLimit.*field) {
+      return MakeError(ErrorCode::kInvalidArgument, "a limit of {} {} per second is below the minimum of {}",
+                       command.limit.*field, unit, kMinRateLimit.*field);
+    }
+  }
+  if (const RateLimits& limits = context.state.topology.rate_limits; !limits.contains(command.client_name)) {
+    if (command.limit == RateLimit()) {
+      return MakeError(ErrorCode::kNotFound, "client {:?} has no rate limit", command.client_name);
+    }
+    if (limits.size() >= kMaxRateLimits) {
+      return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} rate limits", kMaxRateLimits);
+    }
+  }
+  context.topology_change = {.rate_limits = {{command.client_name, command.limit}}};
   return {};
 }
 

@@ -21,6 +21,7 @@ auto MakeCommand(const RemoveNodeRequest& request) { return ConvertFields<Remove
 auto MakeCommand(const SetGrantRequest& request) { return ConvertFields<SetGrantCommand>(request); }
 auto MakeCommand(const RemoveGrantRequest& request) { return ConvertFields<RemoveGrantCommand>(request); }
 auto MakeCommand(const RevokeCertificateRequest& request) { return ConvertFields<RevokeCertificateCommand>(request); }
+auto MakeCommand(const SetRateLimitRequest& request) { return ConvertFields<SetRateLimitCommand>(request); }
 auto MakeCommand(const CreateVolumeRequest& request) { return ConvertFields<CreateVolumeCommand>(request); }
 auto MakeCommand(const SetRedundancyRequest& request) { return ConvertFields<SetRedundancyCommand>(request); }
 auto MakeCommand(const DeleteVolumeRequest& request) { return ConvertFields<DeleteVolumeCommand>(request); }
@@ -129,6 +130,12 @@ Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& p
     co_return MakeError(ErrorCode::kInvalidArgument, "certificate {:?} is the caller's own; revoke it with another",
                         request.serial);
   }
+  co_return co_await HandleMutation(peer, std::move(request));
+}
+
+Task<Result<Empty>> AdminHandlers::HandleSetRateLimit(const PeerIdentity& peer, SetRateLimitRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
+  ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(replica_.state().topology, kFeatureVersion2, "a rate limit"));
   co_return co_await HandleMutation(peer, std::move(request));
 }
 
@@ -251,6 +258,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
+  server.Register(this, &AdminHandlers::HandleSetRateLimit);
   server.Register(this, &AdminHandlers::HandlePurgeVolume);
   server.Register(this, &AdminHandlers::HandleGetPublishStatus);
 }

@@ -35,6 +35,7 @@ class AdminHandlers {
   Status CheckRedundancy(Redundancy redundancy) const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
+  Task<Result<Empty>> HandleSetRateLimit(const PeerIdentity& peer, SetRateLimitRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
 
   // Answers a request with AnswerQuery, as a fresh read.

@@ -54,6 +54,11 @@ std::string DescribeRequest(const RevokeCertificateRequest& request) {
   return fmt::format("revoke certificate {:?}", request.serial);
 }
 
+std::string DescribeRequest(const SetRateLimitRequest& request) {
+  return fmt::format("limit {:?} to {} requests and {} bytes per second (0 is unlimited)", request.client_name,
+                     request.limit.requests_per_second, request.limit.bytes_per_second);
+}
+
 std::string DescribeRequest(const PublishReleaseRequest& request) {
   std::string description = fmt::format("publish channel {:?}", request.channel);
   for (const PublishSource& source : request.sources) {

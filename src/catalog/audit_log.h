@@ -19,6 +19,7 @@ std::string DescribeRequest(const RestoreVolumeRequest& request);
 std::string DescribeRequest(const SetGrantRequest& request);
 std::string DescribeRequest(const RemoveGrantRequest& request);
 std::string DescribeRequest(const RevokeCertificateRequest& request);
+std::string DescribeRequest(const SetRateLimitRequest& request);
 std::string DescribeRequest(const PublishReleaseRequest& request);
 std::string DescribeRequest(const RollBackReleaseRequest& request);
 std::string DescribeRequest(const SetReleaseHoldRequest& request);

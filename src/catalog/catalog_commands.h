@@ -54,6 +54,13 @@ struct RevokeCertificateCommand {
   std::string serial;
 };
 
+struct SetRateLimitCommand {
+  using Format = LogEntryFormat;
+  RequestId request_id;
+  std::string client_name;
+  RateLimit limit;
+};
+
 struct CreateVolumeCommand {
   using Format = LogEntryFormat;
   RequestId request_id;
@@ -211,7 +218,7 @@ using CatalogCommand =
                  PublishReleaseCommand, RollBackReleaseCommand, SetReleaseHoldCommand, SetRetentionCommand,
                  DeleteChannelCommand, AbandonAttemptCommand, FinishAttemptCommand, ActivateReleaseCommand,
                  RetireReleaseCommand, FinishCleanupCommand, CancelPublishCommand, MoveVolumeCommand,
-                 FinishVolumeMoveCommand, SetRedundancyCommand>;
+                 FinishVolumeMoveCommand, SetRedundancyCommand, SetRateLimitCommand>;
 
 struct CatalogEntry {
   using Format = LogEntryFormat;
@@ -246,6 +253,7 @@ Result<TopologyChange> PlanNodeStateChange(const Topology& topology, const std::
 Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command);
 Status ApplyCommand(ApplyContext& context, const RemoveGrantCommand& command);
 Status ApplyCommand(ApplyContext& context, const RevokeCertificateCommand& command);
+Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command);
 
 // volume_commands.cc
 Status ApplyCommand(ApplyContext& context, const CreateVolumeCommand& command);

@@ -23,6 +23,7 @@ Command CreateRootCommand() {
   AddNodeCommands(root);
   AddGatewayCommands(root);
   AddAccessCommands(root);
+  AddLimitCommands(root);
   AddBenchCommands(root);
   AddDiffCommands(root);
   AddManualCommands(root);

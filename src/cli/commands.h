@@ -8,6 +8,7 @@ namespace rowan {
 Command CreateRootCommand();
 
 void AddAccessCommands(Command& root);
+void AddLimitCommands(Command& root);
 void AddBackupCommands(Command& root);
 void AddBenchCommands(Command& root);
 void AddClusterCommands(Command& root);

@@ -4,7 +4,8 @@ namespace rowan {
 namespace {
 
 bool IsServiceFailure(ErrorCode code) {
-  if (code == ErrorCode::kRecallNeeded) return false;
+  // At a gateway, kStaleEpoch only means that a host's upload has not reached the stores.
+  if (code == ErrorCode::kRecallNeeded || code == ErrorCode::kStaleEpoch) return false;
   return IsRetryable(code) || code == ErrorCode::kCorrupt || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
 }
 
@@ -82,15 +83,9 @@ void LoadMeter::Record(const PeerIdentity& peer, const Sample& sample, ErrorCode
 }
 
 LoadReport LoadMeter::CreateReport() const {
-  return {start_time_.time_since_epoch(),
-          runtime_.Now().time_since_epoch(),
-          total_,
-          latencies_,
-          {volumes_.begin(), volumes_.end()},
-          {clients_.begin(), clients_.end()},
-          /*waiting_request_count=*/0,
-          {hosts_.begin(), hosts_.end()},
-          host_reset_count_};
+  return {start_time_.time_since_epoch(),     runtime_.Now().time_since_epoch(),  total_,           latencies_,
+          {volumes_.begin(), volumes_.end()}, {clients_.begin(), clients_.end()},
+          /*waiting_request_count=*/0,        {hosts_.begin(), hosts_.end()},     host_reset_count_};
 }
 
 }  // namespace rowan

@@ -20,7 +20,8 @@ ClusterSampler::ClusterSampler(RpcClient& rpc_client, std::vector<Address> catal
 
 Task<> ClusterSampler::Update() {
   sample_.catalog_error = co_await ReadCatalog();
-  ClusterRates load;
+  ClusterRates load{.volume_totals = sample_.load.volume_totals};
+  std::erase_if(load.volume_totals, [&](const auto& entry) { return !sample_.volume_names.contains(entry.first); });
   TaskGroup tasks;
   for (const NodeStatus& node : sample_.status.nodes) {
     const bool serves_clients = node.info.kind == NodeKind::kGateway || node.info.kind == NodeKind::kSite;

@@ -53,6 +53,21 @@ void AddReleaseMetrics(const ClusterSample& sample, MetricSet& metrics) {
   }
 }
 
+void AddVolumeTrafficMetrics(const ClusterSample& sample, MetricSet& metrics) {
+  // A deleted volume may have the name of a live one.
+  std::map<std::string, LoadRates> totals_by_name;
+  for (const auto& [id, totals] : sample.load.volume_totals) {
+    if (const auto name = sample.volume_names.find(id); name != sample.volume_names.end()) {
+      totals_by_name[name->second].read_bytes += totals.read_bytes;
+      totals_by_name[name->second].written_bytes += totals.written_bytes;
+    }
+  }
+  for (const auto& [name, totals] : totals_by_name) {
+    metrics.AddValue("volume_read_bytes_total", {{"volume", name}}, totals.read_bytes);
+    metrics.AddValue("volume_written_bytes_total", {{"volume", name}}, totals.written_bytes);
+  }
+}
+
 HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
   MetricSet metrics;
   metrics.AddValue("cluster_catalog_reachable", {}, sample.catalog_error.ok());
@@ -75,6 +90,7 @@ HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
                      static_cast<bool>(group.status.leader));
   }
   AddReleaseMetrics(sample, metrics);
+  AddVolumeTrafficMetrics(sample, metrics);
   for (const auto& [name, mirror] : sample.mirrors) {
     metrics.AddValue("mirror_lag_seconds", {{"volume", name}}, ConvertToSeconds(mirror.GetLag(sample.time)));
   }

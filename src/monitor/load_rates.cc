@@ -67,6 +67,7 @@ void ClusterRates::AddInterval(const std::string& server_name, const LoadReport&
     }
   }
   AddKeyedRates(base.volumes, current.volumes, seconds, volumes);
+  AddKeyedRates(base.volumes, current.volumes, /*seconds=*/1, volume_totals);
   AddKeyedRates(base.clients, current.clients, seconds, clients);
   if (base.host_reset_count != current.host_reset_count) return;
   const std::map<uint32_t, LoadCounters> no_users;

@@ -38,6 +38,8 @@ struct ClusterRates {
   std::map<std::string, LoadRates> clients;
   std::map<std::string, LoadRates> hosts;
   std::map<uint32_t, LoadRates> users;
+  // Counts instead of rates, so that they can accumulate over many intervals.
+  std::map<VolumeId, LoadRates> volume_totals;
 
   // Adds the server's rates between two of its reports, or since its start if it restarted between them.
   void AddInterval(const std::string& server_name, const LoadReport& previous, const LoadReport& current);

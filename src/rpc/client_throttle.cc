@@ -7,7 +7,7 @@ namespace rowan {
 namespace {
 
 // The idle time that a client may make up for.
-constexpr double kBurstSeconds = 0.1;
+constexpr double kBurstSeconds = 0.25;
 constexpr Duration kMinMeasurementInterval = 250ms;
 
 }  // namespace

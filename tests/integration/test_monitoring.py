@@ -153,6 +153,12 @@ def test_logs_are_json_lines(cluster):
         assert any(record["node"] == name and "serves on" in record["message"] for record in records)
 
 
+def test_dashboard_accumulates_the_bytes_of_each_volume(dashboard, import_load):
+    series = 'rowan_volume_written_bytes_total{volume="assets"}'
+    first_total = wait_until(lambda: fetch_metrics(dashboard.url).get(series))
+    wait_until(lambda: fetch_metrics(dashboard.url).get(series, 0) >= first_total + 6 * MIB)
+
+
 def test_top_attributes_load(cluster, import_load):
     load = wait_until(lambda: (result := cluster.run_json("top"))["total"]["writes_per_second"] and result)
     written_rate = load["total"]["written_bytes_per_second"]

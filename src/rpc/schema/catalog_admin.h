@@ -207,4 +207,14 @@ struct RevokeCertificateRequest {
   std::string serial;  // As in PeerIdentity::certificate_serial.
 };
 
+// Replaces the client's limit. RateLimit() removes it, or fails with kNotFound. Since feature version 2.
+struct SetRateLimitRequest {
+  static constexpr Method kMethod{238, "SetRateLimit", Role::kAdmin};
+  using Response = Empty;
+
+  RequestId request_id;
+  std::string client_name;
+  RateLimit limit;
+};
+
 }  // namespace rowan
