@@ -1,36 +1,23 @@
 #include "runtime/task.h"
 
-#include <array>
-
 namespace rowan {
 namespace {
 
 thread_local internal::IntrusiveList<Waiter> ready_queue;
 
-constexpr size_t kPrefetchedTaskCount = 8;
-constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kPrefetchedFrameBytes = 6 * kCacheLineBytes;
+// When a batch completes, many tasks become ready whose frames have left the CPU's cache. The frames of the next task,
+// and the waiter after that, are loaded while the current task runs (journal/read-path.md).
+void PrefetchFrames(const Waiter& waiter) {
+  for (const internal::FrameLines lines : waiter.frames) {
+    if (lines == 0) break;
+    internal::PrefetchFrame(lines);
+  }
+}
 
-// When a batch completes, many tasks become ready whose frames have left the CPU's cache. Each would then take its
-// misses one after another. This walks the frames of several tasks in turn, so that their misses overlap, and returns
-// the number of those tasks (journal/read-path.md).
-size_t PrefetchReadyTasks() {
-  std::array<const internal::FrameLink*, kPrefetchedTaskCount> frames{};
-  size_t count = 0;
-  for (auto waiter = ready_queue.begin(); waiter != ready_queue.end() && count < frames.size(); ++waiter) {
-    frames[count++] = waiter->frame;
-  }
-  for (bool has_frames = count > 1; std::exchange(has_frames, false);) {
-    for (const internal::FrameLink*& frame : frames) {
-      if (frame == nullptr) continue;
-      for (size_t offset = kCacheLineBytes; offset < kPrefetchedFrameBytes; offset += kCacheLineBytes) {
-        __builtin_prefetch(reinterpret_cast<const char*>(frame) + offset);
-      }
-      frame = frame->parent;
-      has_frames = true;
-    }
-  }
-  return count;
+void PrefetchWaiter(const Waiter& waiter) {
+  __builtin_prefetch(&waiter);
+  __builtin_prefetch(&waiter.frames[waiter.frames.size() / 2]);
+  __builtin_prefetch(&waiter.frames.back());
 }
 
 }  // namespace
@@ -40,13 +27,29 @@ void Waiter::Schedule() {
   ready_queue.push_back(*this);
 }
 
+void Waiter::RecordFrames(const internal::FrameLink& innermost) {
+  const internal::FrameLink* frame = &innermost;
+  for (size_t index = 0; index < frames.size() && frame != nullptr; ++index, frame = frame->parent) {
+    frames[index] = frame->lines;
+  }
+}
+
+void WaitQueue::ScheduleWaiters() { ready_queue.splice(ready_queue.end(), waiters_); }
+
 void RunReadyTasks() {
-  for (size_t prefetched_count = 0; !ready_queue.empty(); --prefetched_count) {
-    if (prefetched_count == 0) prefetched_count = PrefetchReadyTasks();
-    const std::coroutine_handle<> handle = ready_queue.front().handle;
-    current_task_context = ready_queue.front().context;
-    current_task_user_id = ready_queue.front().user_id;
-    ready_queue.pop_front();
+  internal::IntrusiveList<Waiter>& queue = ready_queue;
+  for (const Waiter* prefetched = nullptr; !queue.empty();) {
+    const Waiter& current = queue.front();
+    if (&current != prefetched) PrefetchFrames(current);
+    const std::coroutine_handle<> handle = current.handle;
+    current_task_context = current.context;
+    current_task_user_id = current.user_id;
+    queue.pop_front();
+    if (auto next = queue.begin(); next != queue.end()) {
+      prefetched = &*next;
+      if (++next != queue.end()) PrefetchWaiter(*next);
+      PrefetchFrames(*prefetched);
+    }
     handle.resume();
   }
   current_task_context = 0;

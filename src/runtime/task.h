@@ -8,6 +8,7 @@
 // A spawned coroutine takes its parameters by value, and is never a lambda with captures.
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
 #include <exception>
@@ -16,6 +17,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "runtime/frame_pool.h"
 
 namespace rowan {
 
@@ -29,8 +31,9 @@ template <typename T>
 using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
 // Part of every coroutine's frame. It leads to the frames that will run after this one completes.
-struct FrameLink {
+struct FrameLink : PooledFrame {
   const FrameLink* parent = nullptr;
+  FrameLines lines = newest_frame_lines;
 };
 
 struct PromiseBase : FrameLink {
@@ -147,14 +150,16 @@ struct Waiter : internal::ListHook {
   template <typename Promise>
   void SetCoroutine(std::coroutine_handle<Promise> suspended) {
     handle = suspended;
-    frame = &suspended.promise();
+    RecordFrames(suspended.promise());
   }
+  // Call it while the frames are still in the CPU's cache.
+  void RecordFrames(const internal::FrameLink& innermost);
 
   std::coroutine_handle<> handle;
-  // For prefetching; it may be null.
-  const internal::FrameLink* frame = nullptr;
   uint64_t context = current_task_context;
   uint32_t user_id = current_task_user_id;
+  // The frames that will run after the resumption, for prefetching. A zero ends the list.
+  std::array<internal::FrameLines, 8> frames{};
 };
 
 // Resumes ready coroutines until none is left. The event loop calls it after each event.
@@ -180,7 +185,7 @@ class WaitQueue {
 
   Awaiter Wait() { return Awaiter(*this); }
   void NotifyAll() {
-    while (!waiters_.empty()) waiters_.front().Schedule();
+    if (!waiters_.empty()) ScheduleWaiters();
   }
   // Wakes the task that has waited longest, if any.
   void NotifyOne() {
@@ -189,6 +194,8 @@ class WaitQueue {
   bool empty() const { return waiters_.empty(); }
 
  private:
+  void ScheduleWaiters();
+
   internal::IntrusiveList<Waiter> waiters_;
 };
 
