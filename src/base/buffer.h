@@ -56,7 +56,7 @@ class Buffer {
   internal::MovableSize size_;
 };
 
-// A byte sequence made of several Buffers, for gathering without a copy.
+// A byte sequence made of several Buffers, for gathering without a copy. A move leaves the source empty.
 class BufferList {
  public:
   BufferList() = default;

@@ -55,7 +55,7 @@ BufferList Encoder::TakeBuffers() {
   chunk_ = {};
   begin_ = cursor_ = inline_bytes_;
   end_ = inline_bytes_ + kInlineBytes;
-  return std::exchange(finished_, {});
+  return std::move(finished_);
 }
 
 std::string Encoder::TakeString() {
@@ -73,12 +73,16 @@ Decoder::Decoder(std::string_view input, const Buffer* owner, UnknownFields unkn
 
 uint64_t Decoder::ReadLongVarint() {
   uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(input_.front());
-    input_.remove_prefix(1);
-    if (shift == 63 && byte > 1) break;
-    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
+  const std::string_view bytes = input_.substr(0, kMaxVarintBytes);
+#pragma GCC unroll 10
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    const auto byte = static_cast<uint8_t>(bytes[index]);
+    if (index == kMaxVarintBytes - 1 && byte > 1) break;
+    value |= static_cast<uint64_t>(byte & 0x7f) << (7 * index);
+    if (byte < 0x80) {
+      input_.remove_prefix(index + 1);
+      return value;
+    }
   }
   Fail();
   return 0;

@@ -52,6 +52,8 @@ enum class UnknownFields : uint8_t {
   kSkip,    // For messages.
 };
 
+inline constexpr size_t kMaxVarintBytes = 10;
+
 class Encoder {
  public:
   Encoder() = default;
@@ -83,7 +85,6 @@ class Encoder {
   std::string TakeString();
 
  private:
-  static constexpr size_t kMaxVarintBytes = 10;
   static constexpr size_t kInlineBytes = 256;
 
   char* Reserve(size_t size) {
@@ -171,6 +172,11 @@ bool HaveEqualEncodings(const T& left, const T& right) {
     if (!left.has_value() || !right.has_value()) return left.has_value() == right.has_value();
   } else if constexpr (std::is_scalar_v<T> || requires { left.value(); } || requires { left.count(); }) {
     return left == right;
+  } else if constexpr (requires { typename Codec<T>::Struct; }) {
+    return VisitFields(left, [&](const auto&... left_fields) {
+      return VisitFields(
+          right, [&](const auto&... right_fields) { return (HaveEqualEncodings(left_fields, right_fields) && ...); });
+    });
   }
   return EncodeToString(left) == EncodeToString(right);
 }
@@ -404,9 +410,15 @@ struct ContainerCodec {
     size_t count = decoder.ReadElementCount(sizeof(Element));
     if constexpr (requires { container.reserve(count); }) container.reserve(count);
     for (; count > 0 && !decoder.failed(); --count) {
-      Element element{};
-      DecodeValue(decoder, element);
-      container.insert(container.end(), std::move(element));
+      if constexpr (requires {
+                      { container.emplace_back() } -> std::same_as<Element&>;
+                    }) {
+        DecodeValue(decoder, container.emplace_back());
+      } else {
+        Element element{};
+        DecodeValue(decoder, element);
+        container.insert(container.end(), std::move(element));
+      }
     }
   }
 };
