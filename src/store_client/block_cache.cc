@@ -10,12 +10,25 @@ namespace {
 // A miss is remembered for about as many misses as half of the cache has blocks.
 constexpr size_t kBytesPerRecentMiss = 2 * kChecksumBlockBytes;
 constexpr size_t kMaxRecentMissCount = 1 << 20;
+// Of one gateway; about half a second of writes under the peak load.
+constexpr uint64_t kRecentObjectCount = 128;
 constexpr ptrdiff_t kMaxRunCountPerLongRun = 16;
 
 }  // namespace
 
+bool BlockCache::IsRecentlyWritten(const ObjectId& object) {
+  // A coded object has large writes, whose blocks are rarely hot.
+  if (object.placement.is_coded()) return false;
+  NewestObject& newest = newest_objects_[object.generation.value() % newest_objects_.size()];
+  if (newest.generation != object.generation || newest.sequence < object.sequence) {
+    newest = {object.generation, object.sequence};
+  }
+  return newest.sequence - object.sequence < kRecentObjectCount;
+}
+
 bool BlockCache::Admit(const ObjectRange& range) {
   if (size_bytes() + 2 * kMaxRunBytes < capacity_bytes_) return true;
+  if (IsRecentlyWritten(range.object)) return true;
   recent_misses_.resize(std::clamp<size_t>(capacity_bytes_ / kBytesPerRecentMiss, 1, kMaxRecentMissCount));
   const uint64_t hash = HashObjectId(range.object) + range.offset / kChecksumBlockBytes;
   const auto fingerprint = static_cast<uint16_t>(hash >> 48);

@@ -50,7 +50,8 @@ class BlockCache {
   };
 
   // A full cache admits a short read only if the same miss has occurred recently: most blocks are not read again before
-  // they would be evicted, and caching one costs as much as fetching it.
+  // they would be evicted, and caching one costs as much as fetching it. A block that was just overwritten is admitted
+  // at once, because each version of a hot block gets only a few reads.
   enum class Admission : uint8_t { kAlways, kIfRepeated };
 
   enum class RunState : uint8_t {
@@ -86,7 +87,12 @@ class BlockCache {
     internal::IntrusiveList<Run> runs;
     size_t size_bytes = 0;
   };
+  struct NewestObject {
+    Generation generation;
+    uint64_t sequence = 0;
+  };
 
+  bool IsRecentlyWritten(const ObjectId& object);
   // Records a miss, and returns whether to cache it.
   bool Admit(const ObjectRange& range);
   static size_t GetCost(const Run& run);
@@ -105,6 +111,8 @@ class BlockCache {
   std::array<Queue, 3> queues_;
   // Fingerprints of recent misses, by hash.
   std::vector<uint16_t> recent_misses_;
+  // Among the objects of misses, by generation.
+  std::array<NewestObject, 128> newest_objects_;
   // Sorted by offset.
   absl::flat_hash_map<ObjectId, absl::InlinedVector<RunReference, 1>> runs_;
 };
