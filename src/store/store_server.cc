@@ -1,5 +1,8 @@
 #include "store/store_server.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+
 #include "cluster/worker_group.h"
 #include "runtime/space_reserve.h"
 #include "store/garbage_sweeper.h"
@@ -113,6 +116,8 @@ class StoreService {
     PutKind kind = IsReadFirst(request.object) ? PutKind::kNew : PutKind::kStandby;
     if (request.uses_reserve) kind = PutKind::kRelocation;
     if (request.leaves_headroom) kind = PutKind::kConversion;
+    pending_puts_.emplace(request.object, request.blocks);
+    const absl::Cleanup erase_pending_put = [&] { pending_puts_.erase(request.object); };
     ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind));
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
@@ -122,6 +127,16 @@ class StoreService {
     co_return PutObjectResponse{static_cast<uint32_t>(std::min(fill, 2.0) * 1e6)};
   }
 
+  // The other members often complete a put's quorum first, and a hot block is read right after its commit. The reader
+  // verifies the checksums. Empty if no put in progress has the blocks.
+  Buffer FindPendingBlocks(const ReadBlocksRequest& request) const {
+    const auto found = pending_puts_.find(request.object);
+    const size_t offset = request.first_block * kEncodedBlockBytes;
+    if (found == pending_puts_.end() || offset >= found->second.size()) return {};
+    const Buffer& blocks = found->second;
+    return blocks.Slice(offset, std::min(blocks.size() - offset, request.block_count * kEncodedBlockBytes));
+  }
+
   Task<Result<Buffer>> ReadBlocks(const PeerIdentity&, ReadBlocksRequest request) {
     ++read_count_;
     if (auto recent = context_.log.FindRecentBlocks(request.object, request.first_block, request.block_count)) {
@@ -129,6 +144,7 @@ class StoreService {
     }
     Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
     if (blocks.code() == ErrorCode::kNotFound) {
+      if (Buffer pending = FindPendingBlocks(request); !pending.empty()) co_return pending;
       const PlacementGroup* group = context_.FindGroup(request.object.placement.group());
       if (group != nullptr && group->epoch > request.epoch) co_return MakeError(ErrorCode::kStaleEpoch);
     }
@@ -204,6 +220,7 @@ class StoreService {
   const StoreContext context_;
   uint64_t& put_count_ = context_.runtime.metrics().GetValue("store_puts_total");
   uint64_t& read_count_ = context_.runtime.metrics().GetValue("store_reads_total");
+  absl::flat_hash_map<ObjectId, Buffer> pending_puts_;
   ObjectRepairer repairer_{context_};
   GroupReplicator replicator_{context_, repairer_};
   GarbageSweeper sweeper_{context_};

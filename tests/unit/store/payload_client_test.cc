@@ -50,6 +50,19 @@ TEST_P(PayloadClientTest, ConcurrentMissesShareOneFetch) {
   EXPECT_EQ(CountStoreReads(), 1);
 }
 
+TEST_P(PayloadClientTest, StoreAnswersReadsOfAnObjectThatItIsStillWriting) {
+  StartCluster();
+  PutObjects(1);
+  simulator_.RunFor(1s);
+  GetStore(3).SetDiskStalled(true);
+  PutObjects(30);
+  simulator_.RunFor(10ms);
+  ExpectAllReadable();
+  EXPECT_EQ(GetMetric(3, "store_puts_total"), 1);
+  EXPECT_GT(GetMetric(3, "store_reads_total"), 1);
+  EXPECT_EQ(GetMetric(3, R"(rpc_errors_total{method="ReadBlocks"})"), 0);
+}
+
 // The clock is virtual, so the bound is exact.
 TEST_P(PayloadClientTest, OneFailedStoreStallsNobody) {
   StartCluster();
