@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMeasurementInterval = 500ms;
 constexpr Duration kFailurePenalty = 10s;
+// One session asks for advice twice within this time only after a failover.
+constexpr Duration kMinAdviceInterval = 500ms;
 constexpr size_t kMinHomeGatewayCount = 4;
 // Added to every load, so that differences between nearly idle gateways move no session.
 constexpr double kBaseCost = 16;
@@ -48,6 +50,13 @@ Duration SumLatencies(const LoadReport& report) {
   return sum;
 }
 
+size_t CountActiveVolumes(const LoadReport& previous, const LoadReport& current) {
+  return std::ranges::count_if(current.volumes, [&](const auto& entry) {
+    const auto found = previous.volumes.find(entry.first);
+    return found == previous.volumes.end() || !HaveEqualEncodings(found->second, entry.second);
+  });
+}
+
 }  // namespace
 
 SessionBalancer::SessionBalancer(NodeContext context) : context_(context) {
@@ -68,6 +77,7 @@ Task<> SessionBalancer::MeasureLoad() {
     const double running_count = ConvertToSeconds(added_latency) / ConvertToSeconds(current.time - previous.time);
     load_ = (load_ + running_count + static_cast<double>(current.waiting_request_count)) / 2;
     if (current.total.error_count != previous.total.error_count) RecordFailure();
+    active_volume_count_ = CountActiveVolumes(previous, current);
     previous = std::move(current);
   }
 }
@@ -89,7 +99,11 @@ std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const Choo
   const auto get_cost = [&](size_t index, double load) {
     return (load + kBaseCost) * (home.Contains(index) ? 1 : kForeignCostFactor);
   };
-  const double own_cost = get_cost(own_index, load_);
+  // The only active session would take the whole load with it, and lose this gateway's cache.
+  const TimePoint now = context_.runtime.Now();
+  const bool is_only_session = std::exchange(last_advice_time_, now) <= now - kMinAdviceInterval &&
+                               active_volume_count_ <= 1 && !request.is_new_session;
+  const double own_cost = get_cost(own_index, is_only_session ? 0 : load_);
   // Random candidates, because every gateway would send its sessions to the same least busy one.
   Runtime& runtime = context_.runtime;
   double best_cost = own_cost / kMinCostRatio;

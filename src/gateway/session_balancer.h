@@ -30,6 +30,9 @@ class SessionBalancer {
   NodeContext context_;
   // The mean number of client requests in progress.
   double load_ = 0;
+  // Of the volumes that had requests in the last measurement interval.
+  size_t active_volume_count_ = 0;
+  TimePoint last_advice_time_;
   // A gateway that fails requests has few in progress, and must not attract sessions.
   TimePoint unhealthy_until_;
   TaskGroup tasks_;

@@ -74,6 +74,15 @@ TEST_F(GatewayChoiceTest, BusyVolumeSpreadsBeyondItsHomeGateways) {
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));
 }
 
+TEST_F(GatewayChoiceTest, OnlySessionDoesNotMoveBecauseOfItsOwnLoad) {
+  StartCluster({.gateway_count = 3});
+  cluster_->simulator().SetNetworkLatency(40ms);
+  const std::vector<SimulatedClient*> clients = MountVolumes(1);
+  StartWriters(clients, /*stream_count=*/64);
+  cluster_->RunFor(30s);
+  EXPECT_EQ(cluster_->GetMetric("client_gateway_moves_total", clients.front()->host().name()), 0);
+}
+
 TEST_F(GatewayChoiceTest, SessionsLeaveASlowGatewayUntilItRecovers) {
   StartCluster({.gateway_count = 3});
   cluster_->simulator().SetNetworkLatency(10ms);
