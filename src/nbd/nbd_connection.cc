@@ -151,7 +151,6 @@ Task<Status> NbdConnection::WriteZeros(ByteRange range) {
   co_return Status{};
 }
 
-// The sender starts after the tasks that are ready now, so the replies of one batch share a system call.
 void NbdConnection::QueueReply(const BufferList& reply, RequestResources resources) {
   replies_.Append(reply);
   reply_resources_.push_back(std::move(resources));
@@ -160,6 +159,7 @@ void NbdConnection::QueueReply(const BufferList& reply, RequestResources resourc
 
 // A failed write means that the client is gone, which ReceiveRequests notices.
 Task<> NbdConnection::SendReplies() {
+  co_await runtime_.WaitForEndOfTurn();  // The replies of one turn share a system call.
   while (!replies_.empty()) {
     const auto resources = std::exchange(reply_resources_, {});
     std::ignore = co_await stream_.Write(std::exchange(replies_, {}));

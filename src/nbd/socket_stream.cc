@@ -94,14 +94,17 @@ Task<Result<size_t>> SocketStream::Receive(std::span<char> destination) {
     bytes_since_suspension_ = 0;
   }
   while (true) {
+    if (is_drained_) {
+      co_await watcher_->WaitUntilReadable();
+      bytes_since_suspension_ = 0;
+    }
     const ssize_t size = recv(socket_->get(), destination.data(), destination.size(), 0);
+    is_drained_ = std::cmp_less(size, destination.size());
     if (size > 0) {
       bytes_since_suspension_ += size;
       co_return static_cast<size_t>(size);
     }
     if (size == 0 || (errno != EAGAIN && errno != EINTR)) co_return MakeDisconnectError();
-    co_await watcher_->WaitUntilReadable();
-    bytes_since_suspension_ = 0;
   }
 }
 

@@ -29,6 +29,8 @@ class SocketStream {
   Buffer input_storage_;
   std::string_view input_;
   size_t bytes_since_suspension_ = 0;
+  // Whether the last recv has emptied the socket, so that the next one would fail with EAGAIN.
+  bool is_drained_ = false;
 };
 
 }  // namespace rowan::nbd
