@@ -23,6 +23,14 @@ constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 60'000;
 constexpr size_t kResolverThreadCount = 8;
 
+bool IsLoopback(const addrinfo& endpoint) {
+  if (endpoint.ai_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(endpoint.ai_addr)->sin6_addr);
+  }
+  const in_addr_t address = ntohl(reinterpret_cast<const sockaddr_in*>(endpoint.ai_addr)->sin_addr.s_addr);
+  return address >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
 // Invalid on failure, with errno set. Accepted sockets inherit these options from their listener.
 FileDescriptor CreateSocket(const addrinfo& endpoint) {
   FileDescriptor created(socket(endpoint.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -37,6 +45,10 @@ FileDescriptor CreateSocket(const addrinfo& endpoint) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds);
+  // Loopback has no congestion, so the pacing of an algorithm such as BBR only costs (journal/message-costs.md).
+  if (constexpr std::string_view kAlgorithm = "reno"; IsLoopback(endpoint)) {
+    setsockopt(created.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  }
   return created;
 }
 
