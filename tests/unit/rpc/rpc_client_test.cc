@@ -179,7 +179,7 @@ TEST_F(RpcTest, ReportsAnUnknownWireVersion) {
 TEST_F(RpcTest, RunsARequestAtMostOnceAndNeverAfterUnavailableUnderFaults) {
   StartServer();
   Runtime& random = simulator_.runtime();
-  for (int index = 0; index < 20000; ++index) {
+  for (int index = 0; index < 60000; ++index) {
     StartCall({Buffer::Copy(std::to_string(index)), random.GetRandomDuration(50ms)}, random.GetRandomDuration(500ms));
     simulator_.RunFor(random.GetRandomDuration(20ms));
     switch (random.GetRandomBelow(500)) {
