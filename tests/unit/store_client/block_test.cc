@@ -68,10 +68,12 @@ TEST(BlockCacheTest, AStreamTakesOnlyAQuarterOfTheCapacity) {
   EXPECT_TRUE(access_run(99));
 }
 
-TEST(BlockCacheTest, AFullCacheAdmitsOnlyARepeatedMiss) {
+TEST(BlockCacheTest, AFullCacheAdmitsOnlyARepeatedMissOrARecentObject) {
   BlockCache cache(8 * kMiB);
   EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(5000), 0, kChecksumBlockBytes}));
   for (uint64_t sequence = 0; sequence < 3000; ++sequence) AccessBlock(cache, sequence);
+  EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(9000), 0, kChecksumBlockBytes}));
+  EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(8900), 0, kChecksumBlockBytes}));
   for (uint32_t offset = 0; offset < 100 * kChecksumBlockBytes; offset += kChecksumBlockBytes) {
     EXPECT_FALSE(IsAdmitted(cache, {MakeObjectId(5001), offset, kChecksumBlockBytes}));
     EXPECT_TRUE(IsAdmitted(cache, {MakeObjectId(5001), offset, kChecksumBlockBytes}));
