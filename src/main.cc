@@ -7,11 +7,12 @@
 #include "cli/mount_helper.h"
 
 // Read by jemalloc. A loop allocates for hundreds of requests and then frees for as many, which overflows the default
-// thread cache; and receive chunks should be reused while they are in the CPU's cache (journal/read-path.md).
+// thread cache; and receive chunks should be reused while they are in the CPU's cache (journal/read-path.md). The
+// default of four arenas per core only makes an idle node larger (journal/workers.md).
 extern "C" {
 const char* malloc_conf =
     "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:4,tcache_gc_incr_bytes:4194304,tcache_max:327680,"
-    "tcache_nslots_large:8";
+    "tcache_nslots_large:8,narenas:8";
 }
 
 namespace {

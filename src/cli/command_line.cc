@@ -107,11 +107,9 @@ int ReportUsageError(const Selection& selection, const std::string& message) {
   return ReportError(fmt::format("{}; see `{} --help`", message, selection.path), kUsageExitStatus);
 }
 
-}  // namespace
-
-int RunCommandLine(const Command& root, std::vector<std::string> arguments) {
-  GlobalOptions options;
-  if (const char* path = std::getenv("ROWAN_CONFIG")) options.config_path = path;
+// Returns the command to run, or else the exit status. The parser's memory is freed before a server starts.
+std::variant<const Command*, int> ParseCommandLine(const Command& root, std::vector<std::string> arguments,
+                                                   GlobalOptions& options) {
   CLI::App application(root.description(), root.name());
   application.set_version_flag("--version", root.name() + " " ROWAN_VERSION);
   DeclareCommand(application, root, options);
@@ -135,7 +133,17 @@ int RunCommandLine(const Command& root, std::vector<std::string> arguments) {
   if (!selection.command->subcommands().empty()) {
     return ReportUsageError(selection, fmt::format("expected a command ({})", FormatSubcommands(*selection.command)));
   }
-  const Status status = selection.command->Run(options);
+  return selection.command;
+}
+
+}  // namespace
+
+int RunCommandLine(const Command& root, std::vector<std::string> arguments) {
+  GlobalOptions options;
+  if (const char* path = std::getenv("ROWAN_CONFIG")) options.config_path = path;
+  const std::variant<const Command*, int> parsed = ParseCommandLine(root, std::move(arguments), options);
+  if (const int* exit_status = std::get_if<int>(&parsed)) return *exit_status;
+  const Status status = std::get<const Command*>(parsed)->Run(options);
   return status.ok() ? EXIT_SUCCESS : ReportError(status.ToString(), kFailureExitStatus);
 }
 

@@ -194,9 +194,10 @@ Task<> ClusterView::State::RunHeartbeats() {
 
     interval =
         IsClusterStarting() ? std::min(interval * 5 / 4, options.heartbeat_interval) : options.heartbeat_interval;
-    co_await runtime.Sleep(kMinHeartbeatInterval);
+    const TimePoint earliest_time = runtime.Now() + kMinHeartbeatInterval;
     const TimePoint deadline = start_time + interval - runtime.GetRandomDuration(interval / 8);
     if (!is_heartbeat_requested) co_await WaitUntil(runtime, heartbeat_requested, deadline);
+    if (const Duration delay = earliest_time - runtime.Now(); delay > 0s) co_await runtime.Sleep(delay);
   }
 }
 

@@ -362,23 +362,34 @@ void ClientChannel::HandleInput(Lane /*lane*/, bool /*is_inside_frame*/) {
   has_unanswered_frames_ = has_unanswered_ping_ = false;
   if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);
   unsampled_server_time_.reset();
+  input_received_.NotifyAll();
 }
 
 Task<> ClientChannel::MonitorLiveness(Link& link) {
   TimePoint quiet_since = runtime_.Now();
-  while (true) {
+  for (bool is_rarely_used = false;;) {
     // A server that has announced a long queue is busy, not dead, and the pings of all its clients would only add load.
     const Duration expected_silence = std::min(2 * server_queueing_delay_, kMaxExpectedSilence);
-    co_await runtime_.Sleep(quiet_since + RpcClientOptions::kPingInterval + expected_silence - runtime_.Now());
+    const TimePoint check_time = quiet_since + RpcClientOptions::kPingInterval + expected_silence;
+    if (std::exchange(is_rarely_used, false)) {
+      co_await WaitUntil(runtime_, input_received_, check_time);  // Saves an idle node one wake-up per call.
+    } else {
+      co_await runtime_.Sleep(check_time - runtime_.Now());
+    }
     if (calls_by_id_.empty() && !has_unanswered_frames_) {
       const bool is_in_use =
           co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + RpcClientOptions::kKeepaliveInterval);
       quiet_since = runtime_.Now();
+      is_rarely_used = is_in_use && quiet_since > last_receive_time_ + RpcClientOptions::kPingInterval;
       if (is_in_use) continue;
     } else if (last_receive_time_ > quiet_since) {
       quiet_since = last_receive_time_;
       continue;
     } else if (!IsPingUrgent()) {
+      // A link with only one-way messages needs no check until a call starts or the ping is due.
+      const TimePoint wake_time = last_receive_time_ + kMaxUnwatchedSilence - RpcClientOptions::kPingInterval;
+      while (calls_by_id_.empty() && co_await WaitUntil(runtime_, frames_sent_, wake_time)) {
+      }
       quiet_since = runtime_.Now();
       continue;
     }
@@ -408,7 +419,7 @@ bool ClientChannel::IsPingUrgent() const {
 Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_silence) {
   const TimePoint receive_time = last_receive_time_;
   for (Duration silence = initial_silence; silence < max_silence;) {
-    co_await runtime_.Sleep(kSilenceCheckInterval);
+    co_await WaitUntil(runtime_, input_received_, runtime_.Now() + kSilenceCheckInterval);
     if (last_receive_time_ != receive_time) co_return true;
     silence += kSilenceCheckInterval;
     const TimePoint now = runtime_.Now();

@@ -141,6 +141,7 @@ class ClientChannel final : private Link::Owner {
   // Both describe what was sent since bytes last arrived.
   bool has_unanswered_frames_ = false;
   bool has_unanswered_ping_ = false;
+  WaitQueue input_received_;
   WaitQueue frames_sent_;
 
   TaskGroup tasks_;

@@ -40,7 +40,9 @@ Task<Result<Buffer>> GroupClient::CallLeader(EncodedRequest request, Duration ti
   Status error = MakeError(ErrorCode::kUnavailable, "no member is known");
   bool is_outcome_unknown = false;
   ++call_count_;
-  const absl::Cleanup end_call = [this] { --call_count_; };
+  const absl::Cleanup end_call = [this] {
+    if (--call_count_ == 0) successor_watch_.Cancel();
+  };
   if (successor_watch_.size() == 0) successor_watch_.Spawn(WatchForSuccessor());
   for (size_t attempt = 0; runtime.Now() < deadline; ++attempt) {
     if (const Route route = route_; !route.leader.empty()) {
@@ -109,7 +111,6 @@ Task<> GroupClient::WatchForSuccessor() {
   TaskGroup polls;
   for (Duration delay = kSuspiciousSilence;;) {
     co_await runtime.Sleep(delay);
-    if (call_count_ == 0) co_return;
     const TimePoint receive_time = rpc_client_.GetLastReceiveTime(GetLoopAddress(route_.GetFirstHop()));
     delay = receive_time + kSuspiciousSilence - runtime.Now();
     if (delay > Duration::zero()) continue;

@@ -15,6 +15,7 @@
 #include <tuple>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/posix/idle_monitor.h"
 #include "runtime/posix/poll_policy.h"
 #include "runtime/posix/posix_mailbox.h"
 #include "runtime/posix/timer_queue.h"
@@ -251,6 +252,7 @@ class EpollEventLoop final : public EventLoop {
       CollectEvents(0);
       return;
     }
+    idle_monitor_.RecordWait(start_time);
     const uint64_t destroyed_watcher_count = destroyed_watcher_count_;
     is_waiting_ = true;
     if (!poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
@@ -269,9 +271,11 @@ class EpollEventLoop final : public EventLoop {
     if (destroyed_watcher_count_ != destroyed_watcher_count) CollectEvents(0);
   }
 
-  // A timeout is usually cancelled and later than the armed deadline, so it costs no system call.
+  // A timeout is usually cancelled and later than the armed deadline, so it costs no system call. An idle loop makes
+  // the call, because that is cheaper than waking up for a cancelled timer.
   void ArmSystemTimer(TimePoint now, TimePoint deadline) {
-    if (deadline == TimePoint::max() || (now < armed_deadline_ && armed_deadline_ <= deadline)) return;
+    const bool can_keep_deadline = idle_monitor_.is_idle() ? armed_deadline_ == deadline : armed_deadline_ <= deadline;
+    if (deadline == TimePoint::max() || (now < armed_deadline_ && can_keep_deadline)) return;
     armed_deadline_ = deadline;
     const int64_t nanoseconds = deadline.time_since_epoch().count();
     const itimerspec setting{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
@@ -304,6 +308,7 @@ class EpollEventLoop final : public EventLoop {
   uint64_t destroyed_watcher_count_ = 0;
   size_t inline_byte_count_ = 0;
   PollPolicy poll_policy_{Now, CountRunnableThreads};
+  IdleMonitor idle_monitor_{Now()};
 
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();
