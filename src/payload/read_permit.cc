@@ -2,8 +2,9 @@
 
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
+
+#include <array>
 
 namespace rowan {
 namespace {
@@ -18,10 +19,9 @@ unsigned char* GetBytePointer(std::string& text) { return reinterpret_cast<unsig
 
 }  // namespace
 
-std::string CreatePermitSecret() {
-  std::string secret(SHA256_DIGEST_LENGTH, '\0');
-  ROWAN_CHECK(RAND_bytes(GetBytePointer(secret), SHA256_DIGEST_LENGTH) == 1);
-  return secret;
+std::string CreatePermitSecret(Runtime& runtime) {
+  const std::array words{runtime.GetRandom(), runtime.GetRandom(), runtime.GetRandom(), runtime.GetRandom()};
+  return {reinterpret_cast<const char*>(words.data()), sizeof(words)};
 }
 
 std::string SignPermit(std::string_view secret, const std::string& client_name, const ReadWithPermitRequest& request) {

@@ -2,12 +2,11 @@
 #pragma once
 
 #include "rpc/schema/direct_path.h"
+#include "runtime/runtime.h"
 
 namespace rowan {
 
-// From the system's secure source instead of the Runtime. No decision depends on its value, so simulations still
-// repeat.
-std::string CreatePermitSecret();
+std::string CreatePermitSecret(Runtime& runtime);
 
 // HMAC-SHA256 of `client_name` and of all fields of `request` but the signature.
 std::string SignPermit(std::string_view secret, const std::string& client_name, const ReadWithPermitRequest& request);

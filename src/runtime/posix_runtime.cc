@@ -1,10 +1,11 @@
 #include "runtime/posix_runtime.h"
 
+#include <openssl/rand.h>
 #include <pthread.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <list>
-#include <random>
 #include <system_error>
 #include <thread>
 
@@ -31,12 +32,21 @@ void RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// 256 bits of seed, because random ids must not collide between any two runs of any two nodes.
-std::mt19937_64 CreateRandomGenerator() {
-  std::random_device device("/dev/urandom");
-  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
-  return std::mt19937_64(seed);
-}
+// Cryptographically secure, because secrets come from it, and peers see its other values as ids.
+class RandomGenerator {
+ public:
+  uint64_t Draw() {
+    if (remaining_count_ == 0) {
+      ROWAN_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(values_.data()), sizeof(values_)) == 1);
+      remaining_count_ = values_.size();
+    }
+    return values_[--remaining_count_];
+  }
+
+ private:
+  std::array<uint64_t, 128> values_{};
+  size_t remaining_count_ = 0;
+};
 
 class LinuxRuntime final : public PosixRuntime {
  public:
@@ -54,7 +64,7 @@ class LinuxRuntime final : public PosixRuntime {
 
   TimePoint Now() override { return EventLoop::Now(); }
   WallTime GetWallTime() override { return std::chrono::system_clock::now().time_since_epoch(); }
-  uint64_t GetRandom() override { return random_generator_(); }
+  uint64_t GetRandom() override { return random_generator_.Draw(); }
 
   Network& network() override {
     ROWAN_CHECK(network_ != nullptr);
@@ -106,7 +116,7 @@ class LinuxRuntime final : public PosixRuntime {
   Metrics metrics_;
   std::list<Child> children_;
   bool is_polling_enabled_ = false;
-  std::mt19937_64 random_generator_ = CreateRandomGenerator();
+  RandomGenerator random_generator_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   WorkerPool blocking_workers_{*loop_, "blocking", kMaxBlockingThreadCount};

@@ -13,7 +13,8 @@ constexpr Duration kRendezvousTimeout = 700ms;
 
 }  // namespace
 
-HostService::HostService(const StoreContext& context) : context_(context), permit_secret_(CreatePermitSecret()) {
+HostService::HostService(const StoreContext& context)
+    : context_(context), permit_secret_(CreatePermitSecret(context.runtime)) {
   RpcServer& server = context.rpc_server;
   server.Register(this, &HostService::HandleUpload);
   server.Register(this, &HostService::HandleGetPermitKey);
