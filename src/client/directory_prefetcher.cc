@@ -16,6 +16,8 @@ constexpr size_t kMissesPerFetch = 4;
 constexpr uint32_t kPageEntryCount = 512;
 // It doubles with each fetch, because a program that keeps missing is going through the whole directory.
 constexpr size_t kMinSiblingsPerFetch = 128;
+// After this many listings without a lookup of a file, a walk is taken to need only the names, as that of `find` does.
+constexpr size_t kMaxListingsWithoutLookup = 16;
 constexpr size_t kMaxNameFetchCount = 8;
 constexpr size_t kMaxListingBytes = 12 * kMiB;
 constexpr size_t kListingOverheadBytes = 1024;
@@ -35,7 +37,7 @@ bool IsSmallFile(const Attributes& attributes) {
   return S_ISREG(attributes.mode) && attributes.size > 0 && attributes.size <= DirectoryPrefetcher::kMaxPrefetchedBytes;
 }
 
-size_t GetNameCost(const std::string& name) { return kNameOverheadBytes + 2 * name.size(); }
+size_t GetNameCost(const std::string& name) { return kNameOverheadBytes + 3 * name.size(); }
 
 }  // namespace
 
@@ -43,7 +45,8 @@ DirectoryPrefetcher::DirectoryPrefetcher(ViewReader& reader, size_t capacity_byt
     : reader_(reader),
       listings_(capacity_bytes),
       file_directories_(kMaxRecentFileCount),
-      unleased_miss_counts_(kMaxUnleasedDirectoryCount) {}
+      unleased_miss_counts_(kMaxUnleasedDirectoryCount),
+      tree_(std::bind_front(&DirectoryPrefetcher::FetchDirectory, this)) {}
 
 auto DirectoryPrefetcher::FindListing(InodeId directory, Version version) -> SharedListing {
   const SharedListing* found = listings_.Find(directory);
@@ -55,7 +58,8 @@ auto DirectoryPrefetcher::CreateListing(InodeId directory, Version version) -> S
 }
 
 void DirectoryPrefetcher::UpdateCost(const SharedListing& listing) {
-  listings_.Insert(listing->inode, listing, kListingOverheadBytes + listing->cost);
+  const size_t page_cost = listing->first_page ? listing->first_page->entries.size() * sizeof(DirectoryEntry) : 0;
+  listings_.Insert(listing->inode, listing, kListingOverheadBytes + listing->cost + page_cost);
 }
 
 bool DirectoryPrefetcher::IsAbsent(const Attributes& directory, const std::string& name) {
@@ -74,6 +78,25 @@ std::optional<DirectoryPage> DirectoryPrefetcher::FindEmptyPage(const Attributes
   return DirectoryPage{.is_last = true, .parent = listing->parent, .content_version = listing->version};
 }
 
+std::optional<DirectoryPage> DirectoryPrefetcher::FindNames(const Attributes& directory,
+                                                            const ReadDirectoryQuery& query) {
+  const SharedListing listing = FindListing(directory.inode, directory.content_version);
+  if (!listing || !listing->first_page) return std::nullopt;
+  const DirectoryPage& page = *listing->first_page;
+  const auto begin = std::ranges::upper_bound(page.entries, query.after_cookie, {}, &DirectoryEntry::cookie);
+  const auto end = std::ranges::next(begin, query.max_entry_count, page.entries.end());
+  // A single entry does not show the next cookie, which a mount needs to assign an offset.
+  if (!page.is_last && end - begin <= 1) return std::nullopt;
+  return DirectoryPage{{begin, end}, page.is_last && end == page.entries.end(), page.parent, page.content_version};
+}
+
+void DirectoryPrefetcher::RecordListing(InodeId directory, const DirectoryPage& page) {
+  // A program that lists a directory and then looks up one name will usually look up all.
+  if (const SharedListing listing = FindListing(directory, page.content_version)) listing->miss_count = kMissesPerFetch;
+  listings_since_file_lookup_ += !page.entries.empty();
+  tree_.RecordListing(directory, page);
+}
+
 void DirectoryPrefetcher::RecordPage(const ReadDirectoryQuery& query, const DirectoryPage& page, bool is_prefetch) {
   const SharedListing* found = listings_.Find(query.directory);
   const bool is_newer = found == nullptr || (*found)->version < page.content_version;
@@ -90,12 +113,13 @@ void DirectoryPrefetcher::RecordPage(const ReadDirectoryQuery& query, const Dire
     if (!listing->names.insert(name).second) continue;
     listing->cost += GetNameCost(name);
     listing->unfetched_names.push_back(name);
-    if (IsSmallFile(attributes)) listing->unread_files.emplace(attributes.inode, false);
+    if (IsSmallFile(attributes)) {
+      listing->unfetched_file_count += listing->unread_files.emplace(attributes.inode, false).second;
+    }
   }
   listing->parent = page.parent;
   listing->is_complete = page.is_last;
-  // A program that lists a directory and then looks up one name will usually look up all.
-  if (!is_prefetch) listing->miss_count = kMissesPerFetch;
+  if (query.after_cookie == 0) listing->first_page = page;
   UpdateCost(listing);
 }
 
@@ -105,6 +129,7 @@ void DirectoryPrefetcher::ChangeListing(InodeId directory, Version previous_vers
   if (!listing) return;
   if (added_name != nullptr && listing->cost > kMaxListingBytes) return listings_.Erase(directory);
   listing->version = version;
+  listing->first_page.reset();
   // The cost of a listed name stays, because `unfetched_names` may still have it.
   if (removed_name != nullptr && listing->names.erase(*removed_name) > 0 && listing->unfetched_names.empty()) {
     listing->cost -= GetNameCost(*removed_name);
@@ -168,7 +193,12 @@ void DirectoryPrefetcher::RecordMissWithoutLease(InodeId directory) {
 }
 
 Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings) {
-  if (!includes_siblings || listing->unfetched_names.empty()) co_await FetchPage(listing);
+  // All names have been fetched before, so their leases have ended.
+  if (includes_siblings && listing->is_complete && listing->unfetched_names.empty() && !listing->has_added_names) {
+    listing->unfetched_names.assign(listing->names.begin(), listing->names.end());
+    std::ranges::sort(listing->unfetched_names);
+  }
+  if (!includes_siblings || listing->unfetched_names.empty()) co_await FetchPage(listing, kPageEntryCount);
   const size_t sibling_count = std::clamp<size_t>(listing->fetched_name_count, kMinSiblingsPerFetch, kPageEntryCount);
   TaskGroup siblings;
   for (auto& names = listing->unfetched_names; includes_siblings && siblings.size() < sibling_count && !names.empty();
@@ -182,14 +212,33 @@ Task<> DirectoryPrefetcher::FetchNames(SharedListing listing, LookupQuery lookup
 }
 
 // The reader passes the page to RecordPage.
-Task<> DirectoryPrefetcher::FetchPage(SharedListing listing) {
+Task<> DirectoryPrefetcher::FetchPage(SharedListing listing, uint32_t entry_count) {
   if (listing->is_complete || listing->cost > kMaxListingBytes) co_return;
-  co_await reader_.Prefetch(ReadDirectoryQuery{listing->inode, listing->last_cookie, kPageEntryCount});
+  co_await reader_.Prefetch(ReadDirectoryQuery{listing->inode, listing->last_cookie, entry_count});
+}
+
+Task<> DirectoryPrefetcher::FetchDirectory(InodeId directory) {
+  const bool was_leased = reader_.FindLeasedAttributes(GetAttributesQuery{directory}).has_value();
+  if (!was_leased) co_await reader_.Prefetch(GetAttributesQuery{directory});
+  const auto leased = reader_.FindLeasedAttributes(GetAttributesQuery{directory});
+  if (!leased) co_return;
+  SharedListing listing = FindListing(directory, leased->attributes.content_version);
+  if (listing && was_leased) co_return;
+  if (!listing) listing = CreateListing(directory, leased->attributes.content_version);
+  co_await FetchPage(listing, kMinSiblingsPerFetch);
+  if (listing->first_page) tree_.AddSubdirectories(*listing->first_page);
+  if (listings_since_file_lookup_ > kMaxListingsWithoutLookup || std::exchange(listing->is_fetching_names, true)) {
+    co_return;
+  }
+  co_await FetchNames(std::move(listing), MakePathLookup(directory, ""), /*includes_siblings=*/true);
 }
 
 void DirectoryPrefetcher::RecordAnswer(const Query& query, const Result<Answer>& answer) {
   const auto* lookup = std::get_if<LookupQuery>(&query);
-  const Attributes* file = lookup ? GetAttributes(answer) : nullptr;
+  if (lookup == nullptr) return;
+  tree_.RecordLookup(lookup->directory);
+  const Attributes* file = GetAttributes(answer);
+  if (file != nullptr && !S_ISDIR(file->mode)) listings_since_file_lookup_ = 0;
   if (file != nullptr && IsSmallFile(*file)) file_directories_.Insert(file->inode, lookup->directory);
 }
 
@@ -202,16 +251,20 @@ void DirectoryPrefetcher::RecordRead(InodeId file) {
   auto& files = listing.unread_files;
   auto next = files.find(file);
   if (next == files.end()) return;
-  listing.file_credit += next->second ? kCreditPerPrefetchedFile : kCreditPerUnfetchedFile;
+  file_credit_ =
+      std::min(file_credit_ + (next->second ? kCreditPerPrefetchedFile : kCreditPerUnfetchedFile), kMaxFileFetchCount);
+  listing.unfetched_file_count -= !next->second;
   next = files.erase(next);
-  if (listing.file_credit < kFilesPerFetch) return;
-  size_t credit = std::exchange(listing.file_credit, 0);
+  if (file_credit_ < kFilesPerFetch) return;
   for (size_t step_count = std::min(files.size(), kMaxSkippedFileCount);
-       step_count > 0 && credit > 0 && file_fetches_.size() < kMaxFileFetchCount; --step_count, ++next) {
+       step_count > 0 && file_credit_ > 0 && listing.unfetched_file_count > 0 &&
+       file_fetches_.size() < kMaxFileFetchCount;
+       --step_count, ++next) {
     if (next == files.end()) next = files.begin();
     if (std::exchange(next->second, true)) continue;
     file_fetches_.Spawn(reader_.PrefetchFile(next->first));
-    --credit;
+    --file_credit_;
+    --listing.unfetched_file_count;
   }
 }
 

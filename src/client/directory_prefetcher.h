@@ -1,6 +1,6 @@
 // Read-ahead within a leased directory. Once several lookups have missed the cache, it lists the directory, so that
 // absent names need no server, and looks up the siblings of names that were found, many per round trip. Once several
-// small files have been read, it reads their siblings.
+// small files have been read, it reads their siblings. During a walk, it also fetches the directories that come next.
 //
 // A listing belongs to one content_version of its directory, so it needs no lease of its own: it is fresh whenever the
 // directory's attributes are. This host's own changes advance it to the next version.
@@ -17,6 +17,7 @@
 #include <string>
 
 #include "base/lru_cache.h"
+#include "client/tree_prefetcher.h"
 #include "rpc/schema/mutation.h"
 #include "runtime/task.h"
 
@@ -35,8 +36,12 @@ class DirectoryPrefetcher {
   bool IsAbsent(const Attributes& directory, const std::string& name);
   // The last page, if no entry follows `after_cookie`.
   std::optional<DirectoryPage> FindEmptyPage(const Attributes& directory, uint64_t after_cookie);
+  // Of the attributes in its entries, only the inode and its type are fresh.
+  std::optional<DirectoryPage> FindNames(const Attributes& directory, const ReadDirectoryQuery& query);
 
   void RecordPage(const ReadDirectoryQuery& query, const DirectoryPage& page, bool is_prefetch);
+  // For each page that a program has read, whether it was cached or not.
+  void RecordListing(InodeId directory, const DirectoryPage& page);
   void RecordMutation(const Operation& operation, const MutationResult& result);
   // After a server has answered `lookup`, in a directory that is leased.
   void RecordMiss(const Attributes& directory, const LookupQuery& lookup, bool was_found);
@@ -58,6 +63,7 @@ class DirectoryPrefetcher {
     bool is_complete = false;
     bool has_added_names = false;
     size_t cost = 0;
+    std::optional<DirectoryPage> first_page;  // Until the directory changes.
 
     std::deque<std::string> unfetched_names;
     size_t fetched_name_count = 0;
@@ -66,7 +72,7 @@ class DirectoryPrefetcher {
 
     // The small files that have not been read, and whether each has been prefetched.
     absl::btree_map<InodeId, bool> unread_files;
-    size_t file_credit = 0;
+    size_t unfetched_file_count = 0;
   };
   using SharedListing = std::shared_ptr<Listing>;
 
@@ -78,14 +84,19 @@ class DirectoryPrefetcher {
   void ChangeListing(InodeId directory, Version previous_version, Version version, const std::string* removed_name,
                      const std::string* added_name);
   Task<> FetchNames(SharedListing listing, LookupQuery lookup, bool includes_siblings);
-  Task<> FetchPage(SharedListing listing);
+  Task<> FetchPage(SharedListing listing, uint32_t entry_count);
+  Task<> FetchDirectory(InodeId directory);
 
   ViewReader& reader_;
   LruCache<InodeId, SharedListing> listings_;
   LruCache<InodeId, InodeId> file_directories_;
   LruCache<InodeId, size_t> unleased_miss_counts_;
+  // A program that has read the files of one directory will read those of the next.
+  size_t file_credit_ = 0;
+  size_t listings_since_file_lookup_ = 0;
   TaskGroup name_fetches_;
   TaskGroup file_fetches_;
+  TreePrefetcher tree_;
 };
 
 }  // namespace rowan

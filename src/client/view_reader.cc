@@ -117,6 +117,17 @@ Status ViewReader::AcceptVersion(Version version, Version request_floor) {
   return {};
 }
 
+Task<Result<DirectoryPage>> ViewReader::ListNames(ReadDirectoryQuery query) {
+  if (!leased_) co_return co_await Ask(query);
+  const auto directory = FindLeasedAttributes(GetAttributesQuery{query.directory});
+  auto page = directory ? leased_->directories.FindNames(directory->attributes, query) : std::nullopt;
+  if (!page) {
+    ROWAN_CO_ASSIGN_OR_RETURN(page, co_await Ask(query));
+  }
+  leased_->directories.RecordListing(query.directory, *page);
+  co_return *std::move(page);
+}
+
 std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& query) {
   const AnswerCache::Entry* entry = leased_->FindAnswer(leased_->leases.BeginRead(), view_.volume, query);
   const Attributes* attributes = entry ? GetAttributes(entry->answer) : nullptr;

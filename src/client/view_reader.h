@@ -40,6 +40,10 @@ class ViewReader {
     co_return std::move(*typed_answer);
   }
 
+  // As Ask, but of the attributes in the entries only the inode and its type are fresh. So it can use the directory's
+  // lease, and prefetch the directories of a walk.
+  Task<Result<DirectoryPage>> ListNames(ReadDirectoryQuery query);
+
   // The answer to a lookup or GetAttributesQuery of a live volume, if it is cached and fresh.
   std::optional<LeasedAttributes> FindLeasedAttributes(const Query& query);
   // For a cache of those answers.

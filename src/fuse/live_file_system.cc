@@ -300,7 +300,7 @@ Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, 
   DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
   const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
                                  reply.GetMaxEntryCount()};
-  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().Ask(query));
+  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().ListNames(query));
   reply.AddDotEntries(nodes_.GetNode(query.directory), nodes_.GetNode(page.parent ? page.parent : query.directory));
   for (size_t index = 0; index < page.entries.size(); ++index) {
     const auto& [name, cookie, attributes] = page.entries[index];

@@ -42,7 +42,7 @@ class DirectoryPrefetchTest : public ScenarioTest {
 
   SimulatedClient* writer_ = nullptr;
   SimulatedClient* reader_ = nullptr;
-  bool asks_only_for_permissions_ = false;  // As a mount does that checks them itself.
+  bool asks_only_for_permissions_ = false;  // As a mount does in a directory that has been changing.
 };
 
 TEST_F(DirectoryPrefetchTest, DirectoryThatIsOnlyTraversedIsPrefetchedToo) {
@@ -103,6 +103,37 @@ TEST_F(DirectoryPrefetchTest, OwnChangesKeepTheListingFresh) {
   cluster_->simulator().RunFor(3s);
   ASSERT_THAT(Run(reader_->CreateFile("own")), IsOk());
   EXPECT_THAT(LookUp("foreign"), IsOk());
+}
+
+TEST_F(DirectoryPrefetchTest, WalkPrefetchesLaterDirectoriesAndSeesTheirChanges) {
+  constexpr size_t kDirectoryCount = 40;
+  const auto create = [&](InodeId directory, const std::string& name, uint32_t type) {
+    return Run(writer_->volume().Mutate(CreateInode{.directory = directory, .name = name, .mode = type | 0755}))
+        ->attributes->inode;
+  };
+  const auto list = [&](InodeId directory) {
+    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{directory})), IsOk());
+    return Run(reader_->reader().ListNames({directory}))->entries;
+  };
+  const InodeId tree = create(kRootInode, "tree", S_IFDIR);
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    create(create(tree, GetName(index), S_IFDIR), "file", S_IFREG);
+  }
+  cluster_->simulator().RunFor(3s);
+
+  const std::vector<DirectoryEntry> directories = list(tree);
+  ASSERT_EQ(directories.size(), kDirectoryCount);
+  size_t miss_count = 0;
+  for (const DirectoryEntry& directory : directories) {
+    const TimePoint start_time = reader_->runtime().Now();
+    EXPECT_EQ(list(directory.attributes.inode).size(), 1);
+    EXPECT_THAT(Run(reader_->reader().Ask(MakePathLookup(directory.attributes.inode, "file"))), IsOk());
+    miss_count += reader_->runtime().Now() != start_time;
+    cluster_->simulator().RunFor(50ms);
+  }
+  EXPECT_LT(miss_count, kDirectoryCount / 4);
+  create(directories.back().attributes.inode, "new", S_IFREG);
+  EXPECT_EQ(list(directories.back().attributes.inode).size(), 2);
 }
 
 TEST_F(DirectoryPrefetchTest, SmallFilesArePrefetchedAndRevoked) {
