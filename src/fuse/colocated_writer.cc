@@ -21,13 +21,13 @@ constexpr int64_t kMinScore = 96;
 constexpr int64_t kMaxScore = 512;
 constexpr int64_t kOtherCallerPenalty = 2;
 constexpr int64_t kRetractionPenalty = 4;
-constexpr Duration kScoreDecayInterval = 1ms;
+constexpr Duration kScoreDecayInterval = 300us;
 // The writer cannot run before the caller sleeps. A longer wait would cost more than the remote wake-up.
 constexpr Duration kOfferTimeout = 15us;
 constexpr Duration kMonitorInterval = 2ms;
 constexpr Duration kWriteTimeout = 1ms;
 // Longer than a commit on a local network.
-constexpr Duration kIdleTimeout = 4ms;
+constexpr Duration kIdleTimeout = 2ms;
 constexpr Duration kCoreCheckInterval = 1ms;
 
 bool SetPolicy(std::thread& thread, int policy) {

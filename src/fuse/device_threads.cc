@@ -20,7 +20,12 @@ constexpr int kMaxBusyPercent = 70;
 constexpr int kMinBusyPercent = 30;
 // With fewer callers or a lower rate, the loop has time to spare and a thread only adds a wake-up.
 constexpr size_t kMinOtherRequestCount = 2;
-constexpr size_t kMinRepliesPerWindow = 24;
+// Replies that wait for a server come in bursts. So their rate over a longer window keeps threads active in between.
+constexpr Duration kReplyWindow = 8ms;
+constexpr size_t kRepliesPerRequiredThread = 96;
+// While the loop reads, this many threads only write. The loop sends all requests that it finds in one message, and
+// threads would send each by itself.
+constexpr size_t kMaxWriterCount = 2;
 constexpr Duration kMaxIdlePollDuration = 200us;
 // Requests that are dispatched together share their messages to the server.
 constexpr int kMaxBatchRequestCount = 16;
@@ -55,11 +60,7 @@ void DeviceThreads::Start(bool has_permanent_thread) {
 Task<> DeviceThreads::ReadOnLoop() {
   const auto watcher = runtime_.Watch(device_);
   while (!is_stopping_) {
-    if (active_count_ > 0) {
-      co_await threads_parked_.Wait();
-    } else {
-      co_await (ReadBatchOnLoop(kMaxLoopBatchCost) ? runtime_.Yield() : watcher->WaitUntilReadable());
-    }
+    co_await (ReadBatchOnLoop(kMaxLoopBatchCost) ? runtime_.Yield() : watcher->WaitUntilReadable());
   }
 }
 
@@ -72,10 +73,9 @@ bool DeviceThreads::ReadBatchOnLoop(size_t max_cost) {
   return outcome != ReadOutcome::kNothing;
 }
 
-void DeviceThreads::ResumeLoopReader() {
+void DeviceThreads::WriteRemainingReplies() {
   while (WriteQueuedReply()) {
   }
-  threads_parked_.NotifyAll();
 }
 
 Task<> DeviceThreads::Stop() {
@@ -83,7 +83,7 @@ Task<> DeviceThreads::Stop() {
   JoinThreads();
   colocated_writer_.Shutdown();
   loop_reading_.Cancel();
-  ResumeLoopReader();
+  WriteRemainingReplies();
   ReadBatchOnLoop(16 * kMaxLoopBatchCost);  // A file may have been closed just now.
 }
 
@@ -103,7 +103,9 @@ void DeviceThreads::JoinThreads() {
 void DeviceThreads::ChangeActiveCount(int change) {
   const auto compute_count = [&] {
     const size_t count = active_count_;
-    return count == (change > 0 ? max_thread_count_ : min_thread_count_) ? count : count + change;
+    if (change > 0) return std::min(count + 1, max_thread_count_);
+    const size_t required_count = EventLoop::Now() < requirement_end_time_.load() ? required_count_.load() : 0;
+    return count > min_thread_count_ + required_count ? count - 1 : count;
   };
   if (compute_count() == active_count_) return;
   const std::lock_guard lock(thread_mutex_);
@@ -118,7 +120,7 @@ void DeviceThreads::ChangeActiveCount(int change) {
   } else if (change > 0) {
     readers_[active_count_ - 1].activated.notify_one();
   } else if (active_count_ == 0) {
-    receiver_.remote().Post([](DeviceThreads& self) { self.ResumeLoopReader(); });
+    receiver_.remote().Post([](DeviceThreads& self) { self.WriteRemainingReplies(); });
   }
 }
 
@@ -180,7 +182,8 @@ void DeviceThreads::RunExtraThread(size_t index) {
 
 bool DeviceThreads::DoWork(Reader& reader, TimePoint start_time) {
   AdjustThreadCount(reader, start_time);
-  if (!WriteQueuedReply() && !ReceiveRequests(reader)) return false;
+  const bool may_read = min_thread_count_ > 0 || active_count_ > kMaxWriterCount;
+  if (!WriteQueuedReply() && !(may_read && ReceiveRequests(reader))) return false;
   // One long step may be a preemption, or a single caller's large request. More threads would help with neither.
   reader.busy_time += std::min(EventLoop::Now() - start_time, kLoadWindow / 4);
   return true;
@@ -261,13 +264,18 @@ void DeviceThreads::DispatchRequests() {
 }
 
 bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_count) {
-  if (active_count_ > min_thread_count_) return true;
-  if (const TimePoint now = EventLoop::Now(); now > reply_window_start_time_ + kLoadWindow) {
-    reply_window_start_time_ = now;
-    window_reply_count_ = 0;
+  if (other_request_count >= kMinOtherRequestCount) {
+    ++window_reply_count_;
+    if (const TimePoint now = EventLoop::Now(); now > reply_window_start_time_ + kReplyWindow) {
+      const auto window_count =
+          static_cast<size_t>((now - std::exchange(reply_window_start_time_, now)) / kReplyWindow);
+      const size_t reply_count = std::exchange(window_reply_count_, 0) / window_count;
+      required_count_ = std::min(reply_count / kRepliesPerRequiredThread, kMaxWriterCount);
+      requirement_end_time_ = now + kReplyWindow + kLoadWindow;
+    }
+    const size_t required_count = std::max<size_t>(required_count_, reply_bytes > 2 * kLargeMessageBytes);
+    if (active_count_ < min_thread_count_ + required_count) ChangeActiveCount(+1);
   }
-  const bool is_costly = ++window_reply_count_ >= kMinRepliesPerWindow || reply_bytes > 2 * kLargeMessageBytes;
-  if (is_costly && other_request_count >= kMinOtherRequestCount) ChangeActiveCount(+1);
   return active_count_ > min_thread_count_;
 }
 

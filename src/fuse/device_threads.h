@@ -6,7 +6,7 @@
 //
 // The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only one
 // reader ever sleeps on the device: the loop itself, or else a permanent thread. Extra threads start when the loop
-// spends much of its time on replies, poll the device, and are parked when the load ends.
+// spends much of its time on replies, poll, and are parked when the load ends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -82,7 +82,7 @@ class DeviceThreads {
   Task<> ReadOnLoop();
   // Returns false if the device has become empty.
   bool ReadBatchOnLoop(size_t max_cost);
-  void ResumeLoopReader();
+  void WriteRemainingReplies();
   bool ShouldQueueReply(size_t reply_bytes, size_t other_request_count);
   void RunPermanentThread();
   void RunExtraThread(size_t index);
@@ -128,11 +128,12 @@ class DeviceThreads {
 
   // During a reader's turn: the reply that it will write itself.
   alignas(kCacheLineBytes) Reply* own_reply_ = nullptr;
-  // The replies that the loop has written itself.
+  // The replies that were sent while other requests were in progress, and the extra threads that their rate requires.
   TimePoint reply_window_start_time_;
   size_t window_reply_count_ = 0;
+  std::atomic<size_t> required_count_ = 0;
+  std::atomic<TimePoint> requirement_end_time_;
   ColocatedWriter colocated_writer_{runtime_, device_, slots_};
-  WaitQueue threads_parked_;
   TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
 };
