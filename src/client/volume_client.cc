@@ -7,6 +7,7 @@
 #include "client/session.h"
 #include "client/state_file.h"
 #include "client/write_back_cache.h"
+#include "rpc/schema/derived_operations.h"
 
 namespace rowan {
 namespace {
@@ -256,10 +257,9 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
       const Result<Version> version = co_await pool_.Call(std::move(request));
       if (version.ok()) learned_version = *version;
       RetainState();
-      // Any mutation carries them to the shard, and this one changes nothing.
+      // Any mutation carries them to the shard.
       if (version.ok() && session_->has_abandoned_creations()) {
-        std::ignore =
-            co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Mutate(CloseFile{kRootInode}));
+        std::ignore = co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Mutate(MakeNoOperation()));
       }
       if (version.code() == ErrorCode::kSessionExpired) {
         if (const Status status = co_await ReplaceSession(session); !status.ok()) LogWarning("no session: {}", status);

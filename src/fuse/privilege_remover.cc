@@ -2,6 +2,8 @@
 
 #include <linux/capability.h>
 
+#include "rpc/schema/derived_operations.h"
+
 namespace rowan {
 namespace {
 
@@ -37,10 +39,7 @@ Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes fi
     ROWAN_CO_ASSIGN_OR_RETURN(file, co_await client_.reader().Ask(GetAttributesQuery{file.inode}));
   }
   if (needs_removal()) {
-    // A file has no default ACL, so this clears only the bit. A SetAttributes could undo a concurrent chmod.
-    const SetXattr removal{
-        .inode = file.inode, .name = std::string(kDefaultAclName), .mode = XattrMode::kRemove, .clears_setgid = true};
-    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));
+    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(MakeSetgidRemoval(file.inode))).status()));
   }
   co_return true;
 }
