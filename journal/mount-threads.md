@@ -29,8 +29,10 @@ The wrong guess was that a pool of sleeping readers scales. It is slower than on
 a reader, which takes about 10 µs here, while it holds the lock of the connection's only queue. No way of waiting gets more
 than about 350,000 requests per second from 16 callers, so 12 times one caller would need a single caller below 29,000.
 
-Sharing the caller's core is 2.5 times as fast for few callers and no faster for 16. It was not built: a request does not
-say on which core its caller runs, and callers move.
+Sharing the caller's core is 2.5 times as fast for few callers and no faster for 16. A profile of `current` with 16 callers, at 300,000
+calls per second, shows why. 57% of the machine is idle. The mount's 8 threads spend 11 to 12% of it in the unlock that ends a
+wake-up, and 3 to 4% in other spinlocks; no function of Rowan reaches 0.7%. Callers wait for the same locks. That run had 317,000,
+332,000 and 359,000 calls against 33,000, 32,000 and 33,000 from one caller: 10.3 times, and the roofline above.
 
 ## Design
 
@@ -59,8 +61,8 @@ Thousands of `stat` calls per second, with each part removed by itself. These ru
 
 Live mounts had become worse in two ways. Once the loop fell behind, the reader only passed requests on, never looked busy
 and started no other thread, while the loop woke every caller itself. And for one remote read both the reader and the loop
-polled, which took 175 µs of CPU instead of 96. So the loop of a live mount reads the device itself, and starts the first
-thread when it writes 24 replies in a millisecond, or a large one, with three requests in progress.
+polled, which took 175 µs of CPU instead of 96. So the loop of a live mount reads the device itself, and starts threads
+only under load.
 
 ## Order
 
@@ -92,3 +94,48 @@ Thousands of calls per second with 16 callers, three alternating runs, at `d12f8
 | 4 KiB reads on a live mount | 77, 84, 77 | **25, 25, 27** |
 
 The reads cost 33 µs of CPU each in both builds, so the mount used under one core, where 0.1 used 2.6.
+
+The first thread started at 24 replies per millisecond, which is just the rate at which the loop saturates. And it was parked after
+200 µs without work, less than the round trip between two bursts of replies. Now the rate over several milliseconds requires
+threads. That alone was not enough: a thread that also reads sends each request to the gateway by itself. Thousands of calls per
+second, and the mount's cores, with a window of 4 ms:
+
+| Threads that the rate requires | Reads, 4 callers | 16 callers | Cores | `stat`, 4 callers |
+|---|---|---|---|---|
+| None | 10, 30, 23 | 20, 19, 26 | 0.7 | 9, 13, 11 |
+| 2 that read and write | 15, 29, 13 | 27, 59, 9 | 0.9 to 3.3 | 19, 18, 18 |
+| 4 that read and write | 29, 13, 21 | 65, 53, 59 | 4.8 | 23, 18, 18 |
+| 2 that only write (chosen) | 39, 35, 33 | 79, 78, 85 | 3.0 | 17, 17, 18 |
+| 3 that only write | 36, 31, 3 | 79, 60, 33 | 2.4 to 4.0 | 19, 18, 5 |
+
+The window was then doubled, so that the burst of a few path walks starts no thread.
+
+## Replies from the caller's core
+
+A program that walks a live tree makes one request at a time: 22 or more per file for `ls -lR`, and 3 for `du`. Their number is
+fixed while the kernel caches nothing, so only their time can fall. Mean µs per request of a server that only answers ENOENT, three
+runs on a busy machine:
+
+| The server | µs |
+|---|---|
+| Polls on a core of its own | 47, 45, 44 |
+| The same, and a `SCHED_IDLE` thread keeps the caller's core from halting | 41, 39, 41 |
+| Sleeps on the caller's core, at normal priority. The caller then moves away. | 81, 86, 65 |
+| Polls on the caller's core, with `SCHED_IDLE` | 16, 16, 16 |
+| Polls on a core of its own, and a `SCHED_IDLE` thread on the caller's core writes the reply (chosen) | 18, 17, 18 |
+
+So the cost is the interrupt between cores, not the halt. The fourth row would run handlers at idle priority, and any busy process
+could then stall the whole mount. In the fifth it can delay one reply, until the loop's monitor restores the writer's priority.
+With a busy process started 40 times on the caller's own core, the slowest of 9,000 `stat` calls took 12 ms.
+
+Seconds for a cold tree of 800 files on an idle machine, with the directories prefetched in both columns:
+
+| | Without the writer | With it |
+|---|---|---|
+| `ls -lR` | 0.72, 0.54, 0.67 | 0.44, 0.43, 0.40 |
+| `du` | 0.157, 0.113, 0.133 | 0.112, 0.091, 0.094 |
+| Python imports | 1.42, 2.89, 1.74 | 1.02, 1.07, 1.13 |
+| `rm -r` | 1.22, 1.14, 1.51 | 1.52, 1.42, 1.42 |
+
+`rm -r` waits for commits and gained nothing, so the writer now needs a request every 300 µs instead of every millisecond. It also
+notices a move of its caller by not being preempted, instead of reading `/proc` each millisecond. Neither was timed by itself.

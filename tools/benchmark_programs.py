@@ -89,6 +89,11 @@ class Programs:
         run_command(*command, directory=directory)
         return time.monotonic() - start_time
 
+    def copy_tree(self, target: Path) -> None:
+        """It is not timed, so it copies the directories in parallel."""
+        with ThreadPoolExecutor(16) as executor:
+            list(executor.map(lambda path: run_command("cp", "-r", path, ".", directory=target), self.tree.iterdir()))
+
     def time_git_clone(self, local: Path, remote: Path) -> float:
         seconds = self.time_command("git", "clone", "-q", f"file://{self.repository}", ".", directory=local)
         run_command("diff", "-r", "--exclude=.git", self.tree, remote, directory=self.tree)
@@ -140,7 +145,8 @@ class Programs:
 
     def time_on_cold_tree(self, local: Path, remote: Path, command: list[str]) -> float:
         """The other mount has written the tree."""
-        run_command("tar", "-xf", self.archive, directory=remote)
+        create_user_directory(remote / "tree")
+        self.copy_tree(remote / "tree")
         time.sleep(SETTLING_SECONDS)
         return self.time_command(*command, "tree", directory=local)
 
@@ -171,8 +177,9 @@ class Programs:
 
     def time_imports(self, local: Path, remote: Path) -> float:
         """The other mount has written the modules and their bytecode, so this one starts with cold caches."""
-        run_command("tar", "-xf", self.archive, "--strip-components=1", directory=remote)
-        run_command(sys.executable, "-m", "compileall", "-q", "-j4", ".", directory=remote)
+        self.copy_tree(remote)
+        run_command(sys.executable, "-m", "compileall", "-q", "-j16", ".", directory=remote)
+        time.sleep(SETTLING_SECONDS)
         script = ("import importlib, sys\n"
                   "assert all(importlib.import_module(name).INDEX == index for index, name in enumerate(sys.argv[1:]))")
         return self.time_command(sys.executable, "-c", script, *self.modules, directory=local)
@@ -182,6 +189,7 @@ class Programs:
         call_count = self.file_count // 5
         seconds = 0.0
         os.mknod(local / "frame-0")
+        time.sleep(SETTLING_SECONDS)
         with open(local / "frame-0") as file:
             for index in range(call_count):
                 os.mknod(remote / f"other-{index}")

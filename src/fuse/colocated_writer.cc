@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,7 +18,8 @@ namespace {
 // With fewer, the loop does not poll, and the scheduler would move it to the caller's core too.
 constexpr int kMinCoreCount = 8;
 // A reply to the caller adds 1 to its score.
-constexpr int64_t kMinScore = 96;
+constexpr int64_t kStartScore = 96;
+constexpr int64_t kStopScore = 16;
 constexpr int64_t kMaxScore = 512;
 constexpr int64_t kOtherCallerPenalty = 2;
 constexpr int64_t kRetractionPenalty = 4;
@@ -26,13 +28,19 @@ constexpr Duration kScoreDecayInterval = 300us;
 constexpr Duration kOfferTimeout = 15us;
 constexpr Duration kMonitorInterval = 2ms;
 constexpr Duration kWriteTimeout = 1ms;
-// Longer than a commit on a local network.
+// Longer than a validation on a local network.
 constexpr Duration kIdleTimeout = 2ms;
-constexpr Duration kCoreCheckInterval = 1ms;
+constexpr int64_t kRepliesPerCoreCheck = 4;
 
 bool SetPolicy(std::thread& thread, int policy) {
   const sched_param parameters{};
   return pthread_setschedparam(thread.native_handle(), policy, &parameters) == 0;
+}
+
+int64_t CountPreemptions() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
 }
 
 // It allocates no memory, because the allocator has locks.
@@ -93,7 +101,7 @@ bool ColocatedWriter::RecordCaller(pid_t thread_id, TimePoint now) {
   caller_score_ =
       std::clamp<int64_t>(caller_score_ + (thread_id == caller_id_ ? 1 : -kOtherCallerPenalty), 0, kMaxScore);
   if (caller_score_ == 0) caller_id_ = thread_id;
-  return thread_id == caller_id_ && caller_score_ >= kMinScore;
+  return thread_id == caller_id_ && caller_score_ >= (mode_ == Mode::kParked ? kStartScore : kStopScore);
 }
 
 void ColocatedWriter::FreeAnsweredRequests() {
@@ -139,28 +147,35 @@ Task<> ColocatedWriter::MonitorProgress() {
     const auto is_stalled = [now](const Reply& reply) {
       return reply.request && now > reply.offer_time + kWriteTimeout;
     };
-    is_useful = caller_score_ >= kMinScore && now < last_reply_time_ + kIdleTimeout &&
+    is_useful = caller_score_ >= kStopScore && now < last_reply_time_ + kIdleTimeout &&
                 std::ranges::none_of(replies_, is_stalled);
   }
   StopPolling(Mode::kParked);
+}
+
+bool ColocatedWriter::WriteOfferedReply() {
+  for (Reply& reply : replies_) {
+    auto offered = ReplyState::kOffered;
+    if (reply.state != offered || !reply.state.compare_exchange_strong(offered, ReplyState::kWriting)) continue;
+    // It fails only if the request or the connection has ended.
+    std::ignore = write(device_, reply.bytes.data(), reply.size);
+    reply.state = ReplyState::kUnused;
+    return true;
+  }
+  return false;
 }
 
 void ColocatedWriter::RunThread() {
   pthread_setname_np(pthread_self(), "fuse-reply");
   while (mode_ != Mode::kExiting) {
     mode_.wait(Mode::kParked);
-    for (TimePoint check_time; mode_ == Mode::kPolling;) {
-      for (Reply& reply : replies_) {
-        auto offered = ReplyState::kOffered;
-        if (reply.state != offered || !reply.state.compare_exchange_strong(offered, ReplyState::kWriting)) continue;
-        // It fails only if the request or the connection has ended.
-        std::ignore = write(device_, reply.bytes.data(), reply.size);
-        reply.state = ReplyState::kUnused;
+    for (int64_t preemption_count = 0, reply_count = 0; mode_ == Mode::kPolling;) {
+      // A caller on this core displaces the writer after each reply.
+      if (WriteOfferedReply() && ++reply_count % kRepliesPerCoreCheck == 0) {
+        const int64_t previous_count = std::exchange(preemption_count, CountPreemptions());
+        if (preemption_count - previous_count < kRepliesPerCoreCheck / 2) is_on_caller_core_ = false;
       }
-      if (const TimePoint now = EventLoop::Now(); now >= check_time) {
-        is_on_caller_core_ = MoveToCoreOf(caller_id_);
-        check_time = now + kCoreCheckInterval;
-      }
+      if (!is_on_caller_core_) is_on_caller_core_ = MoveToCoreOf(caller_id_);
       // A caller in another control group does not preempt this thread.
       sched_yield();
     }

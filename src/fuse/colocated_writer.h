@@ -52,6 +52,8 @@ class ColocatedWriter {
   void StartPolling();
   void StopPolling(Mode next_mode);
   Task<> MonitorProgress();
+  // These two run on the writer thread.
+  bool WriteOfferedReply();
   void RunThread();
 
   PosixRuntime& runtime_;

@@ -1,0 +1,51 @@
+# Many small files on a live mount
+
+## Where the time goes
+
+The kernel's tracepoints `fuse_request_send` and `fuse_request_end` give each request's time as its caller sees it. One run each
+of the programs of `tools/benchmark_programs.py` with 800 files, on a busy machine, where a commit took 1.3 to 2.3 ms and one with
+data about 3.1 ms. The first four used `--write-back`.
+
+| Program | Requests per file | Durable steps per file, one after another | Their share of the time |
+|---|---|---|---|
+| `tar -x` | 15 | Create; payload; its commit | 74% |
+| `git clone` | 26 | The same | 66% |
+| `rsync -a` | 38 | The same; rename | 69% |
+| SQLite, per transaction | 78 | Create; three times payload and commit; unlink | 67% |
+| `rm -r` | 5 | Unlink | 63% |
+| `du` | 3.7 | None, but 4 validations per directory | 59% in those |
+| Python imports | 57 | None, but 23 validations and reads per package of 20 modules | 34% in those |
+
+## Programs that write
+
+No commit in that table can go. A change of a name returns after its commit, `close` and `fsync` return after theirs, and payload
+is durable before a commit names it. MooseFS acknowledges a change of a name from the memory of one master, in about 0.3 ms.
+So `rm -r` would need a durable, replicated commit of 0.45 ms to reach half its rate. These were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Acknowledge creates and unlinks under a lease on the directory | An acknowledged change could be lost. |
+| Let `close` return before the commit | The same, and `close` could not report an error. |
+| Put small payload into the Raft log | One durable step fewer per file, but payload never goes there. |
+
+## Programs that read
+
+`du` waited four times in each directory: for its attributes, its listing, the first lookup, and the prefetch of the siblings that
+this lookup started. Three changes, measured together:
+
+- A listing's names are kept, and answer READDIR under the directory's lease.
+- A program that lists a subdirectory of a listed directory is walking, so the next ones are fetched ahead (`TreePrefetcher`).
+  Its order is unknown, since `ls` sorts by name and `du` does not. So a miss adds 4 directories to the lead, and a hit adds 1 while
+  the lead is below 128. An unbounded lead would evict what it has fetched.
+- The credit for prefetching small files belongs to the mount instead of one directory, which cost 4 misses each.
+
+| Requests of over 150 µs | Before | After, on a far busier machine |
+|---|---|---|
+| `du`: READDIR; LOOKUP; GETATTR | 41; 84; 47 | 3; 16; 23 |
+| Imports: READDIR; LOOKUP; READ | 41; 483; 320 | 4; 112; 60 (of sources, without bytecode) |
+
+What remains is the number of requests times about 10 µs ([mount-threads.md](mount-threads.md)). For `ls -lR` that roofline is
+0.2 s, and MooseFS takes 0.18 s, because the kernel caches its names for a second.
+
+A second walk after the leases had lapsed made one round trip per file, since each name of a listing was prefetched only once.
+That was found by reading.
