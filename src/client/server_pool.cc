@@ -214,7 +214,11 @@ Task<> ServerPool::ReturnToPreferredServer() {
 }
 
 Task<> ServerPool::CheckSuspectedServers() {
-  while (!suspected_address_.empty()) co_await LeaveServerIfSlow(std::exchange(suspected_address_, {}));
+  while (!suspected_address_.empty()) {
+    const Address address = std::exchange(suspected_address_, {});
+    // Slow calls may end after this client has left their server.
+    if (address == current_address_ || !IsAvoided(address)) co_await LeaveServerIfSlow(address);
+  }
 }
 
 Task<> ServerPool::LeaveServerIfSlow(Address address) {
