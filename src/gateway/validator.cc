@@ -7,6 +7,8 @@ namespace {
 
 // After a poll has failed, because the followers are unreachable or the leader has changed.
 constexpr Duration kTermPollRetryDelay = 5s;
+// A gateway with larger batches is short of CPU time, and a poll triples the messages of a validation.
+constexpr size_t kMaxPolledQueryCount = 32;
 
 size_t EstimateAnswerCost(const Query& query) { return GetProperties(query).answer_cost; }
 
@@ -81,7 +83,9 @@ Task<Result<std::vector<Result<VersionedAnswer>>>> Validator::SendQueries(std::v
 Task<Result<ValidateResponse>> Validator::CallLeader(ValidateRequest& request, TimePoint deadline) {
   Runtime& runtime = context_.runtime;
   std::optional<TermPoll> poll;
-  if (allows_term_polls_ && runtime.Now() >= next_term_poll_time_) poll.emplace(context_, group_);
+  if (allows_term_polls_ && request.queries.size() <= kMaxPolledQueryCount && runtime.Now() >= next_term_poll_time_) {
+    poll.emplace(context_, group_);
+  }
   request.polls_followers = poll.has_value();
   ROWAN_CO_ASSIGN_OR_RETURN(ValidateResponse response,
                             co_await context_.cluster.GetGroupClient(group_).Call(request, deadline - runtime.Now()));
