@@ -20,7 +20,8 @@ up to 7 cores during some, so differences below 15% are noise.
 - Under Zipf writes a hot block's cached map is nearly always stale, so the speculative fetch was wasted, and the shard
   lists a few extents as cheaply as it compares versions.
 - BBR paces each burst with a timer, and the profile on the busy machine showed the timer interrupts. The gain did not
-  repeat on the quiet one. Reno stays because it needs no timers and no privilege; a lossy long link would prefer BBR.
+  repeat on the quiet one. A lossy long link would prefer BBR, so 0.2 sets Reno only on loopback. There the peak load
+  gave 392k and 386k reads/s with it, against 360k and 380k with BBR ([read-path.md](read-path.md)).
 - Two small objects in flight per volume instead of eight make objects larger, and each object costs records on six
   servers. It was not measured by itself. It costs latency: writes took 1.7 times as long as reads in the closed loop,
   against 1.5 at `baseline`, and deep NBD writes did not gain (21.3k before, 20.7k after, quiet).

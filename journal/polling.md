@@ -36,3 +36,31 @@ Without the fourth rule, every loop under load polls away its idle time. That bu
 tasks for 39% more CPU per task. With all rules a task costs 10% more, and single reads are 2.4 times as fast as
 before polling and the other changes of [read-path.md](read-path.md). Writes gain nothing:
 their waits for the disk are longer than the limit.
+
+## Single commits
+
+An unlink or `chmod` passes the mount, the gateway, the leader and a follower in both directions, and one flush. It took 1.35 ms on
+a busy machine, where that flush takes 0.19 ms. On tmpfs it still took 1.06 ms, so the cost was wake-ups. Each loop waits longer
+than 400 µs for such a chain, and so never began to poll.
+
+| Median on that machine in µs, one run each | `fchmod` | 4 KiB write |
+|---|---|---|
+| Polls of 400 µs, after work of under 60 µs | 1,582 | 3,053 |
+| Polls of 3 ms | 1,004 | 2,978 |
+| The same after work of under 300 µs, since waking a peer and submitting a write are work | 592 | 1,785 |
+| The same without `sched_yield` | 670 | 1,576 |
+| That on tmpfs | 275 | 494 |
+
+With such bounds every loop of a moderately loaded cluster would poll all the time. A loop cannot tell a serial chain from a light
+concurrent load, and hints from the session, gateway, Raft and store layers would have been four mechanisms. So the long polls
+depend on what they cost: they need 16 cores, of which at most 35% are in use by `/proc/loadavg`. Polling threads count as running,
+so they cannot push a machine beyond that.
+
+| Quiet machine, two runs | `fchmod` | 4 KiB write | Local flush |
+|---|---|---|---|
+| Without long polls | 631, 625 | 1,528, 1,500 | 105, 133 |
+| With them | 505, 477 | 863, 796 | 117, 107 |
+| With them, on tmpfs | 284 | 523 | |
+
+Three round trips between running threads (17 µs each), one FUSE request (30 µs) and one flush would take 190 µs. The three
+members' flushes share one disk here, and add 200 µs instead of 110.

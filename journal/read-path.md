@@ -121,8 +121,56 @@ the allocator's thread cache already returns the last freed block. What costs is
 With all of release 0.2, three more alternating runs gave 332k, 325k and 340k reads/s against 394k, 402k and 423k, at 21.3, 21.7
 and 20.8 µs per operation in the gateways against 17.8, 17.5 and 16.6. `FileReader::Read` fell from 2.9% of the profile to 0.8%,
 but the scheduler with its prefetching rose to 2.3%, so part of the misses only moved. The trees of fair admission and
-their dequeuing are about 2%. Next to try: the prefetch alone, on and off; one frame for dispatch and metering; and
-fewer copies around OpenSSL, which are the largest single item at 9%.
+their dequeuing are about 2%.
+
+## Recovering the cost of the one path
+
+Four things had made 0.2 slower than 0.1, and only the first is about coroutines.
+
+- **Frames missed the cache twice over.** The scheduler found a task's frames by following parent pointers, which was itself a
+  chain of misses. A waiter now records their addresses when it suspends, and the next task's frames load while the current one
+  runs. And the reasoning against a pool was wrong: the block that was freed last has been evicted by a turn's payload. The pool
+  prefetches the block that it will return next.
+- **Hot blocks were read before their store had them.** The two standby copies complete a put's quorum, so about 1% of store
+  reads met `kNotFound`. Since recoding, that also costs a quorum round for `FindForwards`: 9,700 of them beside 43,000
+  validations. A store now answers from the puts in progress.
+- **BBR** had replaced Reno ([message-costs.md](message-costs.md)).
+- **Admission** held a gateway at about 400 requests, and 56% of them went through its queue.
+
+One gain is new. With 10 reads per write and 8 gateways, a version of a hot block gets 1.25 reads per gateway, so admitting it to
+the cache at its second miss loses many hits. The newest 128 small objects of each gateway are now admitted at once, which took the
+hit rate from 30% to about 40%. Admitting every block lost in one noisy run.
+
+Quiet machine, two runs of 3 s each. Each row switches one change off, or one experiment on.
+
+| | Reads/s | Gateway CPU | Store CPU |
+|---|---|---|---|
+| Release 0.1 | 392k, 414k | 17.9, 17.2 | 11.9, 11.3 |
+| **All changes** | 392k, 386k | 18.2, 18.5 | 11.1, 11.2 |
+| Without the pool, but still with aligned frames | 374k, 351k | 19.1, 20.3 | 11.4, 12.5 |
+| Without any prefetching in the scheduler | 368k, 353k | 19.4, 20.2 | 11.5, 12.3 |
+| Without admitting recent objects | 352k, 380k | 20.2, 18.9 | 12.5, 11.8 |
+| Without reads from puts in progress | 386k, 378k | 18.5, 18.6 | 11.1, 11.2 |
+| With BBR | 360k, 380k | 19.1, 18.6 | 11.5, 11.4 |
+| Experiment: an admission limit of at least 1,024 | 399k, 392k | 17.8, 18.0 | 10.9, 10.9 |
+| A turn takes further events for up to 0.5 ms before it sends | 362k, 385k | 19.3, 18.3 | 11.8, 11.2 |
+| One validation in flight | 383k, 375k | 18.4, 18.8 | 11.3, 11.3 |
+| 2.5 ms between a gateway's objects | 370k, 395k | 18.9, 17.7 | 11.0, 10.5 |
+| 2 to 5 ms between a busy store's flushes | 363k, 386k | 19.4, 18.2 | 10.9, 10.4 |
+| Those five together | 379k, 382k | 18.4, 18.4 | 10.3, 10.1 |
+| Huge pages for the heap | 331k, 388k | 21.4, 18.1 | 12.5, 10.9 |
+
+The guess that larger batches were the way to 500k was wrong. On the shared machine, halving a gateway's sends per operation took
+`send` only from 21% to 16% of its time, because the bytes cost more than the calls. Larger batches also brought the leader below the
+rate at which it allows term polls, which added four messages to each; a batch of over 32 queries no longer polls. None of the
+experiments was kept: the pacing saves a store 0.5 µs per operation, and delays every write.
+
+With all five on, a gateway's time is 27% kernel, 15% cipher, 6% OpenSSL, 9% copies, 3% allocator and 37% Rowan, of which pool and
+prefetching are 5 points. So even without any code of its own, it would need 11 µs. Not built:
+
+- One request for all reads that a turn sends to a store. The profiles promise 3% of a gateway and 5% of a store, and each read
+  would wait for the slowest disk read of its batch.
+- Skipping the lookup of a new object's record in RocksDB, which is 4 to 9% of a meta server, or about 1% in all.
 
 ## Outdated maps and fragmented ranges
 

@@ -80,6 +80,16 @@ One gateway adds workers only once a worker has used 90% of a core for 0.5 s, wh
 is the likely cause of the last row. An export now uses several gateways only if round trips take 1 ms or more, as between
 the virtual machines where one pair carries a fifth of what a machine can.
 
+## Costs outside the threads
+
+- **A busy export changed its gateway every few seconds**, because its own load made every other gateway look better. Runs in which
+  it moved read 1,679 MiB/s and did 21k to 30k of the 16 KiB mix; one in which it stayed, 3,390 and 52k (with other polling
+  settings too). A gateway's only session now stays.
+- Each write scanned all writes in progress for one that a previous process had begun: 9% of the export's loop at depth 256.
+- Each reply from a transfer thread had its own `sendmsg`, and each batch of requests ended with a failing `recv`.
+
+The last two were not measured by themselves.
+
 ## What stays on a mount's loop
 
 - A write that returns its host's leases, which only the granting gateway worker can accept. Other writes are spread

@@ -81,3 +81,19 @@ release 0.2.
 
 No worker thread starts. That build measured the load four times per second, and wake-ups are most of an idle node's CPU time, so an idle node now
 measures once per second.
+
+A trace of an idle gateway then showed five wake-ups per heartbeat, of which two were needed. The others were a sleep that bounded
+the heartbeat rate, checks of calls that had long been answered, and the system timer of cancelled timeouts. Its heap held the
+parser of all commands, and what the allocator had cached during the start, which jemalloc returns only while a thread allocates.
+
+The first attempt to purge made a gateway larger, 5.3 MiB of anonymous memory against 4.6: the first `mallctl` allocates statistics,
+apparently for each of the 128 possible arenas. There are now 8.
+
+| 19 nodes on a busy machine, both builds at once | Gateway | Site | Store | Meta server |
+|---|---|---|---|---|
+| Anonymous memory, MiB: 0.1, and now | 4.4, 4.5 | 6.8, 6.5 | 7.8, 6.7 | 17.6, 18.1 |
+| Wake-ups per second | 12, 9 | 42, 41 | 18, 15 | 168, 259 |
+| % of a core | 0.12, 0.12 | 0.40, 0.45 | 0.18, 0.19 | 1.9, 2.7 |
+
+A meta server's four groups each have a loop with its own Raft ticks, messages and pings, which one loop shared before. Rarer pings
+would save about a quarter of that, but delay the replacement of a dead connection.
