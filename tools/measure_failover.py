@@ -16,9 +16,9 @@ LOAD_FRACTION = 0.7
 ROLES = ["meta", "follower", "gateway", "store"]
 FAULTS = ["kill", "pause", "starve"]
 # In seconds since the start of the measurement.
-FAULT_TIME = 3
+FAULT_TIME = 2
 RECOVERY_TIME = FAULT_TIME + 5
-END_TIME = RECOVERY_TIME + 3
+END_TIME = RECOVERY_TIME + 2
 
 
 def inject_fault(cluster: Cluster, name: str, fault: str, load: "Future[Any]") -> None:
@@ -40,7 +40,7 @@ def get_worst_p99(intervals: list[Any]) -> float:
 
 
 def measure_fault(cluster: Cluster, name: str, fault: str, rate: int) -> str:
-    start_time = int(time.time()) + 3
+    start_time = int(time.time() + 2.5)
     with ThreadPoolExecutor() as executor:
         load = executor.submit(run_load, cluster, *LOAD_OPTIONS, f"--rate={rate}", "--warmup=1",
                                f"--duration={END_TIME}", f"--start-at={start_time}")
