@@ -18,6 +18,7 @@ constexpr int kIntervalsBetweenProbes = 24;
 // The first one drains the queue.
 constexpr int kIntervalsPerProbe = 2;
 constexpr size_t kProbeDivisor = 4;
+constexpr double kThroughputHalfLifeSeconds = 4;
 
 }  // namespace
 
@@ -41,6 +42,7 @@ ConcurrencyLimit::Ticket ConcurrencyLimit::Acquire(uint32_t request_class, size_
 
 void ConcurrencyLimit::Release(const Ticket& ticket, TimePoint now) {
   total_cost_ -= ticket.cost;
+  completed_cost_ += ticket.cost;
   has_loaded_sample_ |= ticket.was_loaded;
   if (ticket.interval_number + 1 >= interval_number_) counted_costs_[ticket.interval_number % 2] -= ticket.cost;
   ClassLatency& latency = latencies_[ticket.request_class];
@@ -50,6 +52,9 @@ void ConcurrencyLimit::Release(const Ticket& ticket, TimePoint now) {
 }
 
 void ConcurrencyLimit::FinishInterval(TimePoint now) {
+  const double seconds = ConvertToSeconds(std::max(now - std::exchange(interval_start_time_, now), kMinInterval));
+  peak_throughput_ = std::max(peak_throughput_ * std::exp2(-seconds / kThroughputHalfLifeSeconds),
+                              static_cast<double>(std::exchange(completed_cost_, 0)) / seconds);
   const bool was_unloaded = !IsLoaded(peak_cost_) && !has_loaded_sample_;
   Duration latency_sum{};
   Duration tolerated_sum{};
@@ -88,7 +93,10 @@ void ConcurrencyLimit::UpdateLimit(double latency_ratio) {
   const double factor = std::clamp(1 / std::sqrt(latency_ratio), kMinStepFactor, kMaxStepFactor);
   // The constant term evens out the limits of servers that wait for the same bottleneck.
   const size_t limit = static_cast<size_t>(static_cast<double>(limit_) * factor) + bounds_.min_limit / 16;
-  limit_ = std::clamp(limit, bounds_.min_limit, bounds_.max_limit);
+  const auto sustained_limit = static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kToleratedDelay));
+  // A small one is not worth keeping the limit from its minimum, where the baselines are measured.
+  const bool is_sustained = sustained_limit > std::max(limit, 2 * bounds_.min_limit);
+  limit_ = std::clamp(is_sustained ? sustained_limit : limit, bounds_.min_limit, bounds_.max_limit);
 }
 
 }  // namespace rowan

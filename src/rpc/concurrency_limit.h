@@ -5,6 +5,9 @@
 // progress. Once per interval, the limit shrinks if the delay exceeds the baseline plus kToleratedDelay, and grows if
 // it is less. If a baseline is too low, the limit falls to its minimum, where it is measured again. To find one that is
 // too high, a lasting overload is interrupted by short probes with a fraction of the limit.
+//
+// The limit stays above what the server has lately been able to complete in kToleratedDelay. A delay at that limit is
+// caused by others, and yielding to them would only starve this server's hosts.
 #pragma once
 
 #include <array>
@@ -72,6 +75,11 @@ class ConcurrencyLimit {
   std::array<size_t, 2> counted_costs_{};
   // Also includes the older ones.
   size_t total_cost_ = 0;
+  // Since `interval_start_time_`.
+  size_t completed_cost_ = 0;
+  TimePoint interval_start_time_;
+  // Cost per second: a maximum that decays.
+  double peak_throughput_ = 0;
   // These describe the current interval: the highest `total_cost_` that a request has found, whether a request that
   // began under load has completed, and whether one had to wait.
   size_t peak_cost_ = 0;

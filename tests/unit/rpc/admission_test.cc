@@ -97,6 +97,15 @@ TEST_F(AdmissionTest, LimitFollowsTheLatencyOfTheNetworkInBothDirections) {
   }
 }
 
+TEST_F(AdmissionTest, DelayThatOthersCauseLeavesAFastServerItsShare) {
+  service_time_ = 25us;
+  const Host& host = AddHost(1000);
+  simulator_.RunFor(300ms);
+  base_latency_ = 16ms;
+  MeasureAfter(0s);
+  EXPECT_GT(host.success_count, 16'000);
+}
+
 TEST_F(AdmissionTest, StalledRequestsDoNotKeepOthersOut) {
   AddHost(2000, {.stall = 2s});
   AddHost(200, {.stall = 2s, .reply_size = kMiB});
