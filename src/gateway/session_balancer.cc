@@ -108,8 +108,9 @@ std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const Choo
   Runtime& runtime = context_.runtime;
   double best_cost = own_cost / kMinCostRatio;
   const NodeInfo* best = nullptr;
-  for (const size_t index : {(home.first_index + runtime.GetRandomBelow(home.size)) % gateways.size(),
-                             runtime.GetRandomBelow(gateways.size())}) {
+  const size_t other_index = own_index + 1 + runtime.GetRandomBelow(std::max<size_t>(gateways.size() - 1, 1));
+  for (const size_t index :
+       {(home.first_index + runtime.GetRandomBelow(home.size)) % gateways.size(), other_index % gateways.size()}) {
     const auto load = loads.find(gateways[index]->id);
     if (index == own_index || load == loads.end() || !gateways[index]->is_live) continue;
     if (const double cost = get_cost(index, load->second); cost < best_cost) {
@@ -118,7 +119,7 @@ std::optional<Endpoint> SessionBalancer::ChooseGateway(GroupId shard, const Choo
     }
   }
   if (best == nullptr) return std::nullopt;
-  const double probability = request.is_new_session ? 1 : kMaxMoveProbability * (1 - best_cost / own_cost);
+  const double probability = request.is_new_session ? 1 : std::min(kMaxMoveProbability, (1 - best_cost / own_cost) / 2);
   if (runtime.GetRandomBelow(kProbabilityResolution) >= probability * kProbabilityResolution) return std::nullopt;
   return Endpoint{best->name, best->address};
 }

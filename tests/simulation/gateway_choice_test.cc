@@ -127,7 +127,7 @@ TEST_F(GatewayChoiceTest, SessionsOfAFailedGatewayEvenOutTheLoadOfTheOthers) {
   const Address idle_address = GetGatewayAddress("gateway-2");
   GetHost("gateway-0").Kill();
   ASSERT_TRUE(cluster_->WaitUntil([&] { return !CountSessions(clients).contains(failed_address); }));
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountSessions(clients)[idle_address] >= 14; }));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountSessions(clients)[idle_address] >= 14; }, 10s));
   cluster_->RunFor(10s);
   EXPECT_NEAR(CountSessions(clients)[idle_address], 16, 2);
   EXPECT_TRUE(std::ranges::none_of(errors, &Future<Status>::is_set));

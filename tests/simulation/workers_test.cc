@@ -31,6 +31,16 @@ class WorkersTest : public ScenarioTest {
     co_return Status();
   }
 
+  // For 3 s, past the client's cache.
+  Task<Status> ReadRepeatedly(size_t index, Duration pause) {
+    Runtime& runtime = cluster_->runtime();
+    for (const TimePoint end_time = runtime.Now() + 3s; runtime.Now() < end_time; co_await runtime.Sleep(pause)) {
+      ROWAN_CO_RETURN_IF_ERROR(
+          co_await writers_[index]->pool().Call(ReadRequest{{volume_.id}, {}, files_[index], {0, 16}}));
+    }
+    co_return Status();
+  }
+
   std::vector<SimulatedClient*> writers_;
   std::vector<InodeId> files_;
 };
@@ -66,6 +76,18 @@ TEST_F(WorkersTest, SessionsSpreadUnderLoadAndReturnWithoutAFailedCall) {
   const LoadReport load = *Run(cluster_->CallNode("gateway-0", GetLoadRequest{}));
   EXPECT_EQ(load.total.write_count, cluster_->GetMetric("gateway_writes_total"));
   EXPECT_EQ(load.total.error_count, 0U);
+}
+
+TEST_F(WorkersTest, LightSessionHasItsOwnWorkerWhileTheGatewayIsSaturated) {
+  StartGateway({.machine_node_count = 1000, .saturated_utilization = 0.02, .shrink_delay = 2s});
+  std::vector<Future<Status>> results;
+  for (int index = 0; index < 64; ++index) results.push_back(Start(ReadRepeatedly(0, 5ms)));
+  results.push_back(Start(ReadRepeatedly(1, 50ms)));
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetMetric("node_light_sessions") == 1; }, 3s));
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetMetric("node_light_sessions") == 0; }));
+  for (const Future<Status>& result : results) EXPECT_THAT(Run(result.Get()), IsOk());
+  EXPECT_EQ(cluster_->GetMetric("node_session_moves_total", "gateway-0"), 2U);
+  EXPECT_EQ(cluster_->GetMetric("client_failovers_total"), 0U);
 }
 
 TEST_F(WorkersTest, PlannedStopReturnsTheLeasesOfEveryWorker) {
