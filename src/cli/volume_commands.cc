@@ -6,6 +6,8 @@
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/volume_space.h"
+#include "monitor/space_json.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/shard_admin.h"
 
@@ -79,19 +81,41 @@ struct ListArguments {
   }
 };
 
+std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
+
+// The columns SIZE, USED, QUOTA and SNAPSHOTS.
+std::vector<std::string> FormatSpace(const std::optional<VolumeSpace>& space) {
+  if (!space) {
+    return {"unknown", "unknown", "unknown", "unknown"};
+  }
+  return {space->block_size_bytes > 0 ? FormatSize(space->block_size_bytes) : "-", FormatSize(space->used_bytes),
+          FormatQuota(space->quota_bytes), FormatSize(space->snapshot_bytes)};
+}
+
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, session->CallCatalog(ListVolumesRequest{arguments.lists_deleted}));
-  Json json = Json::array();
-  Table table{{"NAME", "TYPE", "SHARD", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
+  ROWAN_ASSIGN_OR_RETURN(auto volumes, session->CallCatalog(ListVolumesRequest{arguments.lists_deleted}));
+  std::erase_if(volumes, [&](const VolumeOverview& volume) { return IsDeleted(volume) != arguments.lists_deleted; });
+  std::set<GroupId> shards;
   for (const VolumeOverview& volume : volumes) {
-    if (IsDeleted(volume) != arguments.lists_deleted) continue;
+    shards.insert(volume.info.group);
+  }
+  const std::map<VolumeId, VolumeSpace> spaces = FetchVolumeSpaces(*session, shards);
+  Json json = Json::array();
+  Table table{{"NAME", "TYPE", "SHARD", "CREATED", "SIZE", "USED", "QUOTA", "SNAPSHOTS",
+               arguments.lists_deleted ? "DELETED" : ""}};
+  for (const VolumeOverview& volume : volumes) {
+    const auto found = spaces.find(volume.info.id);
+    const auto space = found != spaces.end() ? std::optional(found->second) : std::nullopt;
     const std::string deletion_time = arguments.lists_deleted ? FormatTime(volume.deletion_time) : "";
     Json& entry = json.emplace_back(ConvertToJson(volume.info));
     entry["creation_time"] = FormatTime(volume.creation_time);
     if (!deletion_time.empty()) entry["deletion_time"] = deletion_time;
+    entry.update(ConvertSpaceToJson(space));
     table.push_back({volume.info.name, GetTypeName(volume.info), GetGroupName(volume.info.group),
-                     FormatTime(volume.creation_time), deletion_time});
+                     FormatTime(volume.creation_time)});
+    std::ranges::copy(FormatSpace(space), std::back_inserter(table.back()));
+    table.back().push_back(deletion_time);
   }
   PrintResult(options, json, FormatTable(table));
   return {};
@@ -123,11 +147,15 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
                {"snapshot_count", usage.snapshot_count},
                {"session_count", usage.session_count}});
   table.insert(table.end(), {{"Used", FormatSize(usage.used_bytes)},
-                             {"Quota", usage.quota_bytes > 0 ? FormatSize(usage.quota_bytes) : "unlimited"},
+                             {"Quota", FormatQuota(usage.quota_bytes)},
                              {"Inodes", std::to_string(usage.inode_count)},
                              {"Snapshots", std::to_string(usage.snapshot_count)},
                              {"Sessions", std::to_string(usage.session_count)}});
   if (session->topology().HasFeatureVersion(kFeatureVersion2)) {
+    if (const auto spaces = FetchVolumeSpaces(*session, {volume.group}); spaces.contains(volume.id)) {
+      json["snapshot_bytes"] = spaces.at(volume.id).snapshot_bytes;
+      table.push_back({"Snapshot space", FormatSize(spaces.at(volume.id).snapshot_bytes)});
+    }
     ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
     AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
   }
@@ -312,8 +340,9 @@ Status RunRestore(const GlobalOptions& options, const RestoreArguments& argument
 void AddVolumeCommands(Command& root) {
   Command& group = root.AddGroup("volume", "Manage volumes");
   group.AddCommand("create", "Create a file or block volume", RunCreate);
-  group.AddCommand("list", "List the volumes", RunList);
+  group.AddCommand("list", "List the volumes, with their space and quotas", RunList);
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
+  AddUsageCommand(group);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
   group.AddCommand("set", "Change how a volume's data is protected, while it serves", RunSet);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);

@@ -232,6 +232,8 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleBackupQuery<GetBackupStatusRequest>);
   server.Register(this, &ShardService::HandleBackupQuery<ListMirrorsRequest>);
   server.Register(this, &ShardService::HandleBackupQuery<ReadMirrorPageRequest>);
+  server.Register(this, &ShardService::HandleSpaceQuery<ListVolumeSpaceRequest>);
+  server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -275,6 +277,11 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if (peer.role == Role::kAdmin && !std::is_same_v<Request, UpdateMirrorRequest>) {
     LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
   }
+  if constexpr (requires { request.client_name; }) {
+    if (!request.client_name.empty()) {
+      LogInfo("audit: {:?} requested: {}, through {}", request.client_name, DescribeRequest(request), peer.name);
+    }
+  }
   if (EndsAllReadLeases(request)) {
     co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
@@ -313,6 +320,12 @@ Task<Result<typename Request::Response>> ShardService::HandleBackupQuery(const P
                                                                          Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.backups().AnswerRequest(request); });
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ShardService::HandleSpaceQuery(const PeerIdentity& /*peer*/, Request request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().MeasureSpace(request); });
 }
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {

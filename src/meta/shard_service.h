@@ -58,6 +58,8 @@ class ShardService {
   Task<Result<typename Request::Response>> HandleBackupProposal(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleBackupQuery(const PeerIdentity& peer, Request request);
+  template <typename Request>
+  Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);

@@ -22,6 +22,7 @@ Task<> ClusterSampler::Update() {
   sample_.catalog_error = co_await ReadCatalog();
   ClusterRates load{.volume_totals = sample_.load.volume_totals};
   std::erase_if(load.volume_totals, [&](const auto& entry) { return !sample_.volume_names.contains(entry.first); });
+  std::map<VolumeId, VolumeSpace> spaces;
   TaskGroup tasks;
   for (const NodeStatus& node : sample_.status.nodes) {
     const bool serves_clients = node.info.kind == NodeKind::kGateway || node.info.kind == NodeKind::kSite;
@@ -30,10 +31,16 @@ Task<> ClusterSampler::Update() {
   for (const GroupOverview& group : sample_.status.groups) {
     if (group.info.id != kCatalogGroup && group.volume_count > 0 && sample_.catalog_error.ok()) {
       tasks.Spawn(ReadMirrors(group.info));
+      tasks.Spawn(ReadVolumeSpaces(group.info, spaces));
     }
   }
   co_await tasks.Join();
   sample_.load = std::move(load);
+  sample_.volume_spaces.clear();
+  for (const auto& [name, volume] : live_volumes_) {
+    const auto found = spaces.find(volume.id);
+    sample_.volume_spaces[name] = found != spaces.end() ? std::optional(found->second) : std::nullopt;
+  }
   sample_.time = rpc_client_.runtime().GetWallTime();
 }
 
@@ -60,10 +67,21 @@ Task<Status> ClusterSampler::ReadCatalog() {
   co_return Status();
 }
 
-Task<> ClusterSampler::ReadMirrors(GroupInfo shard) {
+GroupClient& ClusterSampler::GetShardClient(const GroupInfo& shard) {
   GroupClient& client = shards_.try_emplace(shard.id, rpc_client_, shard.id, std::vector<Address>()).first->second;
   client.SetMembers(ListMemberAddresses(shard));
-  const auto mirrors = co_await client.Call(ListMirrorsRequest{shard.id}, kLoadTimeout);
+  return client;
+}
+
+Task<> ClusterSampler::ReadVolumeSpaces(GroupInfo shard, std::map<VolumeId, VolumeSpace>& spaces) {
+  const auto response = co_await GetShardClient(shard).Call(ListVolumeSpaceRequest{shard.id}, kLoadTimeout);
+  if (response.ok()) {
+    spaces.insert(response->begin(), response->end());
+  }
+}
+
+Task<> ClusterSampler::ReadMirrors(GroupInfo shard) {
+  const auto mirrors = co_await GetShardClient(shard).Call(ListMirrorsRequest{shard.id}, kLoadTimeout);
   for (const auto& [name, volume] : live_volumes_) {
     if (!mirrors.ok() || volume.group != shard.id) {
       continue;

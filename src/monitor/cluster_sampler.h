@@ -11,6 +11,7 @@
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/mirror.h"
 #include "rpc/schema/release_admin.h"
+#include "rpc/schema/volume_space.h"
 
 namespace rowan {
 
@@ -22,6 +23,8 @@ struct ClusterSample {
   std::map<VolumeId, std::string> volume_names;
   // By volume name. A shard that does not answer keeps its entries, so that their lag goes on growing.
   std::map<std::string, MirrorStatus> mirrors;
+  // Of every volume that is not deleted, by name. It is absent if the volume's shard did not answer the last poll.
+  std::map<std::string, std::optional<VolumeSpace>> volume_spaces;
   // The rates since the previous sample. It omits a server that did not answer this poll, or has no earlier report.
   ClusterRates load;
 };
@@ -38,6 +41,8 @@ class ClusterSampler {
   Task<Status> ReadCatalog();
   Task<> ReadLoad(NodeInfo node, ClusterRates& load);
   Task<> ReadMirrors(GroupInfo shard);
+  Task<> ReadVolumeSpaces(GroupInfo shard, std::map<VolumeId, VolumeSpace>& spaces);
+  GroupClient& GetShardClient(const GroupInfo& shard);
 
   RpcClient& rpc_client_;
   GroupClient catalog_;

@@ -5,6 +5,7 @@
 #include "catalog/names.h"
 #include "monitor/metric_set.h"
 #include "monitor/page_assets.h"
+#include "monitor/space_json.h"
 #include "monitor/status_json.h"
 #include "node/config_fields.h"
 
@@ -32,6 +33,23 @@ Json ConvertToJson(const ChannelOverview& channel) {
                         {"sites", ConvertToJson(overview.sites)}});
   }
   return {{"name", channel.name}, {"releases", std::move(releases)}};
+}
+
+void AddSpaceMetrics(const ClusterSample& sample, MetricSet& metrics) {
+  for (const auto& [name, space] : sample.volume_spaces) {
+    if (!space) {
+      continue;
+    }
+    const MetricSet::Labels labels{{"volume", name}};
+    metrics.AddValue("volume_used_bytes", labels, static_cast<double>(space->used_bytes));
+    metrics.AddValue("volume_quota_bytes", labels, static_cast<double>(space->quota_bytes));
+    metrics.AddValue("volume_snapshot_bytes", labels, static_cast<double>(space->snapshot_bytes));
+    metrics.AddValue("volume_inodes", labels, static_cast<double>(space->inode_count));
+    metrics.AddValue("volume_snapshots", labels, static_cast<double>(space->snapshot_count));
+    if (space->block_size_bytes > 0) {
+      metrics.AddValue("volume_size_bytes", labels, static_cast<double>(space->block_size_bytes));
+    }
+  }
 }
 
 void AddReleaseMetrics(const ClusterSample& sample, MetricSet& metrics) {
@@ -94,6 +112,7 @@ HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
   for (const auto& [name, mirror] : sample.mirrors) {
     metrics.AddValue("mirror_lag_seconds", {{"volume", name}}, ConvertToSeconds(mirror.GetLag(sample.time)));
   }
+  AddSpaceMetrics(sample, metrics);
   return metrics.CreateResponse();
 }
 
@@ -147,8 +166,12 @@ HttpResponse Dashboard::CreateStateResponse() const {
             {"status", ConvertToJson(sample.status)},
             {"load", ConvertLoadToJson(sample, kRowLimit)},
             {"channels", Json::array()},
+            {"volumes", Json::array()},
             {"history", Json::array()}};
   for (const ChannelOverview& channel : sample.channels) json["channels"].push_back(ConvertToJson(channel));
+  for (const auto& [name, space] : sample.volume_spaces) {
+    json["volumes"].emplace_back(ConvertSpaceToJson(space))["name"] = name;
+  }
   for (const HistoryPoint& point : history_) {
     json["history"].emplace_back(ConvertToJson(point.load))["time"] = ConvertToSeconds(point.time);
   }

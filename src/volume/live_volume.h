@@ -50,6 +50,7 @@ struct VolumeHeader {
 
   static constexpr size_t kBaseFieldCount = 22;
   BackupState backup;
+  uint64_t uncharged_bytes = 0;  // The sum of Inode::uncharged_bytes, which `usage` excludes.
 };
 
 struct LiveVolume {
@@ -58,12 +59,17 @@ struct LiveVolume {
 
   WriteBehindStore& store() { return map.store(); }
   MapReader GetReader() { return {map, Version(), header.version}; }
-  // These two describe what clients see, which excludes staged changes (staged_changes.h).
+  // These three describe what clients see, which excludes staged changes (staged_changes.h).
   Version GetVisibleVersion() const {
     return header.backup.visible_snapshot ? header.backup.visible_snapshot : header.version;
   }
   MapReader GetVisibleReader() {
     return {map, header.backup.visible_snapshot, GetVisibleVersion(), header.backup.last_revert_version};
+  }
+  const Usage& GetVisibleUsage() {
+    const Version snapshot = header.backup.visible_snapshot;
+    const Usage* usage = snapshot ? map.Find<Usage>(snapshot, InodeId()) : nullptr;
+    return usage != nullptr ? *usage : header.usage;
   }
   template <typename... Parts>
   Key MakeKey(VolumeTable table, const Parts&... parts) const {
@@ -83,7 +89,14 @@ struct LiveVolume {
   void SaveInode(Cached<Inode>& inode) {
     const uint64_t allocated_bytes = std::min(inode->mapped_bytes, inode->attributes.size);
     header.usage.used_bytes += allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes);
+    SetUnchargedBytes(inode.value, IsLinked(&inode.value) ? 0 : std::min(inode->uncharged_bytes, allocated_bytes));
     map.Save(inode);
+  }
+  // The caller must then save `inode`.
+  void SetUnchargedBytes(Inode& inode, uint64_t byte_count) {
+    const uint64_t difference = byte_count - std::exchange(inode.uncharged_bytes, byte_count);
+    header.uncharged_bytes += difference;
+    header.usage.used_bytes -= difference;
   }
   // Call it when the inode `id` gets a ChunkRemoval, and had none.
   void QueueRemovals(InodeId id) {

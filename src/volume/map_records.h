@@ -70,6 +70,8 @@ struct Inode {
   static constexpr size_t kBaseFieldCount = 11;
   WriteLease write_lease;
   Version anonymous_version;  // Of its creation, while an anonymous file has never had a link.
+  // The part of the allocated bytes that stopped counting towards the quota when the last link was removed.
+  uint64_t uncharged_bytes = 0;
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

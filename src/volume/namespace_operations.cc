@@ -103,6 +103,10 @@ void DropLink(const OperationContext& context, Cached<Inode>& inode) {
   if (link_count == 0) {
     ClearAllMarks(context.volume, inode.value);
     AddUnlinkedInode(context.volume, inode->id());
+    // The data stays until every session has reported (I14), which a silent host delays by a minute.
+    if (context.feature_version >= kFeatureVersion2) {
+      context.volume.SetUnchargedBytes(inode.value, inode->attributes.allocated_bytes);
+    }
   }
   context.SaveChanged(inode);
 }

@@ -11,6 +11,7 @@ constexpr size_t kSweepBatchSize = 64;
 // Deletes a freed inode once its last chunk is gone.
 void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
   if (inode->is_freed && inode->removals.empty()) {
+    volume.SetUnchargedBytes(inode.value, 0);
     volume.header.usage.used_bytes -= inode->attributes.allocated_bytes;
     volume.map.Delete(inode);
   } else {

@@ -79,6 +79,12 @@ class RecordCache {
   Cached<T>& Load(const Key& key) {
     return Load<T>(key, [&] { return store_.Get(key); });
   }
+  // Null on a miss. For scans, which must not displace other entries.
+  template <typename T>
+  const T* Peek(const Key& key) const {
+    const auto found = index_.find(key.view());
+    return found != index_.end() ? &static_cast<const Cached<T>&>(**found).value : nullptr;
+  }
 
   // Starts to move the entries of `keys` into the CPU's cache. Returns for each null or an entry that probably has it.
   std::vector<const CacheEntry*> Prefetch(std::span<const Key> keys) const;

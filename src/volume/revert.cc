@@ -66,6 +66,7 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   restored.write_lease = {};
   restored.attributes.write_lease_holder = SessionId();
   restored.attributes.allocated_bytes = inode->attributes.allocated_bytes;
+  restored.uncharged_bytes = inode->uncharged_bytes;
   inode.value = std::move(restored);
   ReplaceMarks(volume, inode.value, mark);
   volume.SaveInode(inode);

@@ -22,9 +22,7 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
   if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
   if (std::holds_alternative<GetUsageQuery>(query)) {
     const VolumeHeader& header = volume.header;
-    const Version snapshot = header.backup.visible_snapshot;
-    const Usage* visible = snapshot ? volume.map.Find<Usage>(snapshot, InodeId()) : nullptr;
-    const Usage& usage = visible != nullptr ? *visible : header.usage;
+    const Usage& usage = volume.GetVisibleUsage();
     return Answer(VolumeUsage{usage.used_bytes, usage.quota_bytes, usage.inode_count, header.session_count,
                               header.snapshot_name_count});
   }

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "rpc/schema/volume_space.h"
 #include "volume/shard_commands.h"
 
 namespace rowan {
@@ -46,6 +47,9 @@ class ShardQueries {
   void TouchRecords(const Mutation& mutation);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
+  // In space_queries.cc.
+  Result<std::map<VolumeId, VolumeSpace>> MeasureSpace(const ListVolumeSpaceRequest& request);
+  Result<UserUsagePage> MeasureSpace(const ScanUserUsageRequest& request);
 
   const std::map<NodeId, Generation>& GetAttachments();
   const std::set<NodeId>& GetFencedNodes();

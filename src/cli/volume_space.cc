@@ -1,0 +1,105 @@
+#include "cli/volume_space.h"
+
+#include <pwd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/output.h"
+#include "rpc/schema/catalog_admin.h"
+
+namespace rowan {
+namespace {
+
+// Covers an election.
+constexpr Duration kSpaceTimeout = 3s;
+
+struct UsageArguments {
+  std::vector<std::string> names;
+
+  void Declare(Command& command) { command.AddParameter("[NAME]", names, "The volumes (default: all file volumes)"); }
+};
+
+Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminSession& session, const std::vector<std::string>& names) {
+  std::map<std::string, VolumeInfo> volumes;
+  for (const std::string& name : names) {
+    ROWAN_ASSIGN_OR_RETURN(volumes[name], session.FindVolume(name));
+    if (volumes[name].is_block) {
+      return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", name);
+    }
+  }
+  if (names.empty()) {
+    ROWAN_ASSIGN_OR_RETURN(const auto overviews, session.CallCatalog(ListVolumesRequest{}));
+    for (const VolumeOverview& overview : overviews) {
+      if (!overview.info.is_block) {
+        volumes[overview.info.name] = overview.info;
+      }
+    }
+  }
+  return volumes;
+}
+
+Status AddUserUsage(AdminSession& session, const VolumeInfo& volume, std::map<uint32_t, UserUsage>& users) {
+  ProgressLine progress;
+  uint64_t inode_count = 0;
+  for (ScanUserUsageRequest request{volume.group, volume.id, kRootInode}; request.first_inode;) {
+    ROWAN_ASSIGN_OR_RETURN(const UserUsagePage page, session.CallVolume(request));
+    for (const auto& [user_id, usage] : page.users) {
+      users[user_id].used_bytes += usage.used_bytes;
+      users[user_id].inode_count += usage.inode_count;
+      inode_count += usage.inode_count;
+    }
+    request.first_inode = page.next_inode;
+    progress.Update(fmt::format("Scanning {}: {} inodes", volume.name, inode_count));
+  }
+  return {};
+}
+
+// The number, if this machine does not know the user.
+std::string GetUserName(uint32_t user_id) {
+  const passwd* entry = getpwuid(user_id);
+  return entry != nullptr ? entry->pw_name : std::to_string(user_id);
+}
+
+Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*session, arguments.names));
+  std::map<uint32_t, UserUsage> users;
+  for (const auto& [name, volume] : volumes) {
+    ROWAN_RETURN_IF_ERROR(AddUserUsage(*session, volume, users));
+  }
+  std::vector<std::pair<uint32_t, UserUsage>> rows(users.begin(), users.end());
+  std::ranges::sort(rows, std::greater(), [](const auto& row) { return std::pair(row.second.used_bytes, row.first); });
+  Json json = Json::array();
+  Table table{{"USER", "UID", "USED", "INODES"}};
+  for (const auto& [user_id, usage] : rows) {
+    const std::string name = GetUserName(user_id);
+    json.push_back(
+        {{"user", name}, {"user_id", user_id}, {"used_bytes", usage.used_bytes}, {"inode_count", usage.inode_count}});
+    table.push_back({name, std::to_string(user_id), FormatSize(usage.used_bytes), std::to_string(usage.inode_count)});
+  }
+  PrintResult(options, json, FormatTable(table));
+  return {};
+}
+
+}  // namespace
+
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const std::set<GroupId>& shards) {
+  std::vector<Task<Result<ListVolumeSpaceRequest::Response>>> calls;
+  calls.reserve(shards.size());
+  for (const GroupId shard : shards) {
+    calls.push_back(session.CallGroup(shard, ListVolumeSpaceRequest{shard}, kSpaceTimeout));
+  }
+  std::map<VolumeId, VolumeSpace> spaces;
+  for (const auto& response : session.runtime().Run(RunAll(std::move(calls)))) {
+    if (response.ok()) {
+      spaces.insert(response->begin(), response->end());
+    }
+  }
+  return spaces;
+}
+
+void AddUsageCommand(Command& volume_group) {
+  volume_group.AddCommand("usage", "Show the space and inodes of each user, largest first", RunUsage);
+}
+
+}  // namespace rowan

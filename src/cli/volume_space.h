@@ -1,0 +1,17 @@
+// Who uses the space: the figures of `rowan volume list` and `show`, and the command `rowan volume usage`.
+#pragma once
+
+#include <set>
+
+#include "admin/admin_session.h"
+#include "cli/command.h"
+#include "rpc/schema/volume_space.h"
+
+namespace rowan {
+
+// Asks all `shards` concurrently. It omits the volumes of a shard that does not answer within a few seconds.
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const std::set<GroupId>& shards);
+
+void AddUsageCommand(Command& volume_group);
+
+}  // namespace rowan

@@ -1,0 +1,60 @@
+// The answers to the requests of rpc/schema/volume_space.h.
+#include "volume/live_shard.h"
+#include "volume/shard_queries.h"
+
+namespace rowan::volume {
+namespace {
+
+// Both totals bound the distinct bytes that the live map and the history name. `referenced_bytes` counts an extent once
+// per version of its chunk, and `stored_bytes` includes the dead parts of objects. The second is useless if files share
+// extents, because the live bytes then count those repeatedly.
+uint64_t EstimateSnapshotBytes(const VolumeHeader& header) {
+  if (header.map.history.snapshots.empty()) {
+    return 0;
+  }
+  const ObjectTotals& totals = header.map.objects;
+  const uint64_t total_bytes =
+      header.has_shared_extents ? totals.referenced_bytes : std::min(totals.referenced_bytes, totals.stored_bytes);
+  return total_bytes - std::min(total_bytes, header.usage.used_bytes + header.uncharged_bytes);
+}
+
+}  // namespace
+
+Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVolumeSpaceRequest& /*request*/) {
+  shard_.cache.Trim();
+  std::map<VolumeId, VolumeSpace> spaces;
+  for (auto& [id, volume] : shard_.volumes) {
+    const VolumeHeader& header = volume.header;
+    const Usage& usage = volume.GetVisibleUsage();
+    spaces[id] = {.used_bytes = usage.used_bytes,
+                  .quota_bytes = usage.quota_bytes,
+                  .snapshot_bytes = EstimateSnapshotBytes(header),
+                  .block_size_bytes = header.is_block ? volume.map.Load<Inode>(kRootInode)->attributes.size : 0,
+                  .inode_count = usage.inode_count,
+                  .snapshot_count = header.snapshot_name_count};
+  }
+  return spaces;
+}
+
+Result<UserUsagePage> ShardQueries::MeasureSpace(const ScanUserUsageRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  const Version snapshot = volume->header.backup.visible_snapshot;
+  const RecordPage page =
+      volume->map.history().List({RecordKind::kInode, request.first_inode}, {RecordKind::kInode, InodeId(kMaxInteger)},
+                                 snapshot, shard_.options.page_record_count);
+  UserUsagePage result{.next_inode = page.next_key ? page.next_key->inode : InodeId()};
+  for (const Record& record : page.records) {
+    // A cached live record may be newer than the stored one.
+    const Inode* cached =
+        snapshot ? nullptr : shard_.cache.Peek<Inode>(volume->MakeKey(VolumeTable::kLive, record.key));
+    const Inode inode = cached != nullptr ? *cached : DecodeStored<Inode>(shard_.store, record.payload);
+    if (IsLinked(&inode)) {
+      UserUsage& usage = result.users[inode.attributes.user_id];
+      usage.used_bytes += inode.attributes.allocated_bytes;
+      ++usage.inode_count;
+    }
+  }
+  return result;
+}
+
+}  // namespace rowan::volume
