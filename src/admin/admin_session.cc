@@ -79,7 +79,7 @@ Result<NodeInfo> AdminSession::FindNode(const std::string& name) const {
 }
 
 Result<VolumeInfo> AdminSession::FindVolume(const std::string& name) {
-  return CallCatalog(LookUpVolumeRequest{.name = name});
+  return IsClient() ? CallGateway(FindVolumeRequest{name}) : CallCatalog(LookUpVolumeRequest{.name = name});
 }
 
 // A client closes its session just after umount has returned.

@@ -27,6 +27,7 @@ class AdminSession {
   static Result<std::unique_ptr<AdminSession>> Create(ClientConfig config);
   explicit AdminSession(std::unique_ptr<ClusterConnection> connection);
 
+  bool IsClient() const { return connection_->config.catalog.empty(); }
   Status RefreshTopology();
   const Topology& topology() const { return groups_.topology(); }
   GroupDirectory& groups() { return groups_; }
@@ -50,6 +51,11 @@ class AdminSession {
   template <typename Request>
   Result<typename Request::Response> CallVolume(const Request& request) {
     return runtime().Run(groups_.CallVolume(request));
+  }
+  template <typename Request>
+  Result<typename Request::Response> CallGateway(const Request& request) {
+    ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, GetGatewayPool());
+    return runtime().Run(pool->Call(request));
   }
 
   std::vector<GroupId> ListShards() const;

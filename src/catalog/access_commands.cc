@@ -3,6 +3,7 @@
 
 #include "catalog/catalog_commands.h"
 #include "catalog/names.h"
+#include "cluster/grant_rules.h"
 
 namespace rowan {
 namespace {
@@ -22,8 +23,11 @@ Status ApplyCommand(ApplyContext& context, const SetGrantCommand& command) {
   if (grant.scope > GrantScope::kChannel) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown grant scope {}", static_cast<int>(grant.scope));
   }
-  if (grant.target_name != kAnyGrantTarget) {
-    ROWAN_RETURN_IF_ERROR(ValidateName(grant.scope == GrantScope::kVolume ? "volume" : "channel", grant.target_name));
+  // An entry of feature version 1 keeps its outcome.
+  if (context.state.topology.HasFeatureVersion(kFeatureVersion2)) {
+    ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
+  } else if (grant.target_name != kAnyGrantTarget) {
+    ROWAN_RETURN_IF_ERROR(ValidateName(GetScopeName(grant.scope), grant.target_name));
   }
   std::vector<Grant> grants = context.state.topology.grants;
   std::erase_if(grants, [&](const Grant& other) {

@@ -6,6 +6,7 @@
 #include "catalog/audit_log.h"
 #include "catalog/cluster_status.h"
 #include "catalog/publish_policy.h"
+#include "catalog/publisher_rights.h"
 #include "cluster/topology_change.h"
 #include "runtime/synchronization.h"
 
@@ -80,7 +81,10 @@ template <typename Request>
 Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Request request) {
   const Semaphore::Permit permit = co_await publish_mutex_.Acquire();
   ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
-  const Status refusal = ResolveRequest(replica_.state(), request);
+  Status refusal = ResolveRequest(replica_.state(), request);
+  if (refusal.ok() && peer.role == Role::kClient) {
+    refusal = AuthorizeSources(replica_.state(), peer.name, request);
+  }
   if (refusal.ok()) co_return co_await HandleMutation(peer, std::move(request));
   // A request without a channel fails when it applies. It records the id, so that no delayed duplicate can succeed
   // after this refusal; and if this is itself a duplicate of an accepted request, it returns that success.
@@ -235,6 +239,18 @@ Task<Result<PublishStatus>> AdminHandlers::HandleGetPublishStatus(const PeerIden
   }
 }
 
+template <typename Request, auto kHandler>
+Task<Result<typename Request::Response>> AdminHandlers::HandleForwarded(const PeerIdentity& /*peer*/,
+                                                                        ForwardedRequest<Request> forwarded) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await replica_.ConfirmLeadership());
+  // A GetPublishStatusRequest has no channel, but a random id that only the publisher knows.
+  if constexpr (requires { forwarded.request.channel; }) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckMayPublish(replica_.state(), forwarded.client_name, forwarded.request.channel));
+  }
+  const PeerIdentity client{forwarded.client_name, Role::kClient};
+  co_return co_await (this->*kHandler)(client, std::move(forwarded.request));
+}
+
 void AdminHandlers::RegisterHandlers() {
   RpcServer& server = replica_.context().rpc_server;
   const auto register_queries = [&]<typename... Requests>() {
@@ -261,6 +277,14 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandleSetRateLimit);
   server.Register(this, &AdminHandlers::HandlePurgeVolume);
   server.Register(this, &AdminHandlers::HandleGetPublishStatus);
+  const auto register_forwarded = [&]<typename Request, auto kHandler>() {
+    server.Register(this, &AdminHandlers::HandleForwarded<Request, kHandler>);
+  };
+  register_forwarded.operator()<PublishReleaseRequest, &AdminHandlers::HandlePublish<PublishReleaseRequest>>();
+  register_forwarded.operator()<RollBackReleaseRequest, &AdminHandlers::HandlePublish<RollBackReleaseRequest>>();
+  register_forwarded.operator()<CancelPublishRequest, &AdminHandlers::HandleMutation<CancelPublishRequest>>();
+  register_forwarded.operator()<ListChannelsRequest, &AdminHandlers::HandleQuery<ListChannelsRequest>>();
+  register_forwarded.operator()<GetPublishStatusRequest, &AdminHandlers::HandleGetPublishStatus>();
 }
 
 }  // namespace rowan

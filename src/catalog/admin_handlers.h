@@ -7,6 +7,7 @@
 #include "catalog/publish_controller.h"
 #include "catalog/retirement_controller.h"
 #include "catalog/staging_controller.h"
+#include "rpc/schema/delegation.h"
 
 namespace rowan {
 
@@ -37,6 +38,11 @@ class AdminHandlers {
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
   Task<Result<Empty>> HandleSetRateLimit(const PeerIdentity& peer, SetRateLimitRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
+
+  // Runs the wrapped request as its client, if that may publish the channel.
+  template <typename Request, auto kHandler>
+  Task<Result<typename Request::Response>> HandleForwarded(const PeerIdentity& peer,
+                                                           ForwardedRequest<Request> forwarded);
 
   // Answers a request with AnswerQuery, as a fresh read.
   template <typename Request>

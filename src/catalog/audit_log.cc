@@ -1,11 +1,8 @@
 #include "catalog/audit_log.h"
 
+#include "cluster/grant_rules.h"
+
 namespace rowan {
-namespace {
-
-std::string_view GetScopeName(GrantScope scope) { return scope == GrantScope::kVolume ? "volume" : "channel"; }
-
-}  // namespace
 
 std::string DescribeRequest(const AddNodesRequest& request) {
   std::string description = "add nodes";
@@ -40,8 +37,9 @@ std::string DescribeRequest(const RestoreVolumeRequest& request) {
 
 std::string DescribeRequest(const SetGrantRequest& request) {
   const Grant& grant = request.grant;
-  return fmt::format("grant {:?} {} access to {} {:?}{}", grant.client_name, grant.is_writable ? "write" : "read",
-                     GetScopeName(grant.scope), grant.target_name, grant.squashes_root ? " with root squash" : "");
+  return fmt::format("grant {:?} {} access to {} {:?}{}{}{}", grant.client_name, grant.is_writable ? "write" : "read",
+                     GetScopeName(grant.scope), grant.target_name, grant.squashes_root ? " with root squash" : "",
+                     grant.may_snapshot ? ", and snapshots" : "", grant.may_publish ? ", and publishing" : "");
 }
 
 std::string DescribeRequest(const RemoveGrantRequest& request) {

@@ -1,15 +1,12 @@
-// The syntax of the names that the catalog keeps. They are safe as path components, metric labels and log text.
+// The names that the catalog keeps or derives.
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "base/ids.h"
-#include "base/status.h"
+#include "cluster/name_rules.h"
 
 namespace rowan {
-
-// `description` says what is named, such as "volume".
-Status ValidateName(std::string_view description, std::string_view name);
 
 // "catalog" or "shard-N".
 std::string GetGroupName(GroupId group);

@@ -9,7 +9,10 @@
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cluster/grant_rules.h"
+#include "cluster/topology_change.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/release_admin.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -31,8 +34,8 @@ struct IssueArguments {
 
 // Returns the serial of the certificate in `directory`, or "" if there is none. Fails if that certificate belongs to
 // another identity or another cluster, because a renewal would destroy its private key.
-Result<std::string> FindRenewedSerial(const std::string& directory, const Credentials& authority,
-                                      const std::string& name, Role role) {
+Result<std::string> FindRenewedSerial(const std::string& directory, const Authority& authority, const std::string& name,
+                                      Role role) {
   const std::string certificate_path = directory + "/" + GetRelativeTlsFiles().certificate;
   if (access(certificate_path.c_str(), F_OK) != 0) return std::string();
   ROWAN_ASSIGN_OR_RETURN(const CertificateInfo existing, LoadCertificateInfo(certificate_path));
@@ -51,7 +54,7 @@ Status RunIssue(const GlobalOptions& options, const IssueArguments& arguments) {
   ROWAN_RETURN_IF_ERROR(ValidateName("certificate", arguments.name));
   ROWAN_ASSIGN_OR_RETURN(const Role role, ParseRole(arguments.role));
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
-  ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));
+  ROWAN_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(config));
   const std::string directory = MakeAbsolutePath(arguments.output_directory);
   config.tls = GetRelativeTlsFiles();
   config.ca_private_key.clear();
@@ -80,8 +83,8 @@ struct TargetArguments {
   std::string channel;
 
   void Declare(Command& command) {
-    command.AddParameter("--volume NAME", volume_name, "A volume, or * for all");
-    command.AddParameter("--channel NAME", channel, "A channel, or * for all");
+    command.AddParameter("--volume NAME", volume_name, "A volume, or a pattern such as 'show-*' or '*'");
+    command.AddParameter("--channel NAME", channel, "A channel, or a pattern");
   }
 
   // The grant's target is empty if neither option is set.
@@ -92,18 +95,15 @@ struct TargetArguments {
   }
 };
 
-std::string GetScopeName(const Grant& grant) { return grant.scope == GrantScope::kVolume ? "volume" : "channel"; }
-std::string GetAccessName(const Grant& grant) { return grant.is_writable ? "write" : "read"; }
-
-std::string DescribeAccess(const Grant& grant) {
-  return GetAccessName(grant) + (grant.squashes_root ? ", root squashed" : "");
-}
-
 Json ConvertToJson(const Grant& grant) {
-  return {{"client", grant.client_name},
-          {GetScopeName(grant), grant.target_name},
-          {"access", GetAccessName(grant)},
-          {"root_squash", grant.squashes_root}};
+  Json json{{"client", grant.client_name},
+            {GetScopeName(grant.scope), grant.target_name},
+            {"access", grant.is_writable ? "write" : "read"},
+            {"root_squash", grant.squashes_root}};
+  if (grant.may_snapshot || grant.may_publish) {
+    json[grant.may_snapshot ? "snapshot" : "publish"] = true;
+  }
+  return json;
 }
 
 struct GrantArguments {
@@ -111,47 +111,109 @@ struct GrantArguments {
   TargetArguments target;
   bool is_writable = false;
   bool squashes_root = false;
+  bool may_snapshot = false;
+  bool may_publish = false;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", client_name, "The name in the client's certificate");
     target.Declare(command);
     command.AddFlag("--write", is_writable, "Allow changes to the volume (default: read only)");
     command.AddFlag("--root-squash", squashes_root, "Treat the client's root user as nobody");
+    command.AddFlag("--snapshot", may_snapshot, "Allow creating snapshots of the volume, and deleting those");
+    command.AddFlag("--publish", may_publish, "Allow publishing the channel, from volumes that the client may read");
   }
 };
+
+// Grants apply only to certificates of the role client.
+Status CheckGranteeRole(const ClientConfig& config, const std::string& name) {
+  // An administrator without the CA's key has no list.
+  const Result<std::vector<CertificateInfo>> certificates = ListIssuedCertificates(config, name);
+  if (!certificates.ok()) {
+    return {};
+  }
+  std::set<Role> roles;
+  for (const CertificateInfo& certificate : *certificates) {
+    roles.insert(certificate.identity.role);
+  }
+  if (roles.empty() || roles.contains(Role::kClient)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "{:?} has the role {}, which no grant extends or restricts", name,
+                   GetRoleName(*roles.rbegin()));
+}
+
+// Checks that, with `grant`, its client could publish the existing channels to which that applies.
+Status CheckPublishGrant(AdminSession& session, const Grant& grant) {
+  const std::vector<Grant>& grants = session.topology().grants;
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, session.CallCatalog(ListChannelsRequest{}));
+  for (const ChannelOverview& channel : channels) {
+    if (!channel.current || !CoversTarget(grant, channel.name)) {
+      continue;
+    }
+    const Grant* other = FindGrant(grants, grant.client_name, GrantScope::kChannel, channel.name);
+    if (other != nullptr && other->target_name != grant.target_name && HasPrecedence(*other, grant)) {
+      continue;
+    }
+    for (const ReleasedVolume& volume : channel.releases.back().release.volumes) {
+      if (const Status status = CheckMayPublishVolume(grants, grant.client_name, volume.name); !status.ok()) {
+        return MakeError(ErrorCode::kInvalidArgument, "--publish would not work for channel {:?}: {}; grant that first",
+                         channel.name, status);
+      }
+    }
+  }
+  return {};
+}
+
+// Says which of the client's other grants `grant` overrides, and which override it.
+std::string DescribeOverlaps(const std::vector<Grant>& earlier_grants, const Grant& grant) {
+  std::string text;
+  for (const Grant& earlier : earlier_grants) {
+    if (earlier.client_name != grant.client_name || earlier.scope != grant.scope ||
+        DescribeRights(earlier) == DescribeRights(grant) ||
+        !(CoversTarget(earlier, grant.target_name) || CoversTarget(grant, earlier.target_name))) {
+      continue;
+    }
+    if (earlier.target_name == grant.target_name || HasPrecedence(grant, earlier)) {
+      text += fmt::format("\nThis grant ({}) overrides its grant on {} ({}).", DescribeRights(grant),
+                          earlier.target_name, DescribeRights(earlier));
+    } else {
+      text += fmt::format("\nIts grant on {} ({}) still applies there.", earlier.target_name, DescribeRights(earlier));
+    }
+  }
+  return text;
+}
 
 Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(Grant grant, arguments.target.CreateGrant(arguments.client_name));
   if (grant.target_name.empty()) return MakeError(ErrorCode::kInvalidArgument, "pass --volume or --channel");
-  if (arguments.squashes_root && grant.scope != GrantScope::kVolume) {
-    return MakeError(ErrorCode::kInvalidArgument, "--root-squash applies to a volume, not to a channel");
-  }
-  if (arguments.is_writable && grant.scope != GrantScope::kVolume) {
-    return MakeError(ErrorCode::kInvalidArgument, "--write applies to a volume; channel {:?} is read-only",
-                     grant.target_name);
-  }
   grant.is_writable = arguments.is_writable;
   grant.squashes_root = arguments.squashes_root;
+  grant.may_snapshot = arguments.may_snapshot;
+  grant.may_publish = arguments.may_publish;
+  ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
-  const bool is_absent = grant.scope == GrantScope::kVolume && grant.target_name != kAnyGrantTarget &&
-                         session->FindVolume(grant.target_name).code() == ErrorCode::kNotFound;
-  std::string text = fmt::format("Granted {} {} access to {} {}{}.", grant.client_name, GetAccessName(grant),
-                                 GetScopeName(grant), grant.target_name, is_absent ? ", which does not exist yet" : "");
-  for (const Grant& earlier : session->topology().grants) {
-    if (earlier.client_name != grant.client_name || earlier.scope != grant.scope ||
-        DescribeAccess(earlier) == DescribeAccess(grant)) {
-      continue;
-    }
-    if (earlier.target_name == grant.target_name || earlier.target_name == kAnyGrantTarget) {
-      text += fmt::format("\nThis grant ({}) overrides its grant on {} ({}).", DescribeAccess(grant),
-                          earlier.target_name, DescribeAccess(earlier));
-    } else if (grant.target_name == kAnyGrantTarget) {
-      text += fmt::format("\nIts grant on {} ({}) still applies to that volume.", earlier.target_name,
-                          DescribeAccess(earlier));
-    }
+  if (grant.may_snapshot || grant.may_publish || (HasPattern(grant) && grant.target_name != kAnyGrantTarget)) {
+    ROWAN_RETURN_IF_ERROR(
+        CheckFeatureVersion(session->topology(), kFeatureVersion2, "a pattern, --snapshot or --publish"));
   }
-  PrintResult(options, ConvertToJson(grant), text);
+  ROWAN_RETURN_IF_ERROR(CheckGranteeRole(session->connection().config, grant.client_name));
+  if (grant.may_publish) {
+    ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*session, grant));
+  }
+  bool is_absent = false;
+  if (grant.scope == GrantScope::kVolume && !HasPattern(grant)) {
+    const Result<VolumeInfo> volume = session->FindVolume(grant.target_name);
+    if (volume.ok() && volume->is_block && grant.squashes_root) {
+      return MakeError(ErrorCode::kInvalidArgument, "--root-squash: {:?} is a block volume, which has no users",
+                       volume->name);
+    }
+    is_absent = volume.code() == ErrorCode::kNotFound;
+  }
+  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
+  PrintResult(options, ConvertToJson(grant),
+              fmt::format("Granted {} access ({}) to {} {}{}.{}", grant.client_name, DescribeRights(grant),
+                          GetScopeName(grant.scope), grant.target_name, is_absent ? ", which does not exist yet" : "",
+                          DescribeOverlaps(session->topology().grants, grant)));
   return {};
 }
 
@@ -204,21 +266,20 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
   if (arguments.client_name.empty()) return RevokeCertificate(options, arguments);
   ROWAN_ASSIGN_OR_RETURN(const Grant grant, arguments.target.CreateGrant(arguments.client_name));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const auto is_wildcard = [&](const Grant& other) {
-    return other.client_name == grant.client_name && other.scope == grant.scope && other.target_name == kAnyGrantTarget;
-  };
-  if (!grant.target_name.empty() && !is_wildcard(grant) &&
-      std::ranges::any_of(session->topology().grants, is_wildcard)) {
-    return MakeError(ErrorCode::kConflict,
-                     "{0} would keep its access to {1} {2} through its grant on every {1}; revoke --{1} '*' first",
-                     grant.client_name, GetScopeName(grant), grant.target_name);
+  for (const Grant& other : session->topology().grants) {
+    if (!grant.target_name.empty() && other.client_name == grant.client_name && other.scope == grant.scope &&
+        other.target_name != grant.target_name && CoversTarget(other, grant.target_name)) {
+      return MakeError(ErrorCode::kConflict,
+                       "{0} would keep its access to {1} {2} through its grant on {3}; revoke --{1} '{3}' first",
+                       grant.client_name, GetScopeName(grant.scope), grant.target_name, other.target_name);
+    }
   }
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(
       RemoveGrantRequest{session->CreateRequestId(), grant.client_name, grant.scope, grant.target_name}));
   PrintResult(options, {{"client", grant.client_name}},
               grant.target_name.empty() ? fmt::format("Revoked all grants of {}.", grant.client_name)
                                         : fmt::format("Revoked the grant of {} on {} {}.", grant.client_name,
-                                                      GetScopeName(grant), grant.target_name));
+                                                      GetScopeName(grant.scope), grant.target_name));
   return {};
 }
 
@@ -229,11 +290,44 @@ Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
   Table table{{"CLIENT", "TARGET", "ACCESS"}};
   for (const Grant& grant : topology.grants) {
     grants.push_back(ConvertToJson(grant));
-    table.push_back({grant.client_name, GetScopeName(grant) + " " + grant.target_name, DescribeAccess(grant)});
+    table.push_back({grant.client_name, GetScopeName(grant.scope) + " " + grant.target_name, DescribeRights(grant)});
   }
   std::string text = FormatTable(table);
   for (const std::string& serial : topology.revoked_certificate_serials) text += "\nRevoked certificate: " + serial;
   PrintResult(options, {{"grants", grants}, {"revoked_serials", topology.revoked_certificate_serials}}, text);
+  return {};
+}
+
+struct CertificatesArguments {
+  std::string name;
+
+  void Declare(Command& command) { command.AddParameter("[NAME]", name, "Only the certificates with this name"); }
+};
+
+Status RunCertificates(const GlobalOptions& options, const CertificatesArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto certificates, ListIssuedCertificates(session->connection().config, arguments.name));
+  const std::vector<std::string>& serials = session->topology().revoked_certificate_serials;
+  const std::set<std::string> revoked_serials(serials.begin(), serials.end());
+  Json json = Json::array();
+  Table table{{"NAME", "ROLE", "SERIAL", "EXPIRES", "STATE"}};
+  for (const auto& [identity, expiry_time] : certificates) {
+    const std::string role(GetRoleName(identity.role));
+    std::string state = expiry_time > session->runtime().GetWallTime() ? "valid" : "expired";
+    if (revoked_serials.contains(identity.certificate_serial)) {
+      state = "revoked";
+    }
+    json.push_back({{"name", identity.name},
+                    {"role", role},
+                    {"serial", identity.certificate_serial},
+                    {"expiry_time", FormatTime(expiry_time)},
+                    {"state", state}});
+    table.push_back({identity.name, role, identity.certificate_serial, FormatTime(expiry_time), state});
+  }
+  if (json.empty() && !arguments.name.empty()) {
+    return MakeError(ErrorCode::kNotFound, "no certificate named {:?} is on record", arguments.name);
+  }
+  PrintResult(options, json, FormatTable(table));
   return {};
 }
 
@@ -245,6 +339,7 @@ void AddAccessCommands(Command& root) {
   group.AddCommand("grant", "Give a client access to a volume or channel", RunGrant);
   group.AddCommand("revoke", "Remove grants, or revoke a certificate", RunRevoke);
   group.AddCommand("list", "List the grants and revoked certificates", RunList);
+  group.AddCommand("certificates", "List the issued certificates", RunCertificates);
 }
 
 }  // namespace rowan

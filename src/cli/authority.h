@@ -13,14 +13,22 @@ inline constexpr Duration kDefaultCertificateValidity = 5 * 365 * 24h;
 // Where WriteTlsFiles writes, relative to its directory.
 TlsFiles GetRelativeTlsFiles();
 
+struct Authority {
+  Credentials credentials;
+  std::string private_key_path;
+};
+
 // Reads the CA certificate and key that an administrator's configuration names.
-Result<Credentials> LoadAuthority(const ClientConfig& config);
+Result<Authority> LoadAuthority(const ClientConfig& config);
 Result<CertificateInfo> LoadCertificateInfo(const std::string& path);
 // Whether WriteTlsFiles has written `directory` for a CA other than `authority`.
-bool HasOtherAuthority(const std::string& directory, const Credentials& authority);
+bool HasOtherAuthority(const std::string& directory, const Authority& authority);
 
 // Issues a certificate, and writes it with its key and the CA certificate below `directory`. Returns its serial.
-Result<std::string> WriteTlsFiles(const Credentials& authority, const std::string& directory, const std::string& name,
+// It first saves a copy as issued/NAME.SERIAL.pem beside the CA's key, so every usable certificate has one.
+Result<std::string> WriteTlsFiles(const Authority& authority, const std::string& directory, const std::string& name,
                                   Role role, Duration validity = kDefaultCertificateValidity);
+// Those copies, sorted by name and expiry time. An empty `name` selects all.
+Result<std::vector<CertificateInfo>> ListIssuedCertificates(const ClientConfig& config, const std::string& name);
 
 }  // namespace rowan

@@ -41,7 +41,8 @@ struct UpArguments {
   }
 };
 
-Result<std::vector<PlannedNode>> PlanLocalCluster(const UpArguments& arguments, PortReservation& ports) {
+Result<std::vector<PlannedNode>> PlanLocalCluster(const UpArguments& arguments, Settings settings,
+                                                  PortReservation& ports) {
   const std::map<NodeKind, uint64_t> counts{{NodeKind::kMeta, uint64_t{arguments.meta_count} * arguments.cell_count},
                                             {NodeKind::kStore, arguments.store_count},
                                             {NodeKind::kGateway, arguments.gateway_count},
@@ -52,7 +53,6 @@ Result<std::vector<PlannedNode>> PlanLocalCluster(const UpArguments& arguments, 
     return MakeError(ErrorCode::kInvalidArgument, "{} nodes exceed the limit of {} on one machine", node_count,
                      kMaxLocalNodeCount);
   }
-  ROWAN_ASSIGN_OR_RETURN(Settings settings, ParseSettings(arguments.settings));
   settings.emplace(kMachineNodeCountKey, std::to_string(node_count));
   std::vector<PlannedNode> nodes;
   for (const auto& [kind, count] : counts) {
@@ -81,8 +81,9 @@ Status RunUp(const GlobalOptions& options, const UpArguments& arguments) {
   PortReservation ports;
   const bool is_new = !directory.IsInitialized();
   if (is_new) {
-    ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanLocalCluster(arguments, ports));
-    ROWAN_RETURN_IF_ERROR(directory.Initialize(std::move(nodes)));
+    ROWAN_ASSIGN_OR_RETURN(const Settings settings, ParseSettings(arguments.settings));
+    ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanLocalCluster(arguments, settings, ports));
+    ROWAN_RETURN_IF_ERROR(directory.Initialize(std::move(nodes), settings));
   }
   ROWAN_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory.path()));
   ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListNodes());
@@ -130,7 +131,8 @@ struct InitArguments {
 Status RunInit(const GlobalOptions& options, const InitArguments& arguments) {
   const ClusterDirectory directory(arguments.output_directory);
   ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, LoadTopologyFile(arguments.topology_path));
-  ROWAN_RETURN_IF_ERROR(directory.Initialize(std::move(nodes)));
+  ROWAN_ASSIGN_OR_RETURN(const Settings settings, LoadSharedSettings(arguments.topology_path));
+  ROWAN_RETURN_IF_ERROR(directory.Initialize(std::move(nodes), settings));
   ROWAN_ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListNodes());
   PrintResult(options, {{"config", directory.GetAdminConfigPath()}, {"nodes", names}},
               fmt::format("Wrote {} and {} node directories.\nMove each {} to its machine and run `rowan serve "

@@ -7,8 +7,7 @@
 #include <filesystem>
 
 #include "catalog/cluster_layout.h"
-#include "cli/authority.h"
-#include "node/server_config.h"
+#include "node/settings.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -18,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kAuthorityValidity = 20 * 365 * 24h;
 constexpr char kDataDirectoryName[] = "data";
+constexpr char kSettingsFileName[] = "settings.toml";
 
 // The meta servers of the cell with the lowest number.
 std::vector<GroupMember> SelectCatalogMembers(const std::vector<NodeInfo>& nodes) {
@@ -69,14 +69,20 @@ Result<std::vector<std::string>> ClusterDirectory::ListNodes() const {
   return names;
 }
 
-Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes) const {
+Result<Settings> ClusterDirectory::LoadSettings() const {
+  const std::string path = path_ + "/" + kSettingsFileName;
+  return PathExists(path) ? LoadSharedSettings(path) : Settings();
+}
+
+Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes, const Settings& shared_settings) const {
   std::vector<NodeInfo> infos;
   for (PlannedNode& node : nodes) {
     node.info.id = NodeId(infos.size() + 1);
     infos.push_back(node.info);
   }
   ROWAN_RETURN_IF_ERROR(ValidateInitialNodes(infos));
-  for (const std::string& entry : {GetAdminConfigPath(), path_ + "/nodes", path_ + "/tls"}) {
+  for (const std::string& entry :
+       {GetAdminConfigPath(), path_ + "/nodes", path_ + "/tls", path_ + "/" + kSettingsFileName}) {
     if (!PathExists(entry)) continue;
     return MakeError(ErrorCode::kAlreadyExists, "cannot create a cluster in {:?}: {:?} exists", path_, entry);
   }
@@ -88,15 +94,19 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes) const {
 
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, PosixRuntime::Create({}));
   const ClusterId cluster_id(runtime->GetRandom() | 1);
-  ROWAN_ASSIGN_OR_RETURN(const Credentials authority,
+  ROWAN_ASSIGN_OR_RETURN(const Credentials credentials,
                          CreateCertificateAuthority(fmt::format("rowan-{:016x}", cluster_id), kAuthorityValidity));
   const TlsFiles tls = GetRelativeTlsFiles();
   const ClientConfig admin{
       .cluster_id = cluster_id,
       .tls = {path_ + "/" + tls.ca_certificate, path_ + "/" + tls.certificate, path_ + "/" + tls.private_key},
       .ca_private_key = path_ + "/tls/ca_private_key.pem"};
+  const Authority authority{credentials, admin.ca_private_key};
   ROWAN_RETURN_IF_ERROR(WriteTlsFiles(authority, path_, "admin", Role::kAdmin));
-  ROWAN_RETURN_IF_ERROR(WriteLocalFile(admin.ca_private_key, authority.private_key_pem, 0600));
+  ROWAN_RETURN_IF_ERROR(WriteLocalFile(admin.ca_private_key, credentials.private_key_pem, 0600));
+  ROWAN_RETURN_IF_ERROR(WriteLocalFile(
+      path_ + "/" + kSettingsFileName,
+      "# `rowan node add` gives these to new nodes.\n[settings]\n" + FormatSettings(shared_settings), 0644));
 
   const std::vector<GroupMember> catalog_members = SelectCatalogMembers(infos);
   for (const PlannedNode& node : nodes) {
@@ -110,7 +120,7 @@ Status ClusterDirectory::Initialize(std::vector<PlannedNode> nodes) const {
 }
 
 Status ClusterDirectory::AddNode(const PlannedNode& node, ClusterId cluster_id, const Topology& topology,
-                                 const Credentials& authority) const {
+                                 const Authority& authority) const {
   return WriteNode(node, cluster_id, topology.groups.at(kCatalogGroup).members, {}, authority);
 }
 
@@ -134,12 +144,15 @@ Status ClusterDirectory::UpdateAdminConfig(const Topology& topology) const {
 
 Status ClusterDirectory::WriteNode(const PlannedNode& node, ClusterId cluster_id,
                                    const std::vector<GroupMember>& catalog_members,
-                                   const std::vector<NodeInfo>& initial_nodes, const Credentials& authority) const {
+                                   const std::vector<NodeInfo>& initial_nodes, const Authority& authority) const {
   ServerConfig config{.node = {cluster_id, node.info, node.listen_address, catalog_members},
                       .tls = GetRelativeTlsFiles(),
                       .data_directory = kDataDirectoryName,
                       .pid_file = "pid"};
   config.node.meta.catalog.initial_nodes = initial_nodes;
+  const fs::path settings_path = GetNodeSettingsPath(node.info.name);
+  ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(settings_path.parent_path(), 0755));
+  ROWAN_RETURN_IF_ERROR(WriteLocalFile(settings_path, FormatTopologyFile(node), 0644));
   const std::string node_path = GetNodePath(node.info.name);
   ROWAN_RETURN_IF_ERROR(CreateLocalDirectory(node_path + "/" + kDataDirectoryName, 0700));
   ROWAN_RETURN_IF_ERROR(WriteTlsFiles(authority, node_path, node.info.name, Role::kServer));

@@ -2,6 +2,8 @@
 //
 //   admin.toml, tls/               the administrator's configuration and keys, including the CA key
 //   nodes/NAME/{node.toml, tls/}   all that one node needs; `data/`, `pid` and `log` are beside them
+//   settings.toml                  the settings that all nodes share, for those that are added later
+//   node-settings/NAME.toml        a topology file of one node, which stays here when nodes/NAME moves to its machine
 //
 // admin.toml is written last, so a directory that has it is complete.
 #pragma once
@@ -9,9 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "node/client_config.h"
+#include "cli/authority.h"
 #include "node/topology_file.h"
-#include "runtime/certificates.h"
 
 namespace rowan {
 
@@ -28,16 +29,19 @@ class ClusterDirectory {
   std::string GetNodeConfigPath(const std::string& name) const { return GetNodePath(name) + "/node.toml"; }
   std::string GetPidPath(const std::string& name) const { return GetNodePath(name) + "/pid"; }
   std::string GetLogPath(const std::string& name) const { return GetNodePath(name) + "/log"; }
+  std::string GetNodeSettingsPath(const std::string& name) const { return path_ + "/node-settings/" + name + ".toml"; }
 
   bool IsInitialized() const;
   // Sorted. kNotFound unless the directory is initialized.
   Result<std::vector<std::string>> ListNodes() const;
+  // Empty without a settings.toml.
+  Result<Settings> LoadSettings() const;
 
   // Creates a new cluster's CA, configurations and bootstrap markers. Writes nothing if `nodes` is no valid cluster.
-  Status Initialize(std::vector<PlannedNode> nodes) const;
-  // Writes the directory of a node that joins a running cluster.
+  Status Initialize(std::vector<PlannedNode> nodes, const Settings& shared_settings) const;
+  // Writes the directory of a node that joins a running cluster, or has lost its directory.
   Status AddNode(const PlannedNode& node, ClusterId cluster_id, const Topology& topology,
-                 const Credentials& authority) const;
+                 const Authority& authority) const;
   // Moves a node's directory, with its data, to removed/NAME-ID, where `cluster up` does not start it.
   Status ArchiveNode(const NodeInfo& node) const;
   // Rewrites the server lists in admin.toml, if the directory is initialized.
@@ -45,7 +49,7 @@ class ClusterDirectory {
 
  private:
   Status WriteNode(const PlannedNode& node, ClusterId cluster_id, const std::vector<GroupMember>& catalog_members,
-                   const std::vector<NodeInfo>& initial_nodes, const Credentials& authority) const;
+                   const std::vector<NodeInfo>& initial_nodes, const Authority& authority) const;
   Status WriteAdminConfig(ClientConfig config, const std::vector<NodeInfo>& nodes,
                           const std::vector<GroupMember>& catalog_members) const;
 

@@ -30,7 +30,7 @@ struct AddArguments {
     command.AddParameter("--address HOST:PORT", address, "For another machine (default: start it on this one)");
     command.AddParameter("--failure-domain NAME", failure_domain, "Default: the host, or NAME on this machine");
     command.AddParameter("--cell NUMBER", cell, "A meta server's cell (default 0); a new cell needs 3 or 5 names");
-    command.AddParameter("--set KEY=VALUE", settings, "A setting, such as store.capacity=1G; repeatable");
+    command.AddParameter("--set KEY=VALUE", settings, "Overrides settings.toml, such as store.capacity=1G; repeatable");
     command.AddParameter("--topology FILE", topology_path, "Add the nodes of a topology file instead");
   }
 
@@ -48,7 +48,7 @@ std::string ChooseNodeName(const Topology& topology, NodeKind kind) {
 }
 
 Result<std::vector<PlannedNode>> PlanNodes(const AddArguments& arguments, const Topology& topology,
-                                           PortReservation& ports) {
+                                           const Settings& shared_settings, PortReservation& ports) {
   if (arguments.role.empty() == arguments.topology_path.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "pass either ROLE (meta, store, gateway or site) or --topology FILE");
   }
@@ -59,13 +59,14 @@ Result<std::vector<PlannedNode>> PlanNodes(const AddArguments& arguments, const 
                        "--address, --failure-domain, --cell and --set do not apply to --topology; put them in {:?}",
                        arguments.topology_path);
     }
-    return LoadTopologyFile(arguments.topology_path);
+    return LoadTopologyFile(arguments.topology_path, shared_settings);
   }
   ROWAN_ASSIGN_OR_RETURN(const NodeKind kind, ParseNodeKind(arguments.role));
   if (arguments.cell && kind != NodeKind::kMeta) {
     return MakeError(ErrorCode::kInvalidArgument, "--cell applies to a meta server, not to a {}", arguments.role);
   }
   ROWAN_ASSIGN_OR_RETURN(Settings settings, ParseSettings(arguments.settings));
+  settings.insert(shared_settings.begin(), shared_settings.end());
   const std::vector names = arguments.names.empty() ? std::vector{ChooseNodeName(topology, kind)} : arguments.names;
   if (arguments.IsLocal()) settings.emplace(kMachineNodeCountKey, std::to_string(topology.nodes.size() + names.size()));
   std::vector<PlannedNode> nodes;
@@ -94,7 +95,7 @@ Status CheckLocalCluster(const ClusterDirectory& directory, const Topology& topo
 // Registers the nodes with the catalog, which assigns their ids, and writes their directories.
 Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, std::vector<PlannedNode>& nodes) {
   const ClientConfig& config = session.connection().config;
-  ROWAN_ASSIGN_OR_RETURN(const Credentials authority, LoadAuthority(config));
+  ROWAN_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(config));
   AddNodesRequest request{session.CreateRequestId()};
   for (const PlannedNode& node : nodes) {
     ROWAN_RETURN_IF_ERROR(ValidateName("node", node.info.name));
@@ -116,8 +117,9 @@ Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
                                                    options.config_path, session->connection().config.cluster_id));
+  ROWAN_ASSIGN_OR_RETURN(const Settings settings, directory.LoadSettings());
   PortReservation ports;
-  ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, session->topology(), ports));
+  ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, session->topology(), settings, ports));
   if (arguments.IsLocal()) ROWAN_RETURN_IF_ERROR(CheckLocalCluster(directory, session->topology()));
   ROWAN_RETURN_IF_ERROR(RegisterNodes(*session, directory, nodes));
 
@@ -137,6 +139,46 @@ Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
                   ? fmt::format("Added and started {}.", fmt::join(names, ", "))
                   : fmt::format("Added {}. Move each {} to its machine and run `rowan serve NAME/node.toml` there.",
                                 fmt::join(names, ", "), directory.GetNodePath("NAME")));
+  return {};
+}
+
+struct RestoreArguments {
+  std::string name;
+  std::string topology_path;
+
+  void Declare(Command& command) {
+    command.AddParameter("NAME", name, "The node that has lost its directory");
+    command.AddParameter("--topology FILE", topology_path,
+                         "Has the node's settings (default: those it was added with)");
+  }
+};
+
+Status RunRestore(const GlobalOptions& options, const RestoreArguments& arguments) {
+  const std::string& name = arguments.name;
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  const ClientConfig& config = session->connection().config;
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo info, session->FindNode(name));
+  ROWAN_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(config));
+  ROWAN_ASSIGN_OR_RETURN(const auto directory,
+                         ClusterDirectory::FromConfigPath(options.config_path, config.cluster_id));
+  if (const std::string path = directory.GetNodeConfigPath(name); access(path.c_str(), F_OK) == 0) {
+    return MakeError(ErrorCode::kAlreadyExists, "cannot restore node {:?}: {:?} exists", name, path);
+  }
+  const std::string path =
+      arguments.topology_path.empty() ? directory.GetNodeSettingsPath(name) : arguments.topology_path;
+  Result<std::vector<PlannedNode>> nodes = LoadTopologyFile(path);
+  if (!nodes.ok()) {
+    return MakeError(nodes.code(), "{}; --topology takes a topology file that lists node {:?}", nodes.status(), name);
+  }
+  const auto node = std::ranges::find(*nodes, name, [](const PlannedNode& planned) { return planned.info.name; });
+  if (node == nodes->end()) {
+    return MakeError(ErrorCode::kNotFound, "{:?} lists no node {:?}", path, name);
+  }
+  node->info = info;
+  ROWAN_RETURN_IF_ERROR(directory.AddNode(*node, config.cluster_id, session->topology(), authority));
+  PrintResult(options, {{"name", name}, {"address", info.address}, {"directory", directory.GetNodePath(name)}},
+              fmt::format("Wrote {}, with a new certificate. Move it to {} and start the node.",
+                          directory.GetNodePath(name), GetAddressHost(info.address)));
   return {};
 }
 
@@ -215,8 +257,9 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
 }  // namespace
 
 void AddNodeCommands(Command& root) {
-  Command& group = root.AddGroup("node", "Add, drain and remove nodes");
+  Command& group = root.AddGroup("node", "Add, restore, drain and remove nodes");
   group.AddCommand("add", "Add nodes, and write their directories beside the configuration file", RunAdd);
+  group.AddCommand("restore", "Write a node's directory again, after the loss of its disk", RunRestore);
   group.AddCommand("drain", "Move all work and data off a node", RunDrain);
   group.AddCommand("remove", "Remove a node from the cluster", RunRemove);
 }

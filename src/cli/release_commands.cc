@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/delegable_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
@@ -42,7 +42,7 @@ std::vector<std::string> ListVolumeNames(const Release& release) {
 // so a failure only leaves them out.
 void AddReleaseContent(AdminSession& session, const std::string& channel, ReleaseNumber number, Json& json,
                        std::string& text) {
-  const auto channels = session.CallCatalog(ListChannelsRequest{channel});
+  const auto channels = CallDelegable(session, ListChannelsRequest{channel});
   if (!channels.ok() || channels->empty()) return;
   for (const ReleaseOverview& overview : channels->front().releases) {
     if (overview.release.number != number) continue;
@@ -57,7 +57,7 @@ Status FollowPublish(const GlobalOptions& options, AdminSession& session, Reques
                      const std::string& channel) {
   ProgressLine progress;
   for (;;) {
-    const Result<PublishStatus> status = session.CallCatalog(GetPublishStatusRequest{request_id, kProgressInterval});
+    const Result<PublishStatus> status = CallDelegable(session, GetPublishStatusRequest{request_id, kProgressInterval});
     if (!status.ok()) {
       return MakeError(status.code(), "{}; the publish continues: see `rowan release status {}`", status.status(),
                        channel);
@@ -99,8 +99,8 @@ struct PublishArguments {
 };
 
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  if (arguments.allows_unfinished_snapshots) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
+  if (arguments.allows_unfinished_snapshots && !session->IsClient()) {
     ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "--allow-unfinished"));
   }
   PublishReleaseRequest request{
@@ -112,7 +112,7 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
   for (const VolumeReference& volume : arguments.volumes) {
     request.sources.push_back({volume.volume_name, volume.snapshot_name});
   }
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(request));
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, request));
   return FollowPublish(options, *session, request.request_id, arguments.channel);
 }
 
@@ -128,10 +128,10 @@ struct RollbackArguments {
 
 Status RunRollback(const GlobalOptions& options, const RollbackArguments& arguments) {
   if (arguments.number == 0) return MakeError(ErrorCode::kNotFound, "release 0 does not exist: numbers start at 1");
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   const RollBackReleaseRequest request{session->CreateRequestId(), arguments.channel,
                                        ReleaseNumber(arguments.number.value_or(0))};
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(request));
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, request));
   return FollowPublish(options, *session, request.request_id, arguments.channel);
 }
 
@@ -142,8 +142,8 @@ struct ListArguments {
 };
 
 Status PrintReleases(const GlobalOptions& options, const ListChannelsRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, session->CallCatalog(request));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, CallDelegable(*session, request));
   Json json = Json::array();
   Table table{{"CHANNEL", "RELEASE", "STATE", "CREATED", "VOLUMES", "HOLDS", "HOSTS"}};
   if (request.includes_sites) table.back().emplace_back("STAGED ON");
@@ -236,8 +236,8 @@ struct CancelArguments {
 };
 
 Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(CancelPublishRequest{session->CreateRequestId(), arguments.channel}));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, CancelPublishRequest{session->CreateRequestId(), arguments.channel}));
   PrintResult(options, {{"channel", arguments.channel}},
               fmt::format("Cancelled the unfinished publishes of {}.", arguments.channel));
   return {};

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/delegable_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/snapshot_arguments.h"
@@ -19,11 +19,11 @@ Json ConvertToJson(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
 
 Status RunCreate(const GlobalOptions& options, const SnapshotArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(std::string name, arguments.GetSnapshotName());
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.reference.volume_name));
   if (name.empty()) name = MakeDefaultSnapshotName(session->runtime().GetWallTime());
   const CreateSnapshotRequest request{volume.group, volume.id, name, session->CreateRequestId()};
-  ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, session->CallShard(request));
+  ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, CallDelegable(*session, request));
   PrintResult(options, ConvertToJson(volume, snapshot), fmt::format("Created snapshot {}@{}.", volume.name, name));
   return {};
 }
@@ -39,7 +39,7 @@ struct ListArguments {
 };
 
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->AskVolume(volume, ListSnapshotsQuery{arguments.lists_deleted}));
   Json json = Json::array();
@@ -83,7 +83,7 @@ Status SetDeleted(AdminSession& session, const NamedSnapshots& snapshots, bool i
   const VolumeInfo& volume = snapshots.volume;
   const SetSnapshotDeletedRequest request{volume.group, volume.id, snapshots.name, session.CreateRequestId(),
                                           is_deleted};
-  return session.CallShard(request).status();
+  return CallDelegable(session, request).status();
 }
 
 Status PurgeSnapshot(AdminSession& session, const NamedSnapshots& snapshots) {
@@ -110,7 +110,8 @@ struct DeleteArguments {
 };
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session,
+                         arguments.is_permanent ? AdminSession::Open(options) : OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments.snapshot));
   const std::string reference = snapshots.GetReference();
   const bool is_permanent = arguments.is_permanent;
@@ -139,7 +140,7 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
 }
 
 Status RunRestore(const GlobalOptions& options, const SnapshotArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments));
   if (!snapshots.has_deleted) {
     return MakeError(ErrorCode::kNotFound, "volume {:?} has no deleted snapshot {:?}", snapshots.volume.name,

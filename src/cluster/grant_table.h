@@ -15,13 +15,17 @@ class GrantTable {
   GrantTable() = default;
   explicit GrantTable(const std::vector<Grant>& grants);
 
-  // The grant that names the target, or else the one for kAnyGrantTarget, or else null.
+  // The grant that applies (grant_rules.h), or null.
   const Grant* FindGrant(const std::string& client_name, GrantScope scope, const std::string& target_name) const;
 
  private:
+  struct TargetGrants {
+    absl::flat_hash_map<std::string, Grant> by_name;
+    std::vector<Grant> patterns;  // In the order of precedence.
+  };
   struct ClientGrants {
-    absl::flat_hash_map<std::string, Grant> volumes;
-    absl::flat_hash_map<std::string, Grant> channels;
+    TargetGrants volumes;
+    TargetGrants channels;
   };
 
   absl::flat_hash_map<std::string, ClientGrants> clients_;

@@ -1,5 +1,6 @@
 #include "gateway/gateway_server.h"
 
+#include "gateway/delegation_handlers.h"
 #include "gateway/gateway_worker.h"
 #include "gateway/session_balancer.h"
 #include "rpc/schema/catalog_admin.h"
@@ -70,6 +71,7 @@ Task<Status> GatewayServer::Start() {
   server.Register(state_.get(), &State::HandleListVolumes);
   server.Register(state_.get(), &State::HandleDescribeVolume);
   server.Register(state_.get(), &State::HandleChooseGateway);
+  RegisterDelegationHandlers(state_->context);
   state_->workers.emplace(state_->context, state_->options.workers,
                           [&shared = state_->shared](NodeContext context, size_t index) {
                             return std::make_unique<GatewayWorker>(context, shared, index);

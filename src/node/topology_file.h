@@ -15,9 +15,13 @@ struct PlannedNode {
   Settings settings;
 };
 
-// A node's failure domain defaults to its host. Its settings are its own, then the file's, then the number of nodes on
-// its host.
-Result<std::vector<PlannedNode>> LoadTopologyFile(const std::string& path);
+// A node's failure domain defaults to its host. Its settings are its own, then the file's, then `default_settings`,
+// then the number of nodes on its host.
+Result<std::vector<PlannedNode>> LoadTopologyFile(const std::string& path, const Settings& default_settings = {});
+// The file's table [settings]. It need not have nodes.
+Result<Settings> LoadSharedSettings(const std::string& path);
+// A topology file that lists only `node`.
+std::string FormatTopologyFile(const PlannedNode& node);
 
 std::string GetAddressHost(const Address& address);
 

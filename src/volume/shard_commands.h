@@ -103,6 +103,9 @@ struct CreateSnapshotCommand {
   uint64_t hold_id = 0;
   Version source_snapshot;
   LogIndex attempt;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  std::string client_name;
 };
 
 struct DeleteSnapshotCommand {
@@ -123,6 +126,9 @@ struct SetSnapshotDeletedCommand {
   std::string name;
   RequestId request_id;
   bool is_deleted = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::string client_name;
 };
 
 struct AcceptUnfinishedCommand {

@@ -43,6 +43,10 @@ void PurgeSnapshot(LiveVolume& volume, const NamedSnapshot& snapshot) {
   ++volume.header.version;
 }
 
+bool MayChangeSnapshot(const SetSnapshotDeletedCommand& command, const NamedSnapshot& snapshot) {
+  return command.client_name.empty() || command.client_name == snapshot.client_name;
+}
+
 void SaveUnfinishedList(LiveVolume& volume, FeatureVersion feature_version) {
   Cached<UnfinishedList>& list = volume.map.Load<UnfinishedList>(InodeId());
   if (feature_version < kFeatureVersion2 && !list.exists()) return;
@@ -115,7 +119,9 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
   const Version source = command.source_snapshot;
   if (source && !volume.map.history().HasSnapshot(source)) return MakeStaleSnapshotError({command.volume, source});
 
-  return SnapshotInfo{command.name, AddNamedSnapshot(context, {command.name, source, context.time}), context.time};
+  const NamedSnapshot snapshot{
+      .name = command.name, .version = source, .creation_time = context.time, .client_name = command.client_name};
+  return SnapshotInfo{command.name, AddNamedSnapshot(context, snapshot), context.time};
 }
 
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command) {
@@ -137,13 +143,26 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
   std::optional<NamedSnapshot> source = LoadStored<NamedSnapshot>(volume.store(), source_key);
   const std::optional<NamedSnapshot> target = LoadStored<NamedSnapshot>(volume.store(), target_key);
   if (!source) return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", command.name);
+  if (!MayChangeSnapshot(command, *source)) {
+    return MakeError(ErrorCode::kPermissionDenied, "client {:?} did not create snapshot {:?}; ask an administrator",
+                     command.client_name, command.name);
+  }
   if (target && !command.is_deleted) {
     return MakeError(ErrorCode::kAlreadyExists, "another snapshot is named {:?}", command.name);
   }
-  if (target) PurgeSnapshot(volume, *target);
-  if (command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
-    PurgeSnapshot(volume, std::ranges::min(LoadNamedSnapshots(volume, /*lists_deleted=*/true), {},
-                                           &NamedSnapshot::deletion_time));
+  std::optional<NamedSnapshot> displaced = target;
+  if (!displaced && command.is_deleted && header.deleted_snapshot_count >= kMaxDeletedSnapshots) {
+    displaced = std::ranges::min(LoadNamedSnapshots(volume, /*lists_deleted=*/true), {}, [&](const auto& snapshot) {
+      return std::pair(!MayChangeSnapshot(command, snapshot), snapshot.deletion_time);
+    });
+  }
+  if (displaced && !MayChangeSnapshot(command, *displaced)) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "this would purge the deleted snapshot {:?}, which client {:?} did not create", displaced->name,
+                     command.client_name);
+  }
+  if (displaced) {
+    PurgeSnapshot(volume, *displaced);
   }
   source->deletion_time = command.is_deleted ? time : WallTime();
   volume.store().Delete(source_key);

@@ -17,7 +17,8 @@ struct NamedSnapshot {
 
   static constexpr size_t kBaseFieldCount = 4;
   bool is_scheduled = false;
-  Version source_version;  // Set in a mirror's copy of a snapshot.
+  Version source_version;   // Set in a mirror's copy of a snapshot.
+  std::string client_name;  // Set if a client has created it.
 };
 
 // Takes a snapshot with one reference under a new version, even of staged changes.

@@ -1,18 +1,39 @@
 #include "admin/mirror/recovery_commands.h"
 
-#include <fnmatch.h>
+#include "cluster/grant_rules.h"
 
 namespace rowan {
 namespace {
 
 // Only the target can contain a character that a shell would expand.
+std::string MakeGrantCommand(const Grant& grant) {
+  return fmt::format("rowan access grant {} --{} '{}'{}{}{}{}", grant.client_name, GetScopeName(grant.scope),
+                     grant.target_name, grant.is_writable ? " --write" : "",
+                     grant.squashes_root ? " --root-squash" : "", grant.may_snapshot ? " --snapshot" : "",
+                     grant.may_publish ? " --publish" : "");
+}
+
 void AddGrantCommands(const std::vector<Grant>& grants, GrantScope scope, const std::string& name,
                       std::vector<std::string>& commands) {
   for (const Grant& grant : grants) {
-    if (grant.scope == scope && fnmatch(grant.target_name.c_str(), name.c_str(), 0) == 0) {
-      commands.push_back(fmt::format("rowan access grant {} --{} '{}'{}{}", grant.client_name,
-                                     scope == GrantScope::kVolume ? "volume" : "channel", grant.target_name,
-                                     grant.is_writable ? " --write" : "", grant.squashes_root ? " --root-squash" : ""));
+    if (grant.scope == scope && CoversTarget(grant, name)) {
+      commands.push_back(MakeGrantCommand(grant));
+    }
+  }
+}
+
+// A grant with --publish is refused unless its client can already read every volume of the channel.
+void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& release,
+                              std::vector<std::string>& commands) {
+  for (const Grant& publisher : grants) {
+    if (!publisher.may_publish || !CoversTarget(publisher, release.channel)) {
+      continue;
+    }
+    for (const ReleasedVolume& volume : release.volumes) {
+      const Grant* grant = FindGrant(grants, publisher.client_name, GrantScope::kVolume, volume.name);
+      if (grant != nullptr && std::ranges::count(commands, MakeGrantCommand(*grant)) == 0) {
+        commands.push_back(MakeGrantCommand(*grant));
+      }
     }
   }
 }
@@ -42,6 +63,7 @@ std::vector<std::string> ListRecoveryCommands(const VolumeInfo& volume, const st
       if (overview.release.number == channel.current && std::ranges::any_of(overview.release.volumes, is_volume)) {
         commands.push_back(MakePublishCommand(overview.release));
         commands.push_back(fmt::format("rowan release retain {} {}", channel.name, channel.retention_count));
+        AddPublisherVolumeGrants(grants, overview.release, commands);
         AddGrantCommands(grants, GrantScope::kChannel, channel.name, commands);
       }
     }

@@ -85,6 +85,9 @@ struct CreateSnapshotRequest {
   // For a release's snapshot, instead of `request_id`: the publish attempt. An existing name is then a success.
   // kConflict once a snapshot of this or a later attempt has been deleted.
   LogIndex attempt;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  std::string client_name;  // Set by a gateway that acts for a client, which then owns the snapshot.
 };
 
 struct DeleteSnapshotRequest {
@@ -100,7 +103,7 @@ struct DeleteSnapshotRequest {
 
 // Deletes a snapshot so that it can be restored, or restores it. It replaces an earlier deleted one of that name.
 struct SetSnapshotDeletedRequest {
-  static constexpr Method kMethod{322, "SetSnapshotDeleted", Role::kAdmin};
+  static constexpr Method kMethod{322, "SetSnapshotDeleted", Role::kServer};
   using Response = Empty;
 
   GroupId group;
@@ -108,6 +111,9 @@ struct SetSnapshotDeletedRequest {
   std::string name;
   RequestId request_id;
   bool is_deleted = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::string client_name;  // If set, kPermissionDenied unless that client owns every snapshot that would change.
 };
 
 // Removes every mark of an unfinished file or import, so that releases may contain it as it is. A writer that still has

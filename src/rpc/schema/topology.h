@@ -75,9 +75,13 @@ struct Grant {
   using Format = FrozenValueFormat;
   std::string client_name;
   GrantScope scope = GrantScope::kVolume;
-  std::string target_name;
+  std::string target_name;  // From feature version 2 on, it may be any pattern (cluster/grant_rules.h).
   bool is_writable = false;
   bool squashes_root = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  bool may_snapshot = false;  // A volume: create snapshots, and delete and restore the client's own.
+  bool may_publish = false;   // A channel: publish, roll back and cancel.
 };
 
 struct Topology {

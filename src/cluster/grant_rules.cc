@@ -1,0 +1,88 @@
+#include "cluster/grant_rules.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "cluster/name_rules.h"
+
+namespace rowan {
+
+bool HasPattern(const Grant& grant) { return grant.target_name.find('*') != std::string::npos; }
+
+// A valid target has no special character of fnmatch other than '*'. Most patterns are decided by their prefix.
+bool CoversTarget(const Grant& grant, const std::string& target_name) {
+  const std::string& pattern = grant.target_name;
+  const auto [pattern_rest, name_rest] =
+      std::ranges::mismatch(pattern, target_name, [](char left, char right) { return left == right && left != '*'; });
+  if (pattern_rest == pattern.end()) {
+    return name_rest == target_name.end();
+  }
+  return *pattern_rest == '*' &&
+         (pattern_rest + 1 == pattern.end() || fnmatch(pattern.c_str(), target_name.c_str(), 0) == 0);
+}
+
+bool HasPrecedence(const Grant& grant, const Grant& other) {
+  const auto make_sort_key = [](const Grant& ranked) {
+    const std::string_view target = ranked.target_name;
+    return std::tuple(HasPattern(ranked), std::ranges::count(target, '*') - std::ssize(target), ranked.is_writable,
+                      !ranked.squashes_root, ranked.may_snapshot, ranked.may_publish, target);
+  };
+  return make_sort_key(grant) < make_sort_key(other);
+}
+
+const Grant* FindGrant(const std::vector<Grant>& grants, const std::string& client_name, GrantScope scope,
+                       const std::string& target_name) {
+  const Grant* found = nullptr;
+  for (const Grant& grant : grants) {
+    if (grant.client_name == client_name && grant.scope == scope && CoversTarget(grant, target_name) &&
+        (found == nullptr || HasPrecedence(grant, *found))) {
+      found = &grant;
+    }
+  }
+  return found;
+}
+
+Status ValidateGrant(const Grant& grant) {
+  std::string example_name = grant.target_name;
+  std::ranges::replace(example_name, '*', 'x');
+  if (const Status status = ValidateName(GetScopeName(grant.scope), example_name); !status.ok()) {
+    return !HasPattern(grant) ? status
+                              : MakeError(ErrorCode::kInvalidArgument,
+                                          "invalid pattern {:?}: expected a {} name with '*' as its only wildcard",
+                                          grant.target_name.substr(0, 128), GetScopeName(grant.scope));
+  }
+  if (grant.scope == GrantScope::kVolume) {
+    return grant.may_publish ? MakeError(ErrorCode::kInvalidArgument, "--publish applies to a channel, not to a volume")
+                             : Status();
+  }
+  if (grant.squashes_root || grant.may_snapshot) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} applies to a volume, not to a channel",
+                     grant.squashes_root ? "--root-squash" : "--snapshot");
+  }
+  if (grant.is_writable) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--write applies to a volume; channel {:?} is read-only, and --publish allows new releases",
+                     grant.target_name);
+  }
+  return {};
+}
+
+Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
+                             const std::string& volume_name) {
+  const Grant* grant = FindGrant(grants, client_name, GrantScope::kVolume, volume_name);
+  if (grant != nullptr && !grant->squashes_root) {
+    return {};
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "to publish volume {:?}, client {:?} needs a grant on it{}",
+                   volume_name, client_name, grant != nullptr ? " without --root-squash" : "");
+}
+
+std::string GetScopeName(GrantScope scope) { return scope == GrantScope::kVolume ? "volume" : "channel"; }
+
+std::string DescribeRights(const Grant& grant) {
+  return fmt::format("{}{}{}{}", grant.is_writable ? "write" : "read", grant.squashes_root ? ", root squashed" : "",
+                     grant.may_snapshot ? ", snapshot" : "", grant.may_publish ? ", publish" : "");
+}
+
+}  // namespace rowan

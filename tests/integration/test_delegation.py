@@ -1,0 +1,120 @@
+"""Grants by pattern, grants to publish and to snapshot, and the list of certificates."""
+
+import json
+
+import pytest
+
+from harness import CommandError, run_rowan, wait_until
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster("--stores", 3, "--gateways", 2, "--sites", 1)
+    for name in ("assets", "secret"):
+        cluster.run("volume", "create", name)
+    return cluster
+
+
+@pytest.fixture
+def run_pipeline(cluster):
+    """A function that runs a command as the client "pipeline", and returns its JSON output."""
+    config = cluster.run_json("access", "issue", "pipeline", cluster.root / "pipeline")["config"]
+    return lambda *arguments: json.loads(run_rowan("--json", *arguments, config=config).stdout)
+
+
+def add_grant(cluster, *options):
+    return cluster.run("access", "grant", "pipeline", *options).stdout
+
+
+def assert_refused(run_command, messages_by_command):
+    for command, expected_message in messages_by_command.items():
+        with pytest.raises(CommandError) as error:
+            run_command(*command.split())
+        assert expected_message in str(error.value).partition("` exited")[2]
+
+
+def test_pattern_covers_later_volumes_unless_a_more_specific_grant_does(cluster, run_pipeline):
+    add_grant(cluster, "--volume", "show-*", "--write")
+    assert "overrides its grant on show-*" in add_grant(cluster, "--volume", "show-*-final")
+    for name in ("show-dragon", "show-dragon-final", "showreel"):
+        cluster.run("volume", "create", name)
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start()
+    run_pipeline("import", cluster.config, "show-dragon")
+    run_pipeline("export", "show-dragon-final", cluster.root / "final")
+    assert_refused(run_pipeline, {f"import {cluster.config} show-dragon-final": "no write grant",
+                                  "snapshot list showreel": "no read grant"})
+    assert_refused(cluster.run, {"access revoke pipeline --volume show-dragon": "through its grant on show-*"})
+    cluster.run("access", "revoke", "pipeline", "--volume", "show-*")
+    assert [grant["volume"] for grant in cluster.run_json("access", "list")["grants"]] == ["show-*-final"]
+
+
+def test_grants_that_cannot_work_are_refused(cluster):
+    cluster.run("volume", "create", "disk", "--block", "1M")
+    cluster.run("release", "publish", "secret")
+    assert_refused(lambda *arguments: cluster.run("access", "grant", *arguments), {
+        "pipeline --volume assets --publish": "applies to a channel",
+        "pipeline --channel assets --snapshot": "applies to a volume",
+        "pipeline --channel assets --write": "--publish allows",
+        "pipeline --volume disk --root-squash": "block volume",
+        "pipeline --volume show-[ab]*": 'invalid pattern "show-[ab]*"',
+        "pipeline --channel sec* --publish": 'to publish volume "secret"',
+        "admin --volume assets": "has the role admin"})
+    assert cluster.run_json("access", "list")["grants"] == []
+
+
+def test_publisher_controls_one_channel_and_exposes_only_what_it_may_read(cluster, run_pipeline):
+    add_grant(cluster, "--volume", "assets")
+    add_grant(cluster, "--channel", "*")
+    for channel in ("nightly", "secret"):
+        add_grant(cluster, "--channel", channel, "--publish")
+    assert run_pipeline("release", "publish", "nightly", "assets")["release"] == 1
+    cluster.run("release", "publish", "nightly", "assets", "secret")
+    unreadable = 'to publish volume "secret"'
+    assert_refused(run_pipeline, {
+        "release publish nightly": unreadable, "release publish nightly assets secret": unreadable,
+        "release publish secret": unreadable, "release rollback nightly 2": unreadable,
+        "release publish assets": "no publish grant", "release cancel assets": "no publish grant",
+        "release cancel nightly": "no unfinished publish", "release list": "pass CHANNEL",
+        "release retain nightly 1": "administrator", "release delete nightly": "administrator"})
+    add_grant(cluster, "--volume", "secret", "--root-squash")
+    assert_refused(run_pipeline, {"release publish nightly": "without --root-squash"})
+
+    cluster.kill_nodes(cluster.get_leader(), "gateway-0")
+    assert run_pipeline("release", "rollback", "nightly")["volumes"] == ["assets"]
+    publishers = [release["publisher"] for release in run_pipeline("release", "list", "nightly")]
+    assert publishers == ["pipeline", "admin", "pipeline"]
+    cluster.run("access", "revoke", "pipeline")
+    assert_refused(run_pipeline, {"release publish nightly": "no publish grant"})
+
+
+def test_snapshot_grant_covers_one_volume_and_only_own_snapshots(cluster, run_pipeline):
+    add_grant(cluster, "--volume", "assets", "--snapshot")
+    add_grant(cluster, "--volume", "secret", "--write")
+    for name in ("backup", "reused"):
+        cluster.run("snapshot", "create", "assets", name)
+    cluster.run("snapshot", "delete", "assets", "reused")
+    cluster.kill_nodes(cluster.get_leader("assets"), "gateway-0")
+    run_pipeline("snapshot", "create", "assets", "reused")
+    for verb in ("create", "delete", "restore"):
+        run_pipeline("snapshot", verb, "assets", "job-1")
+    assert_refused(run_pipeline, {
+        "snapshot create secret": "no snapshot grant", "snapshot delete assets backup": "did not create",
+        "snapshot delete assets reused": "would purge", "snapshot delete assets backup --purge": "administrator",
+        "volume revert assets backup": "administrator"})
+    assert [entry["name"] for entry in run_pipeline("snapshot", "list", "assets")] == ["backup", "reused", "job-1"]
+    assert [entry["name"] for entry in run_pipeline("snapshot", "list", "assets", "--deleted")] == ["reused"]
+    lines = [line for lines in cluster.read_logs().values() for line in lines]
+    assert any('audit: "pipeline" requested: CreateSnapshot' in line for line in lines)
+
+
+def test_issued_certificates_are_listed_with_their_state(cluster):
+    serials = [cluster.run_json("access", "issue", "render.1", cluster.root / "host", "--validity", validity)["serial"]
+               for validity in ("1s", "1d", "2d")]
+    cluster.run("access", "revoke", "--serial", serials[1])
+    wait_until(lambda: "expired" in cluster.run("access", "certificates").stdout, "the first has expired")
+    states = [(entry["serial"], entry["state"]) for entry in cluster.run_json("access", "certificates", "render.1")]
+    assert states == list(zip(serials, ["expired", "revoked", "valid"]))
+    roles = {entry["name"]: entry["role"] for entry in cluster.run_json("access", "certificates")}
+    assert roles == {"admin": "admin", "render.1": "client"} | dict.fromkeys(cluster.list_nodes(), "server")
+    assert_refused(cluster.run, {"access certificates render": 'no certificate named "render"'})
