@@ -14,7 +14,10 @@ constexpr size_t kBlockOverheadBytes = 256;
 }  // namespace
 
 ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher)
-    : fetcher_(std::move(fetcher)), blocks_(capacity_bytes), streams_(kMaxStreamCount) {}
+    : fetcher_(std::move(fetcher)),
+      max_retained_file_bytes_(capacity_bytes / 2),
+      blocks_(capacity_bytes),
+      streams_(kMaxStreamCount) {}
 
 Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket ticket, ByteRange range) {
   const uint64_t serial = ticket.subject_serial;
@@ -40,6 +43,11 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   }
   for (; index * kBlockBytes < read_ahead_end && fetches_.size() < kMaxReadAheadFetchCount; ++index) {
     StartBlock(file, ticket, index, fetch);
+  }
+  if (read_ahead_bytes && file.size > max_retained_file_bytes_) {
+    for (index = first_index; index < end_offset / kBlockBytes; ++index) {
+      blocks_.Erase({serial, index});
+    }
   }
 
   BufferList data;

@@ -49,6 +49,9 @@ class ReadCache {
   Task<> RunFetch(std::shared_ptr<const Fetch> fetch);
 
   Fetcher fetcher_;
+  // A stream through a larger file drops the blocks behind it. They would displace everything else, and faulting in
+  // fresh memory for them costs more than their transfer.
+  const uint64_t max_retained_file_bytes_;
   LruCache<BlockKey, Block> blocks_;
   LruCache<uint64_t, Stream> streams_;
   TaskGroup fetches_;
