@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 
+from harness import wait_until
 from mount_support import acquire_leases, requires_root, run_as_user
 
 pytestmark = requires_root
@@ -30,11 +31,15 @@ def mounts(shots_cluster):
     return [shots_cluster.mount("shots", "--gateway", f"gateway-{index}").path for index in range(2)]
 
 
+def read_counters(metrics_url, prefix):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(metrics_url) as response:
+        return {name: float(value)
+                for name, value in re.findall(rf"^rowan_{prefix}_(\w+)_total (\S+)", response.read().decode(), re.M)}
+
+
 def count_round_trips(metrics_url):
     """Returns how many queries a gateway has had to validate, and how many mutations it has committed."""
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(metrics_url) as response:
-        counts = {name: float(value)
-                  for name, value in re.findall(r"^rowan_gateway_(\w+)_total (\S+)", response.read().decode(), re.M)}
+    counts = read_counters(metrics_url, "gateway")
     return counts["queries"] - counts["leased_answers"], counts["metadata_mutations"] + counts["writes"]
 
 
@@ -90,3 +95,22 @@ def test_path_walk_costs_three_requests_per_component(shots_cluster, tmp_path):
     tracer.terminate()
     tracer.communicate()
     assert round(len(re.findall(r"writev?\(", (tmp_path / "replies").read_text())) / walk_count) == 13
+
+
+@pytest.mark.parametrize("options", [[], ["--no-direct-path"]])
+def test_frames_bypass_the_gateway_by_default(shots_cluster, options):
+    metrics_url = re.search(r"http://\S+/metrics", "\n".join(shots_cluster.read_logs()["gateway-0"]))[0]
+    writer, reader = (shots_cluster.mount("shots", "--gateway", "gateway-0", "--no-failover", *options).path
+                      for _ in range(2))
+
+    def does_frame_bypass_gateway():
+        frame = os.urandom(3_000_000)
+        initial_bytes = read_counters(metrics_url, "rpc")["bytes_sent"]
+        (writer / "frame").write_bytes(frame)
+        assert (reader / "frame").read_bytes() == frame
+        return read_counters(metrics_url, "rpc")["bytes_sent"] - initial_bytes < len(frame) / 4
+
+    if options:
+        assert not any(does_frame_bypass_gateway() for _ in range(5))
+    else:
+        wait_until(does_frame_bypass_gateway, "the mounts have links to the stores")
