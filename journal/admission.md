@@ -65,3 +65,22 @@ At `d12f848`, the throughput at 2x and 10x of the peak was 74% and 76% in one ru
 above did not repeat. 0.1 completed 381k to 472k operations per second under the same overload, and this build 273k to 351k.
 Each gateway had started a second worker then, which `5f6972c` ended. A lower `gateway.max_requests` buys the light host's
 p99 with throughput: 55 ms at 283k with 4,096, 12 ms at 128k with 64, and 3.8 ms at 64k with 16.
+
+## A loop for light sessions
+
+The explanation above, that a light host queues at the leader and the stores, was mostly wrong. With 7 gateways, of which 6 were
+overloaded, light hosts on the seventh had a median of 1.7 ms and a p99 of 14 to 23 ms. On the others they had 11 to 18 ms and
+27 to 40 ms. A read needs several turns of its gateway's loop, and a saturated loop's turns are long.
+
+| Option | Verdict |
+|---|---|
+| A lower limit, so that the queue stands at admission | Measured above: 12 ms costs more than half of the throughput. |
+| Priority in the batchers and at the leader | Reasoned: messages still leave at the end of a long turn. |
+| Move light sessions to a worker of their own | Kept. At twice the peak their median fell from 14.2 to 2.7 ms, and their p99 from 27 to 17 ms, one run each on a busy machine. |
+
+## A floor for the limit
+
+Gateways that wait for one leader see the same latency, but have different baselines. So some shrank their limits while others
+grew: 329 to 1,812 requests in one run. The limit now stays above what the gateway has lately completed in 8 ms. In
+`AdmissionTest`, a floor below twice the minimum delayed the learning of a new baseline, so it applies only above that. The
+busy machine could not show its gain alone.

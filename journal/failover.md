@@ -143,3 +143,30 @@ give the three runs in order, and **bold marks a miss**.
 - **A killed gateway** left the p99 at 90 ms or less for two seconds. It then rose in every run.
 - **The p99 at this rate is unsteady without a fault too.** One fault-free load missed the recovery criterion, and two loads
   of the first run had a p99 above 1 s before their fault. One miss therefore does not show that the fault caused it.
+
+## Backlogs that did not shrink
+
+A killed leader stalled calls for 1.4 to 1.5 s, against 0.9 s on 0.1. The guess was a slower election or a longer wait for
+leases. It was wrong: service resumed after 0.91 s, and the simulator gave 0.58 to 0.88 s. The longest latency came seconds
+later, from a backlog that kept growing (1.1, 1.2, 1.3, 1.8 and 2.3 s in successive seconds).
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| Outside FUSE, each mutation searched all those in progress for one that a predecessor had left | 21% of the load generator's CPU time under a backlog, with its threads at 100% | No search without inherited entries |
+| The gateways' admission limits drifted apart | 163 to 1,046 requests; those with a low limit had 20,000 waiting and idle CPU time | A floor (`admission.md`) |
+
+## Starved nodes at 70% of peak
+
+| Node | What happened | Remedy |
+|---|---|---|
+| Leader | It decided to hand over after 0.83 s, but then waited for a flush and for its revocations. Each wait cost another pause: 1.3 to 2.5 s in all. | It revokes after the first long pause, and hands over without a wait after the second. |
+| Leader | It was descheduled before it learned of the new term, so its successor waited 0.8 s for leases. | It steps down when it sends the request. |
+| Leader | Gateways waited for their calls to it, because it was never silent for long enough. | After 200 ms of silence they ask the other members whether one leads. |
+| Gateway | Sessions left, but their requests stayed: up to 5.9 s. | The client abandons them, and a comparison ends when its majority is certain. |
+| Store | It answered one probe, and was used again: a p99 of 170 to 620 ms in every second. | It must answer a second probe in time. |
+
+No timeout became shorter. A single pause of 300 ms still moves neither a leader nor a client (`StallTest`). One of more than
+330 ms now costs a shard its leases.
+
+Probes 60 ms apart instead of 100 ms made the comparison quicker and wrong: three of five fitted into one burst, and a client
+returned to the starved gateway.

@@ -87,3 +87,7 @@ the rest, but clients with `--gateway`, as are those of `rowan bench load`, neve
 away from the gateway that they named. In the simulator, the less busy of two remaining gateways had 5 of 32 sessions after the
 failover, and 9, 13 and 14 after 5, 10 and 15 s. Advice ignores the remaining difference. That is slower than the 5 s in which
 the p99 should recover; faster moves were not tried, because the loads are a second old.
+
+Displaced sessions now ask every 200 ms for 5 s. That alone gave 10, 11, 11, 12 and 13 sessions in successive seconds, and then
+no move for 11 s. The probability of a move is now half of the relative difference in load, with the same cap of 0.2, and
+one candidate is always another gateway. The fourteenth session then arrived within 5 s.
