@@ -6,6 +6,7 @@ namespace rowan {
 namespace {
 
 constexpr uint64_t kBlockBytes = 256 * kKiB;
+constexpr uint64_t kMaxFetchBytes = kMiB;
 constexpr uint64_t kMaxReadAheadBytes = 16 * kMiB;
 constexpr size_t kMaxReadAheadFetchCount = 64;
 constexpr size_t kMaxStreamCount = 1024;
@@ -31,7 +32,7 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   const uint64_t read_ahead_end =
       read_ahead_bytes.value_or(0) == 0
           ? 0
-          : std::min(file.size, ((end_offset + *read_ahead_bytes - 1) / kMaxIoBytes + 1) * kMaxIoBytes);
+          : std::min(file.size, ((end_offset + *read_ahead_bytes - 1) / kMaxFetchBytes + 1) * kMaxFetchBytes);
   std::vector<Block> blocks;
   std::shared_ptr<Fetch> fetch;
   uint64_t index = first_index;
@@ -75,7 +76,7 @@ ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket
   const BlockKey key{ticket.subject_serial, index};
   if (const Block* block = blocks_.Find(key)) return *block;
   const uint64_t offset = index * kBlockBytes;
-  if (fetch == nullptr || fetch->range.offset + fetch->range.length != offset || offset % kMaxIoBytes == 0) {
+  if (fetch == nullptr || fetch->range.offset + fetch->range.length != offset || offset % kMaxFetchBytes == 0) {
     fetch = std::make_shared<Fetch>(file.inode, ticket, ByteRange{offset});
     fetches_.Spawn(RunFetch(fetch));
   }

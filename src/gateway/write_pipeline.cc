@@ -3,7 +3,7 @@
 namespace rowan {
 namespace {
 
-// A reservation puts up to 64 MiB on one group and delays collection, which stores with little space cannot afford.
+// A reservation puts 64 large objects on one group and delays collection, which stores with little space cannot afford.
 constexpr uint64_t kMinAvailableBytesForUploads = 2 * kGiB;
 
 }  // namespace
