@@ -148,6 +148,8 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   mirror.source_version = round.source_version;
   mirror.source_time = round.source_time;
   mirror.round.reset();
+  // Otherwise a process that has seen the round unfinished could begin it again, from the previous version.
+  ++mirror.epoch;
   volume.header.usage.quota_bytes = step.quota_bytes;
   ReplaceImportMarks(volume, step.unfinished_imports);
   PublishStagedChanges(volume);
@@ -168,10 +170,10 @@ Result<std::vector<std::string>> ApplyMirrorStep(const OperationContext& context
   }
   if (const auto* begin = std::get_if<BeginMirrorRound>(&step)) {
     ROWAN_RETURN_IF_ERROR(BeginRound(context, *mirror, epoch, *begin));
-  } else if (epoch != mirror->epoch) {
-    return MakeSupersededError(*mirror, epoch);
-  } else if (!mirror->round) {
+  } else if (!mirror->round && epoch + 1 == mirror->epoch) {
     // The round of this epoch has finished, so the step is a duplicate.
+  } else if (!mirror->round || epoch != mirror->epoch) {
+    return MakeSupersededError(*mirror, epoch);
   } else if (const auto* changes = std::get_if<ApplyMirrorChanges>(&step)) {
     ROWAN_RETURN_IF_ERROR(ApplyChanges(context.volume, *mirror->round, *changes));
   } else if (const auto* checkpoint = std::get_if<SaveMirrorCursor>(&step)) {

@@ -50,6 +50,9 @@ class MirrorUpdate {
     };
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
     ROWAN_CO_ASSIGN_OR_RETURN(const Topology topology, co_await link_.source.Call(link_.runtime(), read_topology));
+    if (!topology.HasFeatureVersion(kFeatureVersion2)) {
+      co_return MakeError(ErrorCode::kNotSupported, "the source cluster needs `rowan cluster upgrade` first");
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const auto channels, co_await link_.CallSource(ListChannelsRequest()));
     recovery_commands_ = ListRecoveryCommands(source_, topology.grants, channels);
     co_return Status();
@@ -145,7 +148,8 @@ class MirrorUpdate {
 
   Task<Status> CopyVersionsUpTo(Version last_version, bool is_last) {
     for (auto& [version, snapshots] : versions_) {
-      if (version <= status_.source_version || version < status_.round_version || version >= last_version) {
+      const Version first_version = status_.round_version ? status_.round_version : status_.source_version + 1;
+      if (version < first_version || version >= last_version) {
         continue;
       }
       if (snapshots.hidden_names.empty()) {
@@ -179,7 +183,7 @@ class MirrorUpdate {
     ROWAN_CO_RETURN_IF_ERROR(co_await CopyRound(link_, first_page, *writer_, status_.epoch, progress_));
     ROWAN_CO_ASSIGN_OR_RETURN(request.step, co_await MakeFinishStep(version, is_last));
     ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, co_await link_.CallTarget(request));
-    status_ = {.source_version = version, .epoch = status_.epoch};
+    status_ = {.source_version = version, .epoch = status_.epoch + 1};
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
   }
 

@@ -114,6 +114,15 @@ TEST_F(BackupTest, MirrorIgnoresOldPagesAndNeverGoesBack) {
             ErrorCode::kReadOnly);
 }
 
+TEST_F(BackupTest, MirrorRefusesToResumeARoundThatHasFinishedMeanwhile) {
+  mirror_.epoch = 1;
+  ASSERT_TRUE(mirror_.ApplyStep(BeginMirrorRound{Version(8)}).ok());
+  ASSERT_TRUE(mirror_.ApplyStep(FinishMirrorRound()).ok());
+  EXPECT_TRUE(mirror_.ApplyStep(FinishMirrorRound()).ok());
+  mirror_.epoch = 2;
+  EXPECT_EQ(mirror_.ApplyStep(BeginMirrorRound{Version(8)}).code(), ErrorCode::kConflict);
+}
+
 TEST_F(BackupTest, ScheduleDeletesOnlyItsOwnSnapshots) {
   shard_.CreateSnapshot("auto-1970-01-01T020000Z");
   shard_.CreateSnapshot("deleted");

@@ -46,6 +46,7 @@ bool TestMirror::CopyPages(TestShard& source, size_t max_page_count, size_t save
     if (page.next_cursor.empty()) {
       EXPECT_TRUE(ApplyStep(FinishMirrorRound{.unfinished_imports = view.Ask(ListUnfinishedQuery())->files}).ok());
       source_version = std::exchange(round_version, Version());
+      ++epoch;
       saved_cursor.clear();
       return true;
     }
