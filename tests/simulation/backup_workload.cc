@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include "base/log.h"
 #include "rpc/schema/backup.h"
 
 namespace rowan {
@@ -89,12 +90,14 @@ Task<> BackupWorkload::RunReverts() {
   while (!context_.is_stopping) {
     revisions_.push_back(context_.random().DrawInteger(1, kRevisionCount));
     const RevertVolumeRequest request{volume_.group, volume_.id, std::to_string(revisions_.back()),
-                                      fmt::format("before-{}", revisions_.size()), cluster.MakeRequestId()};
+                                      fmt::format("before-{}", revisions_.size())};
+    // Each attempt gets a new request id, because a shard repeats its kVolumeMoved even after the volume has returned.
     Result<Empty> begun;
     while (IsRetryable(begun.code())) {
       begun = co_await cluster.CallVolume(request);
+      LogInfo("revert to {}: {}", request.name, begun.status());
     }
-    // A retry that follows the volume to another shard finds the first attempt's revert, or its snapshot.
+    // A retry may find an earlier attempt's revert, or its snapshot.
     EXPECT_THAT(begun, testing::AnyOf(IsOk(), HasCode(ErrorCode::kBusy), HasCode(ErrorCode::kAlreadyExists)));
     for (Result<BackupStatus> status; !status.ok() || status->is_reverting;) {
       co_await cluster.runtime().Sleep(context_.random().DrawDuration(1ms, 100ms));
@@ -137,6 +140,7 @@ Task<> BackupWorkload::RunAdministrator() {
     // The timeout stands for a crash of the mirror process.
     const Duration timeout = is_last ? Duration::max() : context_.random().DrawDuration(10ms, 20s);
     const auto result = co_await RunWithTimeout(cluster.runtime(), timeout, mirror.Update(volume_.id, kMirrorName));
+    LogInfo("mirror update: {}", result.status());
     EXPECT_THAT(result, testing::Not(HasCode(ErrorCode::kNotPermitted)));
     if (result.ok()) {
       EXPECT_THAT(result->skipped_snapshots, testing::IsEmpty());

@@ -35,6 +35,7 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterLoadOptions& op
     : cluster_(cluster), options_(options), context_(cluster, RandomSource(options.seed)) {
   context_.expects_success = true;
   for (size_t index = 0; index < options.volume_count; ++index) AddVolume(index);
+  BackupWorkload* const backups = options.has_backups ? &AddRevertedVolume() : nullptr;
   if (!cluster.ListNodes(NodeKind::kSite).empty()) {
     releases_.emplace(context_);
     release_verifier_ = std::make_unique<SimulatedClient>(cluster, cluster.AddClientHost("release-verifier"));
@@ -47,6 +48,9 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterLoadOptions& op
 
   for (const auto& [name, plan] : clients_) StartClient(name);
   tasks_.Spawn(AlternatePhases());
+  if (backups != nullptr) {
+    tasks_.Spawn(backups->RunAdministrator());
+  }
   if (!releases_) return;
   tasks_.Spawn(releases_->RunEditor());
   tasks_.Spawn(releases_->RunPublisher());
@@ -84,7 +88,22 @@ void ClusterLoad::AddVolume(size_t index) {
   volume.workloads.push_back(MakeAppendWorkload(context_));
   volume.workloads.push_back(MakeReplacedFileWorkload(context_));
   volume.workloads.push_back(MakeBufferedAppendWorkload(context_));
+  SetUpWorkloads(volume, index);
+}
 
+BackupWorkload& ClusterLoad::AddRevertedVolume() {
+  LoadedVolume& volume = volumes_.emplace_back(cluster_.CreateVolume("reverted"));
+  for (const std::string name : {"reviewer-0", "reviewer-1"}) {
+    clients_[name] = {DrawClientOptions({"gateway-0", "gateway-1"}), &volume};
+  }
+  auto owner = std::make_unique<BackupWorkload>(context_, volume.info);
+  BackupWorkload& workload = *owner;
+  volume.workloads.push_back(std::move(owner));
+  SetUpWorkloads(volume, options_.volume_count);
+  return workload;
+}
+
+void ClusterLoad::SetUpWorkloads(LoadedVolume& volume, size_t index) {
   SimulatedHost& host = cluster_.AddClientHost(fmt::format("verifier-{}", index));
   SimulatedClient creator(cluster_, host);
   EXPECT_THAT(cluster_.Run(creator.OpenVolume(volume.info.name)), IsOk());
@@ -131,7 +150,7 @@ Task<> ClusterLoad::WaitForNextOperation(SimulatedClient& client, Duration max_d
 
 Task<> ClusterLoad::RunVolumeWorker(SimulatedClient& client, LoadedVolume& volume) {
   while (!context_.is_stopping) {
-    Workload& workload = *volume.workloads[context_.random().Choose(kWorkloadMix)];
+    Workload& workload = *volume.workloads[context_.random().Choose(kWorkloadMix) % volume.workloads.size()];
     co_await (context_.random().DrawBoolean(write_probability_) ? workload.RunWrite(client) : workload.RunRead(client));
     co_await WaitForNextOperation(client, 300ms);
   }

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "simulation/backup_workload.h"
 #include "simulation/release_workload.h"
 
 namespace rowan {
@@ -15,6 +16,8 @@ struct ClusterLoadOptions {
   size_t release_client_count = 2;
   // Otherwise some clients have no failover, or a short io_timeout.
   bool uses_default_clients = false;
+  // Adds a volume with two clients for BackupWorkload.
+  bool has_backups = false;
 };
 
 class ClusterLoad {
@@ -45,6 +48,8 @@ class ClusterLoad {
 
   SimulatedClientOptions DrawClientOptions(const std::vector<std::string>& server_names);
   void AddVolume(size_t index);
+  BackupWorkload& AddRevertedVolume();
+  void SetUpWorkloads(LoadedVolume& volume, size_t index);
   Task<> RunClient(std::string name);
   Task<> RunVolumeWorker(SimulatedClient& client, LoadedVolume& volume);
   Task<> RunReleaseWorker(SimulatedClient& client);

@@ -69,6 +69,7 @@ constexpr std::array kRareMetrics = {
     "shard_recoded_bytes_total",
     "shard_recalls_total",
     "shard_relocated_bytes_total",
+    "shard_revert_steps_total",
     "shard_write_lease_breaks_total",
     "site_staged_peer_bytes_total",
     "store_corrupt_objects_total",
@@ -112,8 +113,10 @@ uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
        .configure = [source = random.Split()](NodeConfig& config) mutable { RandomizeTunables(config, source); },
        .prepare_simulator = [&](Simulator& simulator) { recorder.Observe(simulator); }});
   const size_t volume_count = random.DrawInteger(1, 2);
-  ClusterLoad load(cluster,
-                   {.seed = ~seed, .volume_count = volume_count, .volume_client_count = random.DrawInteger(3, 4)});
+  ClusterLoad load(cluster, {.seed = ~seed,
+                             .volume_count = volume_count,
+                             .volume_client_count = random.DrawInteger(3, 4),
+                             .has_backups = seed % 3 == 0});
   FaultInjector faults(cluster, load, recorder, random.Split());
   if (cluster.simulator().RunUntilComplete(faults.Run(kFaultDuration), 5min)) {
     load.Finish();
