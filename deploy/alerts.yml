@@ -70,7 +70,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The mirror {{ $labels.volume }} is {{ $value | humanizeDuration }} behind its source."
-          runbook: docs/runbooks.md#a-mirror-is-behind
+          runbook: docs/backup.md#a-mirror-is-behind
       - alert: RowanNeedsAttention
         expr: rowan_cluster_problems > 0
         for: 30m

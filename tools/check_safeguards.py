@@ -100,6 +100,9 @@ SAFEGUARDS = {
     "write-lease-recall": [
         return_early("src/client/view_reader.cc", "NeedsRecall(SessionId write_lease_holder) const {", "return false"),
     ],
+    "revert-lease-revocation": [
+        Edit("src/meta/backup_worker.cc", "phase != volume::RevertPhase::kFinishing", "true"),
+    ],
     "leases-ended-check": [
         Edit("src/meta/lease_handover.cc", " && authority->HaveAllLeasesEnded()", ""),
     ],

@@ -163,7 +163,7 @@ def test_bad_input_changes_nothing(source, target):
 
 
 def test_runbook_for_a_lost_cluster(source, target, fuse):
-    """The steps of "A whole cluster is lost" in docs/runbooks.md."""
+    """The steps of "A whole cluster is lost" in docs/backup.md."""
     source.run("volume", "create", "shots")
     import_file(source, "assets:wood.tx", b"released")
     import_file(source, "shots:frame-1", b"frame")

@@ -1,0 +1,60 @@
+# Mirrors
+
+## Problem
+
+A second cluster must always have one whole version of each volume, with work that follows the change, across a link with a
+round trip of 40 ms.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| `export` and `import` (`src/transfer`) | Walks the whole tree, copies a renamed or slightly changed file in full, and shows half-copied states |
+| Copy records and objects as a site does | An object id contains a generation and a placement group of its cluster. The second cluster would need a forward for every object, for ever. |
+| Copy the stored records as a volume move does | The same ids, and it has no increments |
+| Translate the snapshot difference into inodes, entries and byte ranges, and write the data through a gateway | Chosen. It uses the difference index, and the target packs, codes and collects the data like any other. |
+
+The source's shard does the translation, because it has both snapshots: it compares the extents of a changed chunk, so a write of
+100 bytes sends 100 bytes and not 256 KiB. Equal chunks can still mean different data, if a large truncation is pending in either
+snapshot or an unlinked file has got a name. Such ranges are cleared and copied whole.
+
+The mirror keeps the source's inode numbers, so hard links and renames need no code, and every change says "make this equal to
+the source". Pages can therefore be repeated, and data can arrive before its inode.
+
+A promotion in the middle of a round is a revert to the visible snapshot (`revert.md`). The volume is created as a mirror by one
+request: creating and then marking it would leave an ordinary volume after a crash, which could not be told from an unrelated one.
+
+The lag is exported by the second cluster. A metric of the mirror process or of the source would vanish when it is needed.
+
+Grants and channels are kept as command lines, and not applied. The second cluster has its own authority, where a client's name
+may belong to someone else. The snapshots of releases are mirrored, because the live volume may hold work that was never released.
+
+## Figures
+
+`tools/benchmark_backup.py`, on 32 cores with a load average above 100. The kernel has no netem, and a TCP proxy would hide the
+delay from TCP, so two TUN devices and a delay line form the link: 40 ms, 1 Gbit/s, packets of 60,000 bytes, no loss.
+
+| Data | First mirror | At the link's rate |
+|---|---|---|
+| 100 MiB | 2.66 s | 0.84 s |
+| 500 MiB | 6.08 s | 4.19 s |
+| 1,000 MiB | 10.38 s | 8.39 s |
+| 10,000 files of 1 kB | 3.01 and 4.06 s | 0.1 s |
+| 100,000 files of 1 kB | 26.1 s | 1 s |
+
+Bulk data fills the link, with a window of 64 MiB. A run costs 1.2 to 1.6 s even without a change, for its connections and serial
+calls. Small files do not fill the link: 4,000 per second. Each page of 2,048 records is read, sent and committed before the next,
+which is about 150 serial steps for 100,000 files, and each file's data is a read and a write of its own. This was not profiled.
+
+The last step of each round revokes all read leases of the target's shard, also those of its other volumes.
+
+## What the simulation found
+
+Seed 918: a process read the mirror's status while its predecessor's last request was still in flight, and began the finished
+round again. When it was interrupted too, no successor resumed a round of the version that the mirror already had. Finishing a
+round now ends its epoch. Afterwards 517 runs of seeds with this workload passed.
+
+Seed 72 was the workload's own error. A shard remembers `kVolumeMoved` as a request's outcome, so a retry with the same id fails
+there even after the volume has arrived. A command gives up after 15 s in that case.
