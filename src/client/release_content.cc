@@ -18,6 +18,9 @@ constexpr size_t kMaxQueuedRangeCount = 4096;
 // Reads that miss share the host's link with this many prefetched bytes.
 constexpr size_t kWindowBytes = 4 * kMiB;
 constexpr size_t kBackgroundWindowBytes = 1 * kMiB;
+// Neighbors of a miss get only the window that the round trip needs. More would queue ahead of the next miss.
+constexpr size_t kMinNeighborWindowBytes = 512 * kKiB;
+constexpr size_t kNeighborWindowBytesPerMicrosecond = 2 * kKiB;
 constexpr size_t kMinRequestCostBytes = 16 * kKiB;
 // A read may be waiting for the block, so a prefetch gives up sooner than a read would.
 constexpr Duration kFetchTimeout = 1s;
@@ -131,11 +134,20 @@ void ReleaseContent::Prefetch(ReleasedFile file, ByteRange range, PrefetchKind k
   if (queue_runner_.size() == 0) queue_runner_.Spawn(RunQueue());
 }
 
+size_t ReleaseContent::GetWindowLimit(PrefetchKind kind) const {
+  if (kind != PrefetchKind::kNeighbor) {
+    return kind == PrefetchKind::kBackground ? kBackgroundWindowBytes : kWindowBytes;
+  }
+  const Duration round_trip_time = sites_.rpc_client().GetRoundTripTime(sites_.current_address());
+  return std::clamp<size_t>(round_trip_time / 1us * kNeighborWindowBytesPerMicrosecond, kMinNeighborWindowBytes,
+                            kWindowBytes);
+}
+
 Task<> ReleaseContent::RunQueue() {
   // The read that caused the prefetch sends its own request first.
   co_await runtime_.Yield();
   while (!queue_.empty()) {
-    if (window_bytes_ >= (queue_.front().kind == PrefetchKind::kBackground ? kBackgroundWindowBytes : kWindowBytes)) {
+    if (window_bytes_ >= GetWindowLimit(queue_.front().kind)) {
       co_await queue_or_window_changed_.Wait();
       continue;
     }

@@ -78,6 +78,7 @@ class ReleaseContent {
   Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
   void AddCredit(uint64_t bytes);
 
+  size_t GetWindowLimit(PrefetchKind kind) const;
   Task<> RunQueue();
   Address ChooseSource();
   Task<> FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
