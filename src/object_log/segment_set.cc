@@ -59,6 +59,8 @@ Task<Result<std::shared_ptr<File>>> SegmentSet::Open(SegmentNumber number) {
 Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy) {
   const SegmentNumber number = next_number_++;
   const uint64_t salt = runtime_.GetRandom();
+  // Creating a file syncs the directory, which a rename has done already.
+  const auto mode = spares_.empty() ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
   if (!spares_.empty()) {
     const auto preferred =
         std::ranges::find(spares_, policy, [this](SegmentNumber spare) { return segments_.at(spare).policy; });
@@ -67,7 +69,7 @@ Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy) {
     Forget(spare);
     ROWAN_CO_RETURN_IF_ERROR(co_await runtime_.disk().Rename(spare_path, GetPath(number, salt)));
   }
-  ROWAN_CO_RETURN_IF_ERROR(co_await Add(number, salt, Disk::OpenMode::kCreateIfMissing));
+  ROWAN_CO_RETURN_IF_ERROR(co_await Add(number, salt, mode));
   segments_.at(number).policy = policy;
   co_return number;
 }
