@@ -12,7 +12,8 @@ struct ShardOptions {
   Duration session_timeout = 60s;
   static constexpr Duration kDeletedSnapshotLifetime = 24h;
   // Lets reads that have resolved a map finish before its dead objects are deleted, instead of restarting.
-  Duration deletion_grace_period = 5s;
+  // A read from the stores times out sooner, so a longer period would only keep garbage.
+  Duration deletion_grace_period = 2s;
   Duration collection_interval = 1s;
   // The pause between two passes of the compactor, and between two rounds of the recoder.
   Duration compaction_interval = 10s;
