@@ -1,0 +1,116 @@
+# Where a render task's device requests, time and CPU go on one machine
+
+The figures are from three 32-vCPU VMs (AMD Zen 3, one virtio disk without FUA, ext4 without a journal) that ran nothing else.
+Their hosts had other guests: one build gave 20 tasks/s while its vCPUs waited for the host, and 142 a minute later. Unless a row says
+otherwise, it is one wave of 5 s with 32 tasks and a fifth of the default assets. Compare only within a table, and trust
+differences above 15%. `docs/performance.md` has the final figures.
+
+## Problem
+
+The wave stood at 101 tasks/s with the disk 98% busy, and at 125 without a disk (`render-wave.md`).
+
+The second limit was the gateways' loops. A task cost them 27 to 33 ms, so three of them were nearly saturated at 110 tasks/s,
+and a write passes its gateway's loop at least four times. It took 12.5 ms in the mount, of which 4.2 were spent before and after
+the gateway's handler. In memory the stores also spend 25 ms more per task on fresh pages, so tmpfs is no stand-in for an ideal
+disk.
+
+## Device requests of a task
+
+A task makes 16 writes of 256 KiB, which are 96 fragments, and about 23 mutations. From the tracepoints `block_rq_issue` and
+`block_rq_complete`, with the time between two completions charged to the later request:
+
+| Per task | Requests before | Requests now | Share of the device's time now |
+|---|---|---|---|
+| Batches of fragments, 6.5 MiB | 40 | 23 | 33% |
+| Their inodes and extent blocks, and those of short batches | 48 | 30 | 23% |
+| Raft log records, on three servers | 16 | 15 | 12% |
+| Inodes of the Raft logs and of short direct batches | 10 | 8 | 6% |
+| Three copies of the log line, and witness records | 5 | 4 | 2% |
+| RocksDB | under 1 | under 1 | 1% |
+| Flushes, after the kernel has merged concurrent ones | 25 | 24 | 23% |
+
+The first column is from another, busy machine. Two thirds of the time thus go to requests without payload. All batch sizes regulate
+themselves: whatever makes one log faster gives it smaller batches, and the device stays 95% busy.
+
+## Changes
+
+| Change | Without it | With it |
+|---|---|---|
+| Hosts send fragments to the stores themselves: tasks/s, CPU per task | 100, 131 ms | 132, 108 ms |
+| One direct stream per store, with recent puts in memory: the same | 95, 131 ms | 132, 108 ms |
+| Its device writes per task, and the stores' CPU | 163, 42 ms | 113, 27 ms |
+| The same change while the gateways were still the limit | 113 and 103, 150 ms | 106, 146 ms |
+| No index lookup for a put into a new bucket: `ObjectIndex::Insert` in a profile of all processes | 2.4% | 0.9% |
+| A window of 512 KiB for prefetching: cold start p99 with 2,000 small files, ms | 139, 141 | 107, 93 |
+| One compositor thread per worker, not per frame: the benchmark's CPU, which peers save too | 15 ms | 14 ms |
+
+**Recent puts.** Data fragments went through the page cache because a frame is read at once, and parity did not. So a store had
+two streams, each with its own inode write, and the cached one needed a worker thread and fresh pages, whose zeroing was up to 9% of
+all CPU time. Writing everything directly had been tried, and lost because the compositor then read from the disk
+(`erasure-coding.md`). Now the store keeps the receive buffers for 1 s, up to 64 MiB, and bypasses the page cache while more than half
+of those bytes are read in that time. Always bypassing it would send the first reads of a freshly filled volume to the disk.
+Scrubbing and `fsck` never use these buffers.
+
+**Cold starts** had become slower than in release 0.1 because a miss queued behind up to 256 prefetched small files. Without any
+prefetching the p99 was 179 ms. The window for a miss's neighbors now follows the round trip, and is unchanged from 2 ms on.
+
+## Tried without gain
+
+| Experiment | Tasks/s | Against | Remark |
+|---|---|---|---|
+| Gateways pack large writes while 1 or 2 objects are in flight | 111, 118 | 106 | Only 1.8 and 1.2 writes per object; the wait costs what the messages save |
+| The same with fewer transfer threads; and objects of 4 MiB | 103; 103 | 111 | |
+| Gateways add a worker at 55% of a core, not 90% | 102 | 100 | Their CPU rose from 32 to 41 ms |
+| No pacing of bulk connections | 117 | 132 | |
+| One commit in flight per gateway | 106 | 132 | Half the commits, but as many Raft writes |
+| All fragments through the page cache, in one stream | 86 | 103 | |
+| At least 2 ms between a busy store's batches | 147 | 142 | A sixth fewer batches |
+| One thread for a mount's links to stores, not four | 124 | 142 | |
+| No polling at all | 131 | 132 | 98 ms of CPU against 108, but the small files take 37 ms instead of 26, and cold starts 79 instead of 62 |
+| A directory per task | 115 | 103 to 115 | |
+
+`fallocate` gains nothing, because the extent must still be converted: 1,486 against 1,499 MiB/s for seven writers of 256 KiB.
+Writing zeros ahead would double the bytes. A recycled segment needs no allocation, but this file system still writes its inode
+whenever the modification time has changed (`direct-writes.md`).
+
+## Rooflines
+
+Seven writers with `O_DIRECT` and `RWF_DSYNC` reached 5,997 appends of 256 KiB per second and 3,978 of 512 KiB, and 9,262 and 6,385
+overwrites. So a synced append costs the device 82 µs plus 0.34 ms per MiB, and an overwrite 59 µs plus 0.19 ms.
+
+| Bound | Calculation | Tasks/s |
+|---|---|---|
+| Device, while the logs grow | 25 appends, 16 overwrites and 6.5 MiB take 5.2 ms | 190 |
+| Device, with three copies | 25 appends, 19 overwrites and 12.6 MiB take 7.5 ms | 135 |
+| Latency without any queue | 4 tasks reach 31 per second, so a task takes 129 ms, and a write 4.1 ms | 250 |
+
+The wave's 142 to 153 tasks/s are 75 to 80% of the first bound, and the ratio of the first two is 1.4. Twice the rate of MooseFS would
+need 90% of the device from 32 callers that each wait for every write. A write passes about 18 wake-ups and two flushes in series, and
+under load also waits for the batch in progress in both logs. With 64 tasks the rate was 155 against 132, and then the kernel's
+lock on the output directory took 120 ms of each task.
+
+## CPU
+
+| Per task, ms | Benchmark | Live mounts | Release mounts | Gateways | Stores | Meta servers |
+|---|---|---|---|---|---|---|
+| With gateways on the data path, and recent puts | 16 | 30 | 17 | 32 | 30 | 12 |
+| Now | 14 | 35 | 13 | 8 | 27 | 10 |
+
+The profile is flat. Sleeping, waking and polling are a quarter of it and more when the host is busy, for about 1,100 context switches per
+task. Copies are a tenth, AES-GCM 6%, and checksums and parity under 1% each. Three tenths of MooseFS's CPU time would be 62 ms, of
+which the benchmark and its 260 lookups of `current` take 27 before any frame is written.
+
+## A long wave
+
+Device writes in MiB/s and the size of the stores, every 4 s:
+
+| | 8 s | 12 | 16 | 20 | 24 | 28 | 32 | 36 | 40 |
+|---|---|---|---|---|---|---|---|---|---|
+| Wave of 40 s | 969 | 923 | 895 | 511 | 393 | 459 | 543 | 650 | 557 |
+| Its stores, GiB | 5 | 9 | 12 | 14 | 14 | 14 | 11 | 11 | 11 |
+| Dead objects kept for 1 s, not 5 | 970 | 781 | 555 | 566 | | | | | |
+| Its stores, GiB | 6 | 9 | 9 | 10 | | | | | |
+
+Compaction itself is free in the steady state: it reads under 1 MiB/s, and the stores recycle their segments. But a deleted frame kept
+its space for 15 s: two reports of every session (I14), and then 5 s for reads in progress. Such a read times out after 1.8 s, so that
+period is now 2 s.
