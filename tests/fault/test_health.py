@@ -5,7 +5,7 @@ import time
 
 from harness import wait_until
 from test_disk_faults import destroy_nodes, flip_bits
-from workload import TIMEOUT, wait_until_consistent, write_files
+from workload import TIMEOUT, restart_nodes, wait_until_consistent, write_files
 
 SEVERITIES = ["data at risk", "unavailable", "degraded", "notice"]
 
@@ -77,6 +77,9 @@ def test_objects_that_every_store_has_lost_fail_the_check_until_their_files_are_
 def test_objects_that_are_corrupt_on_every_store_fail_the_check(create_cluster):
     cluster = create_cluster("--stores", 3)
     fill_volume(cluster)
+    # Otherwise a store may still have the objects in memory, and the others would repair theirs from it.
+    restart_nodes(cluster, *cluster.list_nodes("store"))
+    wait_until_consistent(cluster)
     for name in cluster.list_nodes("store"):
         flip_bits(cluster.get_node_directory(name) / "data/objects/segments", "*", 5000)
     assert cluster.try_json("fsck")["lost_object_count"] > 0
