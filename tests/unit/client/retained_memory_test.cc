@@ -18,8 +18,8 @@ using testing::ElementsAre;
 class RetainedMemoryTest : public testing::Test {
  protected:
   // What a successor would find.
-  std::multiset<std::string> ListValues(RecordKind kind) {
-    RetainedMemory successor(file_.get());
+  std::multiset<std::string> ListValues(RecordKind kind, uint32_t scope = 0) {
+    RetainedMemory successor = RetainedMemory(file_.get()).GetScope(scope);
     std::multiset<std::string> values;
     for (const RetainedRecord& record : successor.TakeInheritedRecords(kind)) values.insert(record.Load<std::string>());
     return values;
@@ -50,6 +50,20 @@ TEST_F(RetainedMemoryTest, SuccessorFindsTheLastValueOfEachRecord) {
     EXPECT_THAT(ListValues(RecordKind::kOpenFile), ElementsAre("changed"));
     EXPECT_THAT(ListValues(RecordKind::kSession), ElementsAre("session"));
   }
+}
+
+TEST_F(RetainedMemoryTest, EachScopeHasItsOwnRecords) {
+  RetainedMemory memory(file_.get());
+  for (const uint32_t index : {0, 1, 2}) {
+    RetainedMemory scope = memory.GetScope(index);
+    RetainedRecord(&scope, RecordKind::kSession).Store(std::to_string(index));
+  }
+  RetainedMemory successor(file_.get());
+  successor.EnableErasure();
+  successor.GetScope(1).DiscardInheritedRecords();
+  EXPECT_THAT(ListValues(RecordKind::kSession), ElementsAre("0"));
+  EXPECT_THAT(ListValues(RecordKind::kSession, 1), ElementsAre());
+  EXPECT_THAT(ListValues(RecordKind::kSession, 2), ElementsAre("2"));
 }
 
 TEST_F(RetainedMemoryTest, ErasedRecordsFreeTheirPages) {
