@@ -21,10 +21,16 @@ HttpResponse CreateJsonResponse(const Json& json) {
   return {.content_type = "application/json", .body = json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
-// Includes only the current release and those that are staging.
+// Includes the current release, those that are staging, and the older ones that hosts use.
 Json ConvertToJson(const ChannelOverview& channel) {
   Json releases = Json::array();
+  Json older_releases = Json::array();
   for (const ReleaseOverview& overview : channel.releases) {
+    if (overview.release.number < channel.current && overview.host_count > 0) {
+      older_releases.push_back({{"number", overview.release.number.value()},
+                                {"host_count", overview.host_count},
+                                {"host_names", overview.host_names}});
+    }
     if (overview.release.number < channel.current || overview.state == ReleaseState::kRetiring) continue;
     releases.push_back({{"number", overview.release.number.value()},
                         {"state", GetStateName(channel, overview)},
@@ -32,7 +38,7 @@ Json ConvertToJson(const ChannelOverview& channel) {
                         {"host_count", overview.host_count},
                         {"sites", ConvertToJson(overview.sites)}});
   }
-  return {{"name", channel.name}, {"releases", std::move(releases)}};
+  return {{"name", channel.name}, {"releases", std::move(releases)}, {"older_releases", std::move(older_releases)}};
 }
 
 void AddSpaceMetrics(const ClusterSample& sample, MetricSet& metrics) {
@@ -153,7 +159,8 @@ Task<> Dashboard::SamplePeriodically() {
   while (true) {
     co_await runtime_.Sleep(kSampleInterval);
     co_await sampler_.Update();
-    history_.push_back({sampler_.sample().time, sampler_.sample().load.total});
+    const ClusterRates& load = sampler_.sample().load;
+    history_.push_back({sampler_.sample().time, load.servers.empty() ? std::nullopt : std::optional(load.total)});
     if (history_.size() > kHistoryLength) history_.pop_front();
   }
 }
@@ -165,6 +172,7 @@ HttpResponse Dashboard::CreateStateResponse() const {
             {"catalog_error", sample.catalog_error.ok() ? Json() : Json(sample.catalog_error.ToString())},
             {"status", ConvertToJson(sample.status)},
             {"load", ConvertLoadToJson(sample, kRowLimit)},
+            {"volumes_by_bytes", ConvertLoadToJson(sample, kRowLimit, LoadOrder::kBytes)["volumes"]},
             {"channels", Json::array()},
             {"volumes", Json::array()},
             {"history", Json::array()}};
@@ -173,7 +181,8 @@ HttpResponse Dashboard::CreateStateResponse() const {
     json["volumes"].emplace_back(ConvertSpaceToJson(space))["name"] = name;
   }
   for (const HistoryPoint& point : history_) {
-    json["history"].emplace_back(ConvertToJson(point.load))["time"] = ConvertToSeconds(point.time);
+    json["history"].emplace_back(point.load ? ConvertToJson(*point.load) : Json())["time"] =
+        ConvertToSeconds(point.time);
   }
   return CreateJsonResponse(json);
 }

@@ -18,7 +18,7 @@ class Dashboard {
  private:
   struct HistoryPoint {
     WallTime time{};
-    ServerLoad load;
+    std::optional<ServerLoad> load;  // Empty if no server answered.
   };
 
   Task<> SamplePeriodically();

@@ -1,5 +1,6 @@
 """Metrics, health endpoints, JSON logs, `rowan top`, and the status page in a browser."""
 
+import contextlib
 import json
 import os
 import re
@@ -20,6 +21,7 @@ from harness.processes import ROWAN_BINARY
 
 ALERTS_PATH = Path(__file__).resolve().parents[2] / "deploy/alerts.yml"
 MIB = 1 << 20
+PHONE_SIZE = (400, 800)
 
 
 @pytest.fixture
@@ -31,14 +33,20 @@ def cluster(create_cluster):
     return cluster
 
 
-@pytest.fixture
-def dashboard(cluster):
+@contextlib.contextmanager
+def start_dashboard(cluster):
     process = subprocess.Popen([ROWAN_BINARY, "--config", cluster.config, "dashboard", "--listen", "127.0.0.1:0"],
                                stdout=subprocess.PIPE, text=True)
     process.url = re.search(r"http://\S+/", process.stdout.readline())[0]
     yield process
     process.terminate()
     assert process.wait(timeout=30) == 0
+
+
+@pytest.fixture
+def dashboard(cluster):
+    with start_dashboard(cluster) as process:
+        yield process
 
 
 @pytest.fixture
@@ -178,7 +186,7 @@ def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, br
         "return document.querySelector('#throughput-chart path.orange').getBBox().height") > 0, "the chart has a line")
     cluster.kill_nodes("site-1")
     wait_until(lambda: "site-1" in get_text(browser, "problems"))
-    assert get_text(browser, "verdict") == "Needs attention"
+    assert get_text(browser, "verdict") == "Degraded"
     # "assets" cannot be published while `import_load` leaves a file in it unfinished (I17).
     cluster.run("volume", "create", "models")
     cluster.run("release", "publish", "nightly", "models")
@@ -194,10 +202,67 @@ def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, br
 def test_page_shows_markup_as_text(dashboard, browser):
     markup = '<img src="data:,">&amp;'
     state = json.loads(fetch(dashboard.url + "state.json")[1])
-    state["status"]["problems"] = [markup]
+    state["status"]["findings"] = [{"severity": "degraded", "description": markup}]
     state["status"]["nodes"][0].update(name=markup, problems=[markup])
     state["load"]["clients"] = [{**state["load"]["total"], "name": markup}]
     browser.get(dashboard.url)
     text, image_count = browser.execute_script(
         "renderState(arguments[0]); return [document.body.textContent, document.images.length]", state)
     assert (text.count(markup), image_count) == (4, 0)
+
+
+def test_page_shows_volumes_and_hosts_on_older_releases(cluster, dashboard, import_load, browser, fuse):
+    names = [f"dragon-seq010-shot00{index}-cache" for index in (1, 2)]
+    for name in names:
+        cluster.run("volume", "create", name, "--quota", "1G")
+    cluster.run("import", cluster.root / "texture", names[1])
+    cluster.run("release", "publish", "nightly", names[1])
+    browser.set_window_size(*PHONE_SIZE)
+    browser.get(dashboard.url)
+    with open(cluster.mount_release("nightly").path / "current" / names[1] / "texture"):
+        cluster.run("release", "publish", "nightly", *names)
+        expected_pattern = rf"nightly #1\s+older\s+still used by {re.escape(socket.gethostname())}"
+        wait_until(lambda: re.search(expected_pattern, get_text(browser, "releases")))
+    wait_until(lambda: re.search(rf"{names[1]}\s+3 MiB\s+0 B\s+1 GiB", get_text(browser, "volume-space")))
+    wait_until(lambda: "assets" in get_text(browser, "volumes-by-bytes"))
+    assert browser.execute_script(
+        "return [...document.querySelectorAll('td')].every((cell) => cell.scrollWidth <= cell.clientWidth)")
+
+
+def test_page_shows_what_it_cannot_know_as_unknown(cluster, dashboard, browser):
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+    cluster.kill_nodes(*cluster.list_nodes())
+    with start_dashboard(cluster) as late_dashboard:
+        for url, expected_nodes in ((dashboard.url, "3 of 3 unknown"), (late_dashboard.url, "Unknown.")):
+            browser.get(url)
+            wait_until(lambda: get_text(browser, "verdict") == "Unavailable")
+            wait_until(lambda: get_text(browser, "clients") == "Unknown.")
+            assert {get_text(browser, name) for name in ("releases", "capacity", "volume-space")} == {"Unknown."}
+            assert expected_nodes in get_text(browser, "nodes")
+            assert browser.execute_script("return document.querySelector('.tile.green')") is None
+
+
+def test_page_of_a_large_cluster_is_short_and_keeps_a_selection(dashboard, browser):
+    state = json.loads(fetch(dashboard.url + "state.json")[1])
+    templates = {node["role"]: node for node in state["status"]["nodes"]}
+    nodes = [{**templates[role], "name": f"{role}-{index}", "state": "up", "problems": []}
+             for role, count in (("meta", 3), ("store", 12), ("site", 40), ("gateway", 120)) for index in range(count)]
+    nodes[-1]["state"], nodes[-2]["state"] = "down", "fenced"
+    findings = [{"severity": "data at risk", "description": "first"}, {"severity": "degraded", "description": "second"}]
+    state["status"].update(nodes=nodes, healthy=False, findings=findings)
+    browser.set_window_size(*PHONE_SIZE)
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                            {"source": f"var mockState = {json.dumps(state)}; "
+                                       "fetch = async () => Response.json(mockState);"})
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Data at risk")
+    assert re.findall(r"\w+-\d+", get_text(browser, "nodes")) == ["gateway-119", "gateway-118"]
+    assert browser.execute_script("return document.body.scrollHeight") < 3 * PHONE_SIZE[1]
+
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#problems li'));"
+                           "mockState.status.findings.shift()")
+    wait_until(lambda: get_text(browser, "verdict") == "Degraded")
+    assert browser.execute_script("return getSelection().toString()") == "Data at risk: first"
+    browser.execute_script("getSelection().empty()")
+    wait_until(lambda: get_text(browser, "problems") == "Degraded: second")

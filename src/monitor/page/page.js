@@ -5,6 +5,15 @@ const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const CHART = {width: 400, height: 130, left: 58, top: 6, bottom: 112, minimumSeconds: 60};
 const ROLE_TITLES = {meta: "Meta", store: "Stores", gateway: "Gateways", site: "Sites"};
+// The title and the color of each severity.
+const SEVERITIES = {
+  "data at risk": ["Data at risk", "red"], "unavailable": ["Unavailable", "red"], "degraded": ["Degraded", "orange"],
+  "notice": ["Notice", "blue"],
+};
+// Tiles appear in this order of colors.
+const TILE_ORDER = ["red", "orange", "blue", "gray", "green"];
+const MAX_EXPANDED_NODE_COUNT = 24;
+const MAX_SITE_TILE_COUNT = 12;
 
 function formatScaled(value, base, units) {
   let index = 0;
@@ -34,8 +43,24 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
+// Content with selected text stays, so that it can be copied, and is dimmed once it is out of date.
 function replaceContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const element = document.getElementById(id);
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  const hasChanged = !element.isEqualNode(replacement);
+  const isSelected = !getSelection().isCollapsed && getSelection().getRangeAt(0).intersectsNode(element);
+  element.classList.toggle("paused", hasChanged && isSelected);
+  if (hasChanged && !isSelected) element.replaceChildren(...replacement.childNodes);
+}
+
+const createNote = (text) => createElement("p", "muted", text);
+const getTileRank = (tile) => TILE_ORDER.findIndex((color) => tile.classList.contains(color));
+const sortTiles = (tiles) => tiles.sort((left, right) => getTileRank(left) - getTileRank(right));
+
+function createTable(titles, rows) {
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  return createElement("table", "", createRow("th", titles), ...rows.map((row) => createRow("td", row)));
 }
 
 // `segments` are pairs of a color and a fraction.
@@ -51,7 +76,6 @@ function createTile(color, name, detail, fraction) {
   const tile = createElement("div", `tile ${color}`, createElement("div", "dot", name));
   if (fraction !== undefined) tile.append(createBar([color, fraction]));
   tile.append(createElement("div", "muted", detail));
-  tile.title = `${name}: ${detail}`;
   return tile;
 }
 
@@ -82,8 +106,8 @@ function renderChart(id, history, series, formatValue, base) {
   }
   const legend = createElement("div", "legend");
   for (const [label, key, color] of series) {
-    // A latency is null while there is no such request, which interrupts its line.
-    const commands = history.map((point, index) => point[key] === null ? "" :
+    // A line is interrupted while no server answers, and a latency's also while there is no such request.
+    const commands = history.map((point, index) => (point[key] ?? null) === null ? "" :
         `${(history[index - 1]?.[key] ?? null) === null ? "M" : "L"}${getX(point.time)},${getY(point[key])}h0`);
     chart.append(createSvgElement("path", {class: color, d: commands.join("")}));
     const latest = history.at(-1)?.[key] ?? null;
@@ -109,7 +133,6 @@ function renderCharts(history) {
 
 function createSiteTile(site) {
   if (!site.live) return createTile("red", site.name, "down", 0);
-  if (site.staged) return createTile("green", site.name, "staged", 1);
   const fraction = site.staged_bytes / site.total_bytes;
   if (site.problem) return createTile("red", site.name, site.problem, fraction);
   const progress = `${Math.floor(100 * fraction)}% of ${formatBytes(site.total_bytes)}`;
@@ -125,15 +148,37 @@ function createRelease(channel, release) {
       createElement("strong", "", `${channel.name} #${release.number}`),
       createElement("span", `badge ${release.state === "current" ? "green" : "blue"}`, release.state),
       createElement("span", "muted", details.join(" · "))));
-  if (stagedCount < release.sites.length) {
-    element.append(createElement("div", "tiles", ...release.sites.map(createSiteTile)));
-  }
+  const tiles = sortTiles(release.sites.filter((site) => !site.staged).map(createSiteTile));
+  element.append(createElement("div", "tiles", ...tiles.splice(0, MAX_SITE_TILE_COUNT)));
+  if (tiles.length) element.append(createNote(`and ${formatPlural(tiles.length, "more site")}`));
   return element;
 }
 
+function createOlderRelease(channel, release) {
+  const unnamedCount = release.host_count - release.host_names.length;
+  return createElement("div", "release release-title",
+      createElement("strong", "", `${channel.name} #${release.number}`), createElement("span", "badge orange", "older"),
+      createElement("span", "muted", `still used by ${release.host_names.join(", ")}` +
+                    (unnamedCount ? ` and ${formatPlural(unnamedCount, "more host")}` : "")));
+}
+
 function renderReleases(channels) {
-  const releases = channels.flatMap((channel) => channel.releases.map((item) => createRelease(channel, item)).reverse());
-  replaceContent("releases", ...releases.length ? releases : [createElement("p", "muted", "No release is published.")]);
+  const releases = channels.flatMap((channel) => [
+    ...channel.older_releases.map((release) => createOlderRelease(channel, release)),
+    ...channel.releases.map((release) => createRelease(channel, release)),
+  ].reverse());
+  replaceContent("releases", ...releases.length ? releases : [createNote("No release is published.")]);
+}
+
+function renderVolumeSpace(volumes) {
+  const rows = [...volumes].sort((left, right) => right.used_bytes - left.used_bytes).map((volume) => {
+    if (volume.used_bytes === null) return [volume.name, "unknown", "unknown", "unknown"];
+    const limit = volume.quota_bytes || volume.size_bytes;
+    return [volume.name, formatBytes(volume.used_bytes), formatBytes(volume.snapshot_bytes),
+            limit ? formatBytes(limit) : "none"];
+  });
+  replaceContent("volume-space",
+      rows.length ? createTable(["Name", "Used", "Snapshots", "Quota or size"], rows) : createNote("No volume exists."));
 }
 
 function renderStorage(status) {
@@ -144,7 +189,7 @@ function renderStorage(status) {
   const total = status.placement_group_count;
   const degradedCount = status.degraded_placement_group_count;
   const changingCount = status.changing_placement_group_count;
-  const summary = degradedCount + changingCount === 0 ? `All ${total} placement groups have 3 live stores.` :
+  const summary = degradedCount + changingCount === 0 ? `All ${total} placement groups have all their stores.` :
       `Of ${total} placement groups, ${degradedCount} have a store that is down, and ${changingCount} are being copied.`;
   const completeFraction = Math.max(0, 1 - (degradedCount + changingCount) / total);
   replaceContent("repair",
@@ -153,9 +198,10 @@ function renderStorage(status) {
 }
 
 function createNodeTile(node, state) {
+  const load = state.load.servers.find((server) => server.name === node.name);
+  if (state.catalog_error) return createTile(load ? "green" : "gray", node.name, load ? "answers" : "unknown");
   if (node.state === "down") return createTile("red", node.name, "down");
   const color = node.problems.length || node.state !== "up" ? "orange" : "green";
-  const load = state.load.servers.find((server) => server.name === node.name);
   const ledCount = state.status.groups.filter((group) => group.leader === node.name).length;
   let detail = load ? `${formatCount(getRequestRate(load))} requests/s` : "up";
   if (node.role === "meta") detail = `leads ${formatPlural(ledCount, "group")}`;
@@ -164,46 +210,72 @@ function createNodeTile(node, state) {
   return createTile(color, node.name, node.problems[0] ?? (node.state === "up" ? detail : node.state), usedFraction);
 }
 
+// The elements outlive refreshes, so that the reader's choice to expand a role does too.
+function createRole(role, isExpanded) {
+  const createPart = (tag, className, name) => Object.assign(createElement(tag, className), {id: `${role}-${name}`});
+  const details = createElement("details", "", createPart("summary", "", "summary"), createPart("div", "tiles", "others"));
+  details.open = isExpanded;
+  return createElement("div", "role", createElement("div", "", ROLE_TITLES[role]),
+                       createElement("div", "", createPart("div", "tiles", "failed"), details));
+}
+
 function renderNodes(state) {
-  replaceContent("nodes", ...Object.entries(ROLE_TITLES).map(([role, title]) => {
-    const nodes = state.status.nodes.filter((node) => node.role === role);
-    const liveCount = nodes.filter((node) => node.state !== "down").length;
-    return createElement("div", "role",
-        createElement("div", "", title, createElement("div", "muted", `${liveCount} of ${nodes.length} up`)),
-        createElement("div", "tiles", ...nodes.map((node) => createNodeTile(node, state))));
+  const nodes = state.status.nodes;
+  const roles = Object.keys(ROLE_TITLES);
+  if (!nodes.length) return replaceContent("nodes", createNote("Unknown."));
+  if (!document.querySelector(".role")) {
+    const isExpanded = nodes.length <= MAX_EXPANDED_NODE_COUNT;
+    document.getElementById("nodes").replaceChildren(...roles.map((role) => createRole(role, isExpanded)));
+  }
+  for (const role of roles) {
+    const tiles = sortTiles(nodes.filter((node) => node.role === role).map((node) => createNodeTile(node, state)));
+    const countTiles = (selector) => tiles.filter((tile) => tile.matches(selector)).length;
+    const unknownCount = countTiles(".gray");
+    replaceContent(`${role}-summary`, unknownCount ? `${unknownCount} of ${tiles.length} unknown` :
+                                                     `${countTiles(".green")} of ${tiles.length} healthy`);
+    replaceContent(`${role}-failed`, ...tiles.splice(0, countTiles(".red, .orange")));
+    replaceContent(`${role}-others`, ...tiles);
+  }
+}
+
+function renderLoadTable(id, rows, state) {
+  if (!rows.length) return replaceContent(id, createNote(state.load.servers.length ? "No requests." : "Unknown."));
+  replaceContent(id, createTable(["Name", "Requests/s", "Read/s", "Written/s"], rows.map((row) => [
+    row.name, formatCount(getRequestRate(row)), formatBytes(row.read_bytes_per_second),
+    formatBytes(row.written_bytes_per_second),
+  ])));
+}
+
+// `findings` are ordered worst first.
+function renderVerdict(title, color, findings) {
+  Object.assign(document.getElementById("verdict"), {textContent: title, className: color});
+  document.getElementById("problems").className = `full ${color}`;
+  replaceContent("problems", ...findings.map(({severity, description}) => {
+    const [label, labelColor] = SEVERITIES[severity] ?? [title, color];
+    return createElement("li", "", createElement("strong", labelColor, `${label}: `), description);
   }));
-}
-
-function renderLoadTable(id, rows) {
-  if (!rows.length) return replaceContent(id, createElement("p", "muted", "No requests."));
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  replaceContent(id, createElement("table", "", createRow("th", ["Name", "Requests/s", "Read/s", "Written/s"]),
-      ...rows.map((row) => createRow("td", [row.name, formatCount(getRequestRate(row)),
-                                            formatBytes(row.read_bytes_per_second),
-                                            formatBytes(row.written_bytes_per_second)]))));
-}
-
-function renderVerdict(verdict, problems, isStale) {
-  replaceContent("verdict", verdict);
-  document.getElementById("verdict").className = problems.length ? "red" : "green";
-  replaceContent("problems", ...problems.map((problem) => createElement("li", "", problem)));
-  document.querySelector("main").classList.toggle("stale", isStale);
+  document.querySelector("main").classList.toggle("stale", title === "Disconnected");
 }
 
 function renderState(state) {
+  const {healthy: isHealthy, findings} = state.status;
   if (state.catalog_error) {
-    renderVerdict("Catalog unavailable", [`The catalog does not answer (${state.catalog_error}), so the nodes and ` +
-        "releases below are out of date. `rowan status` names the meta servers to start."], true);
+    renderVerdict(...SEVERITIES.unavailable, [{
+      description: `the catalog does not answer (${state.catalog_error}); \`rowan status\` names the meta servers to start`,
+    }]);
+    for (const id of ["releases", "capacity", "repair", "volume-space"]) replaceContent(id, createNote("Unknown."));
   } else {
-    renderVerdict(state.status.healthy ? "Healthy" : "Needs attention", state.status.problems, false);
+    renderVerdict(...isHealthy ? ["Healthy", "green"] : SEVERITIES[findings[0].severity], findings);
+    renderReleases(state.channels);
+    renderStorage(state.status);
+    renderVolumeSpace(state.volumes);
   }
   replaceContent("update-time", `Version ${state.version} · updated ${formatTime(state.time)}`);
   renderCharts(state.history);
-  renderReleases(state.channels);
-  renderStorage(state.status);
   renderNodes(state);
-  renderLoadTable("volumes", state.load.volumes);
-  renderLoadTable("clients", state.load.clients);
+  renderLoadTable("volumes-by-bytes", state.volumes_by_bytes, state);
+  renderLoadTable("volumes", state.load.volumes, state);
+  renderLoadTable("clients", state.load.clients, state);
 }
 
 async function refreshPage() {
@@ -211,7 +283,8 @@ async function refreshPage() {
     const response = await fetch("state.json", {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     renderState(await response.json());
   } catch (error) {
-    renderVerdict("Disconnected", [`Cannot update the page (${error.message}). Is \`rowan dashboard\` running?`], true);
+    renderVerdict("Disconnected", "gray",
+                  [{description: `cannot update the page (${error.message}). Is \`rowan dashboard\` running?`}]);
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
