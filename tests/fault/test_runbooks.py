@@ -1,0 +1,252 @@
+"""One test for each section of docs/runbooks.md. The loss of a whole cluster is in integration/test_mirror.py."""
+
+import json
+import shutil
+import socket
+import tomllib
+
+import pytest
+
+from harness import CommandError, wait_until
+from runbook import Runbook
+from workload import MIB, TIMEOUT, WAIT_FOREVER, clear_caches, generate_data, get_status, wait_until_consistent
+
+CONTENT = generate_data("frame", MIB)
+
+
+def import_file(cluster, target, content=CONTENT, check=True):
+    (cluster.root / "source").write_bytes(content)
+    return cluster.run("import", "--ignore-times", cluster.root / "source", target, check=check)
+
+
+def export_file(cluster, source="shots:/frame"):
+    path = cluster.root / "exported"
+    path.unlink(missing_ok=True)
+    cluster.run("export", source, path)
+    return path.read_bytes()
+
+
+def load_settings(cluster, name):
+    settings = tomllib.loads((cluster.get_node_directory(name) / "node.toml").read_text())["settings"]
+    settings.pop("machine_node_count", None)
+    return settings
+
+
+def lose_disk(cluster, name):
+    cluster.kill_nodes(name)
+    shutil.rmtree(cluster.get_node_directory(name))
+    get_status(cluster)
+
+
+@pytest.fixture
+def create_small_cluster(create_cluster):
+    """A function that returns a running cluster with the file shots:/frame."""
+    def create(*options):
+        cluster = create_cluster("--stores", 3, "--gateways", 2, *options)
+        cluster.run("volume", "create", "shots")
+        import_file(cluster, "shots:/frame")
+        wait_until_consistent(cluster)
+        return cluster
+
+    return create
+
+
+@pytest.fixture
+def free_port():
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
+def test_node_is_down(create_small_cluster):
+    cluster = create_small_cluster()
+    with Runbook(cluster, "A node is down") as runbook:
+        cluster.kill_nodes("store-0", "gateway-0")
+        runbook.wait_for_symptom("NAME does not answer", NAME="store-0")
+        cluster.start_node("store-0")
+        runbook.run("rowan node remove NAME", NAME="gateway-0")
+        runbook.wait_for_success("rowan status --check")
+    assert export_file(cluster) == CONTENT
+
+
+def test_link_is_cut_or_disk_is_stalled(create_networked_cluster):
+    host_indexes = {"meta-0": 0, "meta-1": 1, "meta-2": 2, "store-0": 3, "store-1": 1, "store-2": 2, "gateway-0": 4}
+    cluster = create_networked_cluster(host_indexes, 6, ["store-0"])
+    with Runbook(cluster, "A link is cut, or a disk is stalled") as runbook:
+        with cluster.network.cut_links([(3, 4)]):
+            runbook.wait_for_symptom("... cannot reach NAME", NAME="store-0")
+        with cluster.disks["store-0"].freeze():
+            runbook.wait_for_symptom("its disk has not completed a write")
+    cluster.wait_until_healthy()
+
+
+def test_disk_is_lost(create_small_cluster):
+    cluster = create_small_cluster("--set", "store.capacity=1G")
+    for name, message in (("store-0", "node.toml.* exists"), ("store-9", "does not exist")):
+        with pytest.raises(CommandError, match=message):
+            cluster.run("node", "restore", name)
+    for name in ("store-0", "meta-0"):
+        expected_settings = load_settings(cluster, name)
+        lose_disk(cluster, name)
+        with Runbook(cluster, "A disk is lost") as runbook:
+            [certificate] = json.loads(runbook.run("rowan access certificates NAME", "--json", NAME=name).stdout)
+            runbook.run("rowan access revoke --serial SERIAL", SERIAL=certificate["serial"])
+            runbook.run("rowan node restore NAME", NAME=name)
+            assert load_settings(cluster, name) == expected_settings
+            assert list((cluster.get_node_directory(name) / "data").iterdir()) == []
+            cluster.start_node(name)
+            runbook.wait_for_success("rowan status --check")
+    # The restored nodes now have the only copy, and half of the quorum.
+    cluster.kill_nodes("store-1", "store-2", "meta-1")
+    clear_caches(cluster)
+    assert export_file(cluster) == CONTENT
+
+
+def test_store_is_lost(create_small_cluster, free_port):
+    cluster = create_small_cluster("--set", "store.capacity=1G")
+    with Runbook(cluster, "A store is lost") as runbook:
+        lose_disk(cluster, "store-0")
+        runbook.run("rowan status")
+        runbook.wait_for_symptom("... placement groups have a dead store")
+        runbook.run("rowan node add store NEW_NAME --address HOST:PORT", NEW_NAME="store-3", HOST="127.0.0.1",
+                    PORT=free_port)
+        assert load_settings(cluster, "store-3") == {"cache_size": "128M", "store": {"capacity": "1G"}}
+        cluster.start_node("store-3")
+        runbook.wait_for_success("rowan node remove NAME", NAME="store-0")
+        cluster.wait_until_healthy()
+        wait_until_consistent(cluster)
+        runbook.wait_for_success("rowan fsck")
+    cluster.kill_nodes("store-1", "store-2")
+    clear_caches(cluster)
+    assert export_file(cluster) == CONTENT
+
+
+def test_meta_server_is_lost(create_small_cluster, free_port):
+    cluster = create_small_cluster()
+    with Runbook(cluster, "A meta server is lost") as runbook:
+        cluster.stop_node("meta-1")
+        cluster.wipe_node("meta-1")
+        cluster.start_node("meta-1")
+        runbook.wait_for_success("rowan status --check")
+        lose_disk(cluster, "meta-0")
+        runbook.run("rowan status")
+        runbook.run("rowan node add meta NEW_NAME --cell NUMBER --address HOST:PORT", NEW_NAME="meta-3", NUMBER=0,
+                    HOST="127.0.0.1", PORT=free_port)
+        cluster.start_node("meta-3")
+        runbook.wait_for_success("rowan node remove NAME", NAME="meta-0")
+        runbook.wait_for_success("rowan status --check")
+    cluster.kill_nodes("meta-2")
+    assert export_file(cluster) == CONTENT
+
+
+def test_cell_has_no_quorum(create_small_cluster):
+    cluster = create_small_cluster()
+    mount = cluster.mount("shots", *WAIT_FOREVER)
+    with Runbook(cluster, "A cell has no quorum") as runbook:
+        cluster.kill_nodes("meta-0", "meta-1")
+        runbook.wait_for_symptom("the catalog has no quorum")
+        cluster.start_node("meta-0")
+    (mount.path / "copy").write_bytes((mount.path / "frame").read_bytes())
+    assert export_file(cluster, "shots:/copy") == CONTENT
+
+
+def test_stores_are_full(create_small_cluster):
+    cluster = create_small_cluster("--set", "store.capacity=64M")
+    cluster.run("node", "add", "site")
+    cluster.run("volume", "create", "old")
+    for volume in ("old", "shots"):
+        import_file(cluster, f"{volume}:/large", CONTENT * 20)
+    cluster.run("volume", "delete", "old", "--force")
+    cluster.run("snapshot", "create", "shots", "monday")
+    cluster.run("release", "publish", "shots")
+    import_file(cluster, "shots:/large", b"")
+    wait_until(lambda: cluster.run_json("volume", "show", "shots")["inode_count"] == 3, "the old file is reclaimed")
+    cluster.run("release", "publish", "shots")
+    assert "full" in import_file(cluster, "shots:/new", CONTENT * 32, check=False).stderr
+
+    with Runbook(cluster, "The stores are full") as runbook:
+        assert json.loads(runbook.run("rowan volume list", "--json").stdout)[0]["snapshot_bytes"] >= 20 * MIB
+        assert json.loads(runbook.run("rowan volume usage", "--json").stdout)[0]["used_bytes"] >= MIB
+        [snapshot] = json.loads(runbook.run("rowan snapshot list VOLUME", "--json", VOLUME="shots").stdout)
+        runbook.run("rowan snapshot delete VOLUME NAME", VOLUME="shots", NAME=snapshot["name"])
+        runbook.run("rowan release retain CHANNEL COUNT", CHANNEL="shots", COUNT=1)
+        [deleted] = json.loads(runbook.run("rowan volume list --deleted", "--json").stdout)
+        runbook.run("rowan volume purge NAME", NAME=deleted["name"])
+
+        def has_space():
+            runbook.run("rowan gc", check=False)
+            return cluster.run_json("status")["available_bytes"] >= 40 * MIB
+
+        wait_until(has_space, "the space is free", TIMEOUT)
+    import_file(cluster, "shots:/new", CONTENT * 32)
+
+
+def test_data_is_damaged(create_small_cluster):
+    cluster = create_small_cluster()
+    # A store could repair a large object from the buffer in which a peer has just received it.
+    marker = b"content that the test damages on disk"
+    import_file(cluster, "shots:/scene", marker)
+    wait_until_consistent(cluster)
+
+    def damage_copy(store_name):
+        for path in (cluster.get_node_directory(store_name) / "data/objects/segments").iterdir():
+            if (offset := path.read_bytes().find(marker)) >= 0:
+                with path.open("r+b") as file:
+                    file.seek(offset)
+                    file.write(bytes(len(marker)))
+
+    with Runbook(cluster, "Data is damaged") as runbook:
+        for name in cluster.list_nodes("store"):
+            damage_copy(name)
+        assert json.loads(runbook.run("rowan fsck", "--json", check=False).stdout)["affected_files"] == ["shots:/scene"]
+        runbook.wait_for_symptom("... objects are corrupt")
+        runbook.run("rowan import --ignore-times FILE VOLUME:PATH", FILE=cluster.root / "source", VOLUME="shots",
+                    PATH="/scene")
+        runbook.wait_for_success("rowan fsck")
+        cluster.run("node", "add", "store")
+        runbook.run("rowan node drain NAME", NAME="store-0")
+        runbook.run("rowan node remove NAME", NAME="store-0")
+    clear_caches(cluster)
+    assert export_file(cluster, "shots:/scene") == marker
+
+
+def test_release_does_not_finish(create_small_cluster):
+    cluster = create_small_cluster()
+    cluster.run("node", "add", "site")
+    cluster.run("release", "publish", "shots")
+    publish_arguments = ("release", "publish", "shots", "--file-timeout", 0)
+    with Runbook(cluster, "A release does not finish") as runbook:
+        with (cluster.mount("shots").path / "frame").open("wb", buffering=0) as file:
+            file.write(b"wrong")
+            runbook.wait_for_symptom("host ... is still writing PATH", publish_arguments, PATH="...frame")
+            assert "/frame" in runbook.run("rowan volume unfinished VOLUME", VOLUME="shots").stdout
+            runbook.run("rowan volume unfinished VOLUME", "--accept", "/frame", VOLUME="shots")
+            cluster.run(*publish_arguments)
+
+        cluster.kill_nodes("site-0")
+        publish = cluster.spawn("release", "publish", "shots")
+        wait_until(lambda: "staging" in runbook.run("rowan release status CHANNEL", CHANNEL="shots").stdout)
+        runbook.wait_for_symptom("down", ("release", "status"))
+        runbook.run("rowan release cancel CHANNEL", CHANNEL="shots")
+        assert b"cancelled" in publish.communicate(timeout=TIMEOUT)[1]
+        cluster.start_node("site-0")
+        runbook.run("rowan release rollback CHANNEL", CHANNEL="shots")
+    assert [path.read_bytes() for path in (cluster.mount_release("shots").path / "current").rglob("frame")] == [CONTENT]
+
+
+def test_requests_are_slow(create_small_cluster):
+    cluster = create_small_cluster()
+    mount = cluster.mount("shots", "--gateway", "gateway-0", *WAIT_FOREVER)
+    with Runbook(cluster, "Requests are slow") as runbook:
+        wait_until(lambda: "gateway-0" in runbook.run("rowan top", "--once").stdout, "top lists the gateway")
+        cluster.pause_node("gateway-0")
+        runbook.run("rowan gateway fence NAME", NAME="gateway-0")
+        (mount.path / "frame").write_bytes(b"new")
+        cluster.kill_nodes("gateway-0")
+        cluster.start_node("gateway-0")
+        wait_until(lambda: "fenced" in runbook.run("rowan status").stdout, "the gateway is back")
+        runbook.run("rowan gateway unfence NAME", NAME="gateway-0")
+    cluster.kill_nodes("gateway-1")
+    import_file(cluster, "shots:/second")
+    assert export_file(cluster) == b"new"
