@@ -6,6 +6,7 @@ The export is compared with the source. The cluster and both trees are below $TM
 
 import argparse
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -17,7 +18,8 @@ from harness import Cluster
 
 FILES_PER_DIRECTORY = 100
 COMMAND_TIMEOUT = 3600
-STEPS = ["Import", "Import, unchanged", "Export", "Import, all replaced", "Snapshot deletion", "Its collection"]
+STEPS = ["Import", "Import, unchanged", "Export", "Import, all replaced", "Snapshot deletion", "Its collection",
+         "Dry run of deleting half", "Import that deletes half"]
 
 
 def create_tree(root: Path, file_count: int, file_bytes: int) -> None:
@@ -45,6 +47,10 @@ def time_steps(cluster: Cluster, source: Path) -> Iterator[float]:
     cluster.run("gc", timeout=COMMAND_TIMEOUT)
     yield time_command("snapshot", "delete", "assets", "old")
     yield time_command("gc")
+    for directory in sorted(source.iterdir())[1::2]:
+        shutil.rmtree(directory)
+    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--dry-run")
+    yield time_command("import", source, "assets", "--delete", "--exclude", "*.log", "--keep-going")
 
 
 def main() -> None:
