@@ -49,3 +49,11 @@ What remains is the number of requests times about 10 µs ([mount-threads.md](mo
 
 A second walk after the leases had lapsed made one round trip per file, since each name of a listing was prefetched only once.
 That was found by reading.
+
+## `maketx`
+
+Its trace had no commit to blame. Each `lseek(SEEK_END)` after a write took milliseconds on a busy machine, although the write lease
+answered it. The mount did not know whether the writer had woken up and raised the kernel's size yet, so it raised that size
+itself, by a notification that needs a worker and a new thread. A later request of the same thread proves that the write has
+returned. The median GETATTR fell from 2,333 µs to 8, and all 750 together from 2.0 s to 14 ms (one run each). Any `fstat` or
+`futimens` after a write to a file that is also open for reading had that cost.

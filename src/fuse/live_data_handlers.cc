@@ -132,8 +132,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0;
     const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
-        part.inode, part.range,
-        split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
+        part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
   }
   fuse_reply_write(request, part.range.length);
   co_return Status{};

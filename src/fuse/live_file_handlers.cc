@@ -167,6 +167,7 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
 
 Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info) {
   const auto open_file = FindOpenFile(node);
+  page_cache_.RecordWriterReturn(open_file->inode(), fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Flush());
   co_return ReplySuccess(request);
 }
@@ -217,8 +218,9 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   const auto open_file = FindOpenFile(node);
   // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
   // holder's changes are in the mapping once a lock is granted.
-  if (lock.type != LockType::kExclusive && open_file->is_page_cached())
+  if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
     co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)));
+  }
   while (true) {
     const Status status = co_await open_file->SetLock(lock, handle);
     if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {

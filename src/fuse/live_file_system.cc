@@ -251,6 +251,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   Attributes& attributes = *found;
   recent_lookups_.RecordAttributes(thread_id, attributes);
   if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);
+  page_cache_.RecordWriterReturn(attributes.inode, thread_id);
   // The request has a handle if it is for SEEK_END.
   co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);
   if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
@@ -290,6 +291,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
   if (open_file && change.size == 0) open_file->ClearFailure();
+  page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareReply(attributes);
   page_cache_.RecordExactSize(attributes);
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
@@ -305,8 +307,10 @@ Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, 
   for (size_t index = 0; index < page.entries.size(); ++index) {
     const auto& [name, cookie, attributes] = page.entries[index];
     const auto next_offset = directory_offsets().AssignOffset(page.entries, index, page.is_last);
-    if (!next_offset || !reply.AddWithoutLookup(name, nodes_.GetNode(attributes.inode), attributes.mode, *next_offset))
+    if (!next_offset ||
+        !reply.AddWithoutLookup(name, nodes_.GetNode(attributes.inode), attributes.mode, *next_offset)) {
       break;
+    }
   }
   co_return reply.Send();
 }

@@ -244,6 +244,7 @@ Task<> PageCache::RecordSmallerSize(File& file, uint64_t size) {
 
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
   file.size.bytes = size;
+  file.size.extending_thread_id = 0;
   file.size.may_be_smaller = true;
   if (size > 0 && file.was_readable) co_await session_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
   if (size > 0 && !file.was_readable) session_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
@@ -335,8 +336,9 @@ Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
   co_await RaiseSize(*file, end_offset);
 }
 
-Task<Status> PageCache::RunWrite(InodeId inode, ByteRange range, Task<Status> change) {
-  const auto file = FindFile(inode);
+Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
+  const ByteRange range = part.range;
+  const auto file = FindFile(part.inode);
   const uint64_t finished_read_count = file ? file->finished_read_count : 0;
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
   // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
@@ -345,11 +347,11 @@ Task<Status> PageCache::RunWrite(InodeId inode, ByteRange range, Task<Status> ch
     const Semaphore::Permit permit = co_await LockFile(*file);
     co_await DropPages(*file, range);
   }
-  co_await PrepareExtension(inode, range.offset + range.length);
+  co_await PrepareExtension(part.inode, range.offset + range.length, part.thread_id);
   co_return Status{};
 }
 
-Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset) {
+Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thread_id) {
   const auto file = FindFile(inode);
   if (!file) co_return;
   const Semaphore::Permit permit = co_await LockFile(*file);
@@ -359,6 +361,14 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset) {
   if (end_offset <= file->size.bytes) co_return;
   file->size.bytes = end_offset;
   file->size.may_be_smaller = true;  // Until the writer wakes up.
+  file->size.extending_thread_id = thread_id;
+}
+
+void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
+  const auto file = FindFile(inode);
+  if (!file || thread_id == 0 || file->size.extending_thread_id != thread_id) return;
+  file->size.extending_thread_id = 0;
+  file->size.may_be_smaller = false;
 }
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {

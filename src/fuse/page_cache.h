@@ -43,10 +43,13 @@ class PageCache {
   Task<Result<BufferList>> ReadPages(CallPart part, Task<Result<BufferList>> read);
   // Call it before the reply to a direct read whose data ends at `end_offset`.
   Task<> PrepareReadReply(InodeId inode, uint64_t end_offset);
-  // Runs `change`, after whose success the kernel extends its size to the end of `range`.
-  Task<Status> RunWrite(InodeId inode, ByteRange range, Task<Status> change);
+  // Runs `change`, after whose success the kernel extends its size to the end of `part`.
+  Task<Status> RunWrite(CallPart part, Task<Status> change);
   // The part of RunWrite that follows the change, for a range that the kernel drops from its cache itself.
-  Task<> PrepareExtension(InodeId inode, uint64_t end_offset);
+  Task<> PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thread_id = 0);
+  // For a request that shows that the thread's last write has returned. The kernel then needs no notification of its
+  // size.
+  void RecordWriterReturn(InodeId inode, pid_t thread_id);
   // Call it before a truncation to `size`.
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
@@ -65,6 +68,8 @@ class PageCache {
     bool may_be_smaller = false;
     bool may_be_larger = false;
     TimePoint reply_time = TimePoint::min();
+    // The thread whose write raises the size to `bytes`. It waits for such a write even if that is asynchronous.
+    pid_t extending_thread_id = 0;
   };
 
   std::shared_ptr<File> FindFile(InodeId inode) const;
