@@ -74,7 +74,7 @@ def measure_texture_size(cluster: Cluster, texture_mib: int, arguments: argparse
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cache", type=int, default=256, metavar="MIB",
-                        help="the disk cache; $TMPDIR needs 60 times as much (default: 256)")
+                        help="the disk cache; $TMPDIR needs 90 times as much (default: 256)")
     parser.add_argument("--samples", type=int, default=2500, metavar="COUNT", help="of 8 tiles each (default: 2500)")
     arguments = parser.parse_args()
     with start_cluster("--sites=1") as cluster:
