@@ -1,6 +1,7 @@
 """Grants by pattern, grants to publish and to snapshot, and the list of certificates."""
 
 import json
+import shlex
 
 import pytest
 
@@ -118,3 +119,16 @@ def test_issued_certificates_are_listed_with_their_state(cluster):
     roles = {entry["name"]: entry["role"] for entry in cluster.run_json("access", "certificates")}
     assert roles == {"admin": "admin", "render.1": "client"} | dict.fromkeys(cluster.list_nodes(), "server")
     assert_refused(cluster.run, {"access certificates render": 'no certificate named "render"'})
+
+
+def test_recovery_commands_of_a_mirror_restore_delegated_grants(cluster, create_cluster):
+    cluster.run("release", "publish", "nightly", "assets", "secret")
+    add_grant(cluster, "--volume", "as*", "--snapshot")
+    add_grant(cluster, "--volume", "secret")
+    add_grant(cluster, "--channel", "nightly", "--publish")
+    target = create_cluster("--stores", 3, "--gateways", 1, "--sites", 1)
+    cluster.run("mirror", "assets", "secret", "--to", target.config)
+    results = [target.run_json("volume", "promote", name) for name in ("assets", "secret")]
+    for command in results[0]["recovery_commands"]:
+        target.run(*shlex.split(command)[1:])
+    assert target.run_json("access", "list") == cluster.run_json("access", "list")
