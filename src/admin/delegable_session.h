@@ -19,7 +19,7 @@ Result<typename Request::Response> CallDelegable(AdminSession& session, const Re
     return session.CallGateway(DelegatedRequest<Request>{request});
   }
   if constexpr (SnapshotRequest<Request>) {
-    return session.CallShard(request);
+    return session.CallVolume(request);
   } else {
     return session.CallCatalog(request);
   }

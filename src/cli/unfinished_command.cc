@@ -75,7 +75,7 @@ Status AcceptPaths(AdminSession& session, const VolumeInfo& volume, ViewReader& 
     std::ranges::move(selected_files, std::back_inserter(accepted_files));
   }
   for (const UnfinishedFile& file : accepted_files) {
-    const auto result = session.CallShard(
+    const auto result = session.CallVolume(
         AcceptUnfinishedRequest{volume.group, volume.id, file.inode, file.path, session.CreateRequestId()});
     // The first request for a file removes all of its marks.
     if (result.code() != ErrorCode::kNotFound) ROWAN_RETURN_IF_ERROR(result);

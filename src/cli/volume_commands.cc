@@ -186,7 +186,7 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
   ResizeShardVolumeRequest request{volume.group, volume.id, GetBytes(arguments.block_size), GetBytes(arguments.quota),
                                    session->CreateRequestId()};
   if (arguments.size) (volume.is_block ? request.block_size_bytes : request.quota_bytes) = arguments.size->bytes;
-  ROWAN_RETURN_IF_ERROR(session->CallShard(request));
+  ROWAN_RETURN_IF_ERROR(session->CallVolume(request));
   std::vector<std::string> changes;
   if (request.block_size_bytes) changes.push_back("a size of " + FormatSize(*request.block_size_bytes));
   if (request.quota_bytes) {

@@ -72,7 +72,11 @@ Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
         return outcome;
       }
       Outcome outcome = Execute(operation);
-      shard_.header.requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxRequestOutcomes);
+      // The sender repeats the request until a moving volume has arrived. Release 0.1 records that refusal too, and
+      // all replicas must agree.
+      if (outcome.code() != ErrorCode::kVolumeMoved || feature_version_ < kFeatureVersion2) {
+        shard_.header.requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxRequestOutcomes);
+      }
       return outcome;
     }
   }

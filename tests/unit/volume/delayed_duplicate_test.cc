@@ -22,6 +22,14 @@ TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
   EXPECT_TRUE(Ask(ListSnapshotsQuery())->empty());
 }
 
+TEST_F(DelayedDuplicateTest, RequestThatPrecededItsVolumeAppliesWhenRetried) {
+  const VolumeId late_volume(kVolume.value() + 1);
+  const CreateSnapshotCommand creation{kGroup, late_volume, "daily", MakeId()};
+  ASSERT_EQ(Apply(creation).code(), ErrorCode::kVolumeMoved);
+  ASSERT_TRUE(Apply(CreateShardVolumeCommand{kGroup, late_volume}).ok());
+  EXPECT_TRUE(Apply(creation).ok());
+}
+
 TEST_F(DelayedDuplicateTest, MutationThatWasRefusedForSpaceDoesNotApplyLater) {
   Create("old");
   CommitCommand commit = MakeCommit();
