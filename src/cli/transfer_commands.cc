@@ -67,6 +67,10 @@ Task<> ShowProgress(Runtime& runtime, const CopyProgress& progress, TimePoint st
 
 Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bool is_import) {
   ROWAN_ASSIGN_OR_RETURN(const VolumeLocation location, ParseVolumeLocation(arguments.location));
+  // Usually an unset shell variable, which must not select the whole volume.
+  if (location.path == "" && arguments.transfer.copy.deletes_extraneous) {
+    return MakeError(ErrorCode::kInvalidArgument, "--delete: the PATH of {:?} is empty", arguments.location);
+  }
   arguments.transfer.volume_path = location.path.value_or(arguments.transfer.volume_path);
   const VolumeReference& reference = location.reference;
   if (is_import && !reference.snapshot_name.empty()) {

@@ -400,6 +400,7 @@ def test_errors_name_their_cause(cluster, source):
         (("import", source, "small"), "quota"),
         (("import", source, "small", "--keep-going"), "quota"),
         (("import", cluster.root / "empty", "assets", "--delete"), "the source is empty"),
+        (("import", source, "assets:", "--delete"), 'the PATH of "assets:" is empty'),
         (("import", source / "large", "assets", "--delete"), "need a directory"),
         (("export", "assets:absent", cluster.root / "output"), "/absent"),
         (("export", "assets@absent", cluster.root / "output"), "no snapshot"),
