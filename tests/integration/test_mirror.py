@@ -162,6 +162,15 @@ def test_bad_input_changes_nothing(source, target):
     assert "not a mirror of this one" in get_error(source, "mirror", "shots", "--to", target.config)
 
 
+def test_recovered_pattern_gives_no_more_rights_than_at_the_source(source, target):
+    grants = ["render --volume 'secret' --root-squash", "render --volume '*' --write"]
+    for grant in reversed(grants):
+        source.run("access", "grant", *shlex.split(grant))
+    run_mirror(source, target)
+    commands = target.run_json("volume", "promote", "assets")["recovery_commands"]
+    assert commands == [f"rowan access grant {grant}" for grant in grants]
+
+
 def test_runbook_for_a_lost_cluster(source, target, fuse):
     """The steps of "A whole cluster is lost" in docs/backup.md."""
     source.run("volume", "create", "shots")

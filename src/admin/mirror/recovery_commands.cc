@@ -13,11 +13,28 @@ std::string MakeGrantCommand(const Grant& grant) {
                      grant.may_publish ? " --publish" : "");
 }
 
+// A volume pattern comes after the grants that override it, without which it would give more rights than at the source.
+void AddGrantWithOverrides(const std::vector<Grant>& grants, const Grant& grant, std::vector<std::string>& commands) {
+  std::string command = MakeGrantCommand(grant);
+  if (std::ranges::count(commands, command) > 0) {
+    return;
+  }
+  if (grant.scope == GrantScope::kVolume && HasPattern(grant)) {
+    for (const Grant& other : grants) {
+      if (other.client_name == grant.client_name && other.scope == grant.scope && HasPrecedence(other, grant) &&
+          CoversTarget(grant, other.target_name)) {
+        AddGrantWithOverrides(grants, other, commands);
+      }
+    }
+  }
+  commands.push_back(std::move(command));
+}
+
 void AddGrantCommands(const std::vector<Grant>& grants, GrantScope scope, const std::string& name,
                       std::vector<std::string>& commands) {
   for (const Grant& grant : grants) {
     if (grant.scope == scope && CoversTarget(grant, name)) {
-      commands.push_back(MakeGrantCommand(grant));
+      AddGrantWithOverrides(grants, grant, commands);
     }
   }
 }
@@ -31,8 +48,8 @@ void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& r
     }
     for (const ReleasedVolume& volume : release.volumes) {
       const Grant* grant = FindGrant(grants, publisher.client_name, GrantScope::kVolume, volume.name);
-      if (grant != nullptr && std::ranges::count(commands, MakeGrantCommand(*grant)) == 0) {
-        commands.push_back(MakeGrantCommand(*grant));
+      if (grant != nullptr) {
+        AddGrantWithOverrides(grants, *grant, commands);
       }
     }
   }
