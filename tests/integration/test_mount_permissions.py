@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from mount_support import RENAME_EXCHANGE, RENAME_NOREPLACE, acquire_leases, rename_with_flags, requires_root, run
+from mount_support import (RENAME_EXCHANGE, RENAME_NOREPLACE, acquire_leases, expect_errno, rename_with_flags,
+                           requires_root, run)
 
 pytestmark = requires_root
 
@@ -29,7 +30,6 @@ DIRECTORIES = ["a", "b", "a/c", "a/empty", "b/empty"]
 FILES = ["file", "a/file", "b/file", "a/c/file"]
 SEED_COUNT = int(os.environ.get("ROWAN_PERMISSION_SEEDS", 25))
 STEP_COUNT = 40
-INVALID_RENAME_ERRNOS = [errno.ENOENT, errno.EISDIR, errno.ENOTDIR]
 
 Identity = collections.namedtuple("Identity", "user_id group_id groups capabilities", defaults=[(), ()])
 
@@ -169,11 +169,7 @@ def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
         for step in range(STEP_COUNT):
             identity, (description, function) = draw_identity(generator), draw_call(generator)
             expected_errno = call_as(identity, local_root, function)
-            # The kernel finds an absent source and compares the types of two inodes before the mount can refuse.
-            is_rename = description.startswith(("rename", "exchange"))
-            is_refused_rename = is_rename and expected_errno in (errno.EACCES, errno.EPERM)
-            allowed_errnos = [expected_errno, *(INVALID_RENAME_ERRNOS if is_refused_rename else [])]
-            assert call_as(identity, root, function) in allowed_errnos, f"{seed=} {step=} {identity} {description}"
+            assert call_as(identity, root, function) == expected_errno, f"{seed=} {step=} {identity} {description}"
             outcome_counts[expected_errno] += 1
         assert describe_tree(other_host_root) == describe_tree(local_root), f"{seed=}"
     assert min(outcome_counts[number] for number in (0, errno.EACCES, errno.EPERM)) > SEED_COUNT
@@ -266,18 +262,26 @@ def test_capabilities_of_a_user_namespace_do_not_reach_other_users_files(mounts)
     assert call_as(Identity(1001, 2001), mounts[0], read_in_namespace) == errno.EACCES
 
 
-def test_refused_lookup_keeps_mounts_and_working_directories_of_others(mounts, monkeypatch):
-    private = mounts[0] / "private"
-    private.mkdir(0o700)
+def test_refused_lookup_keeps_mounts_and_working_directories_of_others(shots_cluster, monkeypatch):
+    """The kernel refuses other users before it sends a lookup, but only the mount can refuse a squashed root."""
+    config = Path(shots_cluster.run_json("access", "issue", "host", shots_cluster.root / "host")["config"])
+    shots_cluster.run("access", "grant", "host", "--volume", "shots", "--root-squash")
+    root = shots_cluster.mount("shots", "--read-only", config=config).path
+    other_host_root = shots_cluster.mount("shots").path
+    private = root / "private"
     for name in ("scratch", "work", "idle"):
-        (private / name).mkdir()
+        (other_host_root / "private" / name).mkdir(parents=True)
+    os.chown(other_host_root / "private", 1002, 2002)
     run("mount", "-t", "tmpfs", "none", private / "scratch")
     with monkeypatch.context() as patch:
         patch.chdir(private / "work")
-        for name in ("scratch", "work"):
-            assert call_as(Identity(1001, 2001), mounts[0], lambda: os.stat(f"private/{name}")) != 0
-        assert call_as(Identity(1001, 2001), mounts[0], lambda: os.stat("private/idle")) == errno.EACCES
+        (other_host_root / "private").chmod(0o700)
+        for name, expected_errno in (("scratch", errno.ENOMEM), ("work", errno.ENOMEM), ("idle", errno.EACCES)):
+            assert call_as(Identity(1001, 2001), root, lambda: os.stat(f"private/{name}")) == errno.EACCES
+            with expect_errno(expected_errno):
+                (private / name).stat()
         assert Path.cwd() == private / "work"
+    (other_host_root / "private").chmod(0o755)
     run("umount", private / "scratch")
 
 
