@@ -57,3 +57,18 @@ answered it. The mount did not know whether the writer had woken up and raised t
 itself, by a notification that needs a worker and a new thread. A later request of the same thread proves that the write has
 returned. The median GETATTR fell from 2,333 µs to 8, and all 750 together from 2.0 s to 14 ms (one run each). Any `fstat` or
 `futimens` after a write to a file that is also open for reading had that cost.
+
+Its total time has not been measured on an idle machine since, nor have those of `tar`, rsync, git and SQLite.
+
+## Ten times the size
+
+With 800 and 8,000 files, on a machine with a load of 150, `ls -lR` took 0.96 and 8.8 s and `du` 0.15 and 3.0 s (one run each). The
+requests per file and their median time were the same at both sizes. `du` waited in 7% and 14% of its READDIRs, and in 3% and 7% of
+its GETATTRs. Nearly all of those are leased, so that is probably the machine's load, but no idle run has shown it.
+
+## A rename in a shared directory
+
+On one idle machine it took 2.3, 2.7 and 2.6 times a bare commit, against a target of 1.7. It needs no validation. A trace at depth 1
+shows 12 requests before the RENAME, together 0.55 ms: 20 µs or more for each of four reads of the kernel stack, and 100 µs for the
+worker that inspects the target's lookup. That is half a local commit, and would be a twentieth of one between machines. The rest of
+the gap is not explained. That run began before the new directory's permissions could be leased, which the benchmark now waits for.
