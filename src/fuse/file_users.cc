@@ -28,7 +28,8 @@ std::vector<int> ListIds(const std::string& path) {
 std::optional<Duration> ReadRunTime(pid_t thread_id) {
   if (ReadProcessFile(thread_id, "status").find("\nState:\tR") == std::string::npos) return std::nullopt;
   const std::vector<uint64_t> fields = ParseNumbers(ReadProcessFile(thread_id, "schedstat"), 10);
-  return fields.empty() ? std::nullopt : std::optional(std::chrono::nanoseconds(fields.front()));
+  // A kernel whose scheduler statistics are off always reports 0, and the wait for a busy thread would never end.
+  return fields.empty() || fields.front() == 0 ? std::nullopt : std::optional(std::chrono::nanoseconds(fields.front()));
 }
 
 bool HasInodeOpen(pid_t thread_id, InodeId inode) {

@@ -107,8 +107,9 @@ void KernelCache::Bypass(InodeId directory) {
 
 // The kernel also discards the reply to any GETATTR that it sent before the notification.
 void KernelCache::DropAttributes(Record& record) {
-  if (const InodeId inode = std::exchange(record.cached_inode, {}))
+  if (const InodeId inode = std::exchange(record.cached_inode, {})) {
     session_.InvalidateAttributes(nodes_.GetNode(inode));
+  }
 }
 
 bool KernelCache::MayHaveName(LeaseKey key) const {
