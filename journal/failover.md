@@ -170,3 +170,10 @@ No timeout became shorter. A single pause of 300 ms still moves neither a leader
 
 Probes 60 ms apart instead of 100 ms made the comparison quicker and wrong: three of five fitted into one burst, and a client
 returned to the starved gateway.
+
+Of 30 faults on a machine whose load average moved between 45 and 190, 3 exceeded 1.5 s: a leader starved twice (9.7 and 2.0 s)
+and killed once (3.6 s). In the first, the p99 was 956 ms before the fault, and the next peak was below the offered rate. The
+others were not examined. Three logged handovers of a starved leader took 0.85 to 0.90 s. At 70%, a stall of 0.9 s leaves a backlog
+that needs 2.1 s, so the roofline for the recovery is 3 s. A run on a quiet machine is still missing.
+
+Four runs with 3,000 connections, now with a check for ended nodes, did not reproduce the suspected crash of a gateway.
