@@ -19,7 +19,6 @@ namespace {
 template <typename Client, typename ClientOptions>
 Task<Status> ServeClient(ServerPool& pool, ClientOptions options, const SupervisorLink* supervisor,
                          std::function<Task<Status>(Client&)> serve) {
-  options.host_name = GetHostName();
   ROWAN_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, co_await Client::Open(pool, std::move(options)));
   Status status = co_await serve(*client);
   if (supervisor != nullptr && supervisor->is_resuming()) co_return status;
@@ -36,6 +35,7 @@ auto MakeAccessCheck(Request request) {
 VolumeClientOptions GetVolumeClientOptions(const VolumeReference& reference, bool is_read_only) {
   return {.volume_name = reference.volume_name,
           .snapshot_name = reference.snapshot_name,
+          .host_name = GetHostName(),
           .is_writer = !is_read_only && reference.snapshot_name.empty(),
           .state_path = kSessionFilePrefix + reference.ToString()};
 }
@@ -202,8 +202,10 @@ Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments
                          SupervisorLink& supervisor) {
     mount.disk_cache.cluster_id = config.cluster_id;
     if (arguments.disk_cache_size) mount.disk_cache.capacity_bytes = arguments.disk_cache_size->bytes;
-    const ReleaseClientOptions client_options{
-        .channel = mount.source_name, .state_path = "channel-" + mount.source_name, .cluster_id = config.cluster_id};
+    const ReleaseClientOptions client_options{.channel = mount.source_name,
+                                              .host_name = GetHostName(),
+                                              .state_path = "channel-" + mount.source_name,
+                                              .cluster_id = config.cluster_id};
     return ServeClient<ReleaseClient>(pool, client_options, &supervisor, [&](ReleaseClient& client) {
       return ServeReleaseMount(runtime, client, pool, mount, supervisor);
     });
