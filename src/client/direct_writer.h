@@ -23,9 +23,12 @@ class DirectWriter {
     Address gateway;
     TimePoint request_time;
     uint32_t used_count = 0;
+    // Of the last upload.
+    size_t upload_bytes = 0;
+    TimePoint upload_time;
   };
 
-  // Drops the reservations that are of no more use, and requests the next one in time.
+  // Skips the ids and drops the reservations that are of no more use, and requests the next one in time.
   void RenewReservations(size_t write_bytes);
   Task<> RequestReservation();
 

@@ -28,11 +28,12 @@ void UploadTable::RemoveAllReservations() {
   entries_.clear();
 }
 
-Attachment::ObjectReservation UploadTable::ClaimObject(const ObjectId& object, const std::string& client_name) {
+UploadTable::Claim UploadTable::ClaimObject(const ObjectRange& range, const std::string& client_name) {
+  const ObjectId& object = range.object;
   const std::lock_guard lock(mutex_);
   const auto found = entries_.lower_bound(GetKey(object));
   if (found == entries_.end()) {
-    return nullptr;
+    return {};
   }
   Entry& entry = found->second;
   const ObjectId& first = *entry.first;
@@ -41,10 +42,10 @@ Attachment::ObjectReservation UploadTable::ClaimObject(const ObjectId& object, c
                            index < entry.is_claimed.size() && object.placement.group() == first.placement.group() &&
                            client_name == entry.client_name;
   if (!is_reserved || entry.is_claimed[index]) {
-    return nullptr;
+    return {};
   }
   entry.is_claimed.set(index);
-  return entry.first;
+  return {entry.first, std::exchange(entry.last_length, range.length) == range.length};
 }
 
 }  // namespace rowan

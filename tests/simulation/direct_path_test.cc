@@ -94,6 +94,21 @@ TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
 }
 
+TEST_F(DirectPathTest, StreamsMayPauseAndChangeTheirCallSize) {
+  WriteFile();
+  uint64_t write_id = 100;
+  for (const Duration pause : {0ms, 150ms, 700ms, 1000ms, 0ms}) {
+    for (const uint64_t length : {kCallBytes, kCallBytes, kCallBytes + 1, kCallBytes + 1, kCallBytes, kCallBytes}) {
+      ASSERT_THAT(Run(writer_->WritePattern(file_, {0, length}, ++write_id)), IsOk());
+      ASSERT_THAT(Read(*writer_, file_, {0, length}), IsOkAndHolds(write_id));
+    }
+    cluster_->RunFor(pause);
+  }
+  EXPECT_EQ(cluster_->GetMetric("client_direct_write_failures_total"), 0);
+  EXPECT_EQ(cluster_->GetMetric("payload_suspected_stores_total"), 0);
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
 TEST_F(DirectPathTest, DataThatSeveralHostsReadGoesThroughTheGateway) {
   WriteFile();
   WaitForPermit();
