@@ -19,6 +19,7 @@ Task<Result<ReadResponse>> DirectReader::Read(ServerPool::Attempts& attempts, Re
   if (!planned.plan) {
     co_return std::move(planned.read);
   }
+  const Semaphore::Permit permit = co_await window_.Acquire(request.range.length);
   const Future<Result<ReadResponse>> result;
   const Future<Status> store_status;
   // It outlasts a hedge that wins, so that a store's silence is noticed.

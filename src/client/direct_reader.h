@@ -36,6 +36,8 @@ class DirectReader {
   Duration typical_duration_ = 25ms;
   double hedge_budget_ = kMaxHedgeBudget;
   Cooldown cooldown_;
+  // Further reads wait here instead of in the network, where a long queue would look like a failed store.
+  Semaphore window_{16 * kMiB};
   TaskGroup store_reads_;
 };
 

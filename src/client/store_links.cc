@@ -166,8 +166,8 @@ Task<Result<Buffer>> StoreLinks::CallStore(Link& link, EncodedRequest request) {
                   Connections& connections) mutable { return connections.Call(id, address, std::move(request)); };
   Result<Buffer> response = co_await link.connections.Call(runtime_, std::move(call));
   link.is_responsive = !IsRetryable(response.code());
-  if (!link.is_responsive) {
-    LogDebug("bulk data for {} goes through gateways: {}", link.store.name, response.status());
+  if (!link.is_responsive && !link.cooldown.IsActive(runtime_.Now())) {
+    LogInfo("bulk data for {} goes through gateways: {}", link.store.name, response.status());
     ++runtime_.metrics().GetValue("client_store_link_failures_total");
     link.cooldown.RecordFailure(runtime_.Now());
   }
