@@ -98,7 +98,7 @@ TEST_F(DirectPathTest, StreamsMayPauseAndChangeTheirCallSize) {
   WriteFile();
   uint64_t write_id = 100;
   for (const Duration pause : {0ms, 150ms, 700ms, 1000ms, 0ms}) {
-    for (const uint64_t length : {kCallBytes, kCallBytes, kCallBytes + 1, kCallBytes + 1, kCallBytes, kCallBytes}) {
+    for (const uint64_t length : {kCallBytes, kCallBytes, kCallBytes + 8, kCallBytes + 8, kCallBytes, kCallBytes}) {
       ASSERT_THAT(Run(writer_->WritePattern(file_, {0, length}, ++write_id)), IsOk());
       ASSERT_THAT(Read(*writer_, file_, {0, length}), IsOkAndHolds(write_id));
     }
