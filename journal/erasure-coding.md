@@ -117,6 +117,40 @@ fragments limits it rather than their bytes.
 
 The wave deletes each frame at once, so the last row does not even include the cost of recoding.
 
+### With the direct path and one stream per store
+
+At `73299d6`, in alternating waves of 5 s on a quiet 32-core machine. Only coded writes take the direct path.
+
+| Wave below `releases/N` | Tasks/s | CPU per task, ms | Task p99, ms |
+|---|---|---|---|
+| Three copies | 106, 103, 109 | 96, 97, 94 | 495, 570, 604 |
+| **Coded on the write path** | 177, 174, 187 | 79, 79, 77 | 302, 310, 302 |
+| Copies first, coded later | 108, 111, 117 | 96, 94, 89 | 570, 537, 512 |
+
+With `--keep-frames` the recoding shows. This is one wave of 4 s through `current` each, while the disk was in its slow state
+(`wave-accounting.md`), and then the time until the stores held 1.6 bytes per byte:
+
+| Frames are kept | Tasks/s | Task p99, ms | CPU per task, ms | Afterwards, per task | Done after |
+|---|---|---|---|---|---|
+| **Coded on the write path** | 50 | 1,023 | 136 | | At once |
+| Copies first, coded later | 54 | 1,275 | 157 | 136 ms, with the idle nodes' time, and 9.9 MiB written | 31 s |
+
+So coding later doubles the CPU time and more than triples the bytes written, and has no better tail.
+
+| Layout, one wave of 5 s through `current` each | Tasks/s | Task p99, ms | CPU per task, ms |
+|---|---|---|---|
+| Copies, 7 stores | 101 | 621 | 130 |
+| 2+2, 5 stores | 101 | 503 | 118 |
+| 4+2, 7 stores | 110 | 570 | 114 |
+| 6+2, 9 stores | 115 | 478 | 115 |
+| 8+2, 11 stores | 113 | 503 | 121 |
+
+From k = 4 on, the bytes that a wider layout saves pay for its additional requests, so k can follow the space alone.
+
+NBD streams of 1 MiB at depth 16 reach 840, 846 and 816 MiB/s against 572, 562 and 572, which is 1.47x. The disk is 95% busy, and
+writes 1,260 MiB/s of fragments. Seven fio jobs that append 256 KiB with a flush each got 1,271 to 1,351 from it. The ratio is below 2
+because copies are four times as long, and so need half as many requests per byte on the disk.
+
 ## Refilling a store
 
 A wiped store first refilled at 21 MiB/s, against 108 with copies, which looked like a fault of the rebuild. Repeated on the same

@@ -150,3 +150,4 @@ Single runs of 6 s at `0dd59f2`.
 Coding halves the bytes but makes more, smaller writes. Seven fio jobs with a flush per write reach 1,032 MiB/s with 256 KiB and
 523 with 64 KiB, the size of a fragment here. Without any disk the wave gains only a quarter, so a second limit stands close
 behind. Five event loops show 87 to 99% of a core, but that includes polling, and they have not been profiled.
+`wave-accounting.md` has since profiled both limits.

@@ -1,6 +1,6 @@
 # Where a render task's device requests, time and CPU go on one machine
 
-The figures are from three 32-vCPU VMs (AMD Zen 3, one virtio disk without FUA, ext4 without a journal) that ran nothing else.
+The figures are from four 32-vCPU VMs (AMD Zen 3, one virtio disk without FUA, ext4 without a journal) that ran nothing else.
 Their hosts had other guests: one build gave 20 tasks/s while its vCPUs waited for the host, and 142 a minute later. Unless a row says
 otherwise, it is one wave of 5 s with 32 tasks and a fifth of the default assets. Compare only within a table, and trust
 differences above 15%. `docs/performance.md` has the final figures.
@@ -114,3 +114,14 @@ Device writes in MiB/s and the size of the stores, every 4 s:
 Compaction itself is free in the steady state: it reads under 1 MiB/s, and the stores recycle their segments. But a deleted frame kept
 its space for 15 s: two reports of every session (I14), and then 5 s for reads in progress. Such a read times out after 1.8 s, so that
 period is now 2 s.
+
+The rate fell just when deletions began, but the likely cause is the virtual disk, probably its host's write cache: on another VM,
+fio alone fell from 1,300 to 1,600 MiB/s to 432 after about 24 GiB into files of 21 GiB, whereas it had kept its rate for 29 GiB within files
+of 7 GiB on the first. On that other VM, with the period of 2 s, a wave of 30 s stayed at 12 GiB and 136 tasks/s:
+
+| | 8 s | 12 | 16 | 20 | 24 | 28 | 32 |
+|---|---|---|---|---|---|---|---|
+| Device writes, MiB/s | 1,026 | 990 | 1,014 | 646 | 1,027 | 985 | 773 |
+
+The two lower intervals were not traced, and recycling did not bring the gain that the cheaper overwrites predict. More frequent reports
+from busy sessions could save another 4 s of garbage, but one idle session on the volume would undo that, so it was not built.
