@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from itertools import takewhile
 
 import pytest
 
@@ -10,6 +11,8 @@ from harness import ROWAN_BINARY, wait_until
 from mount_support import requires_root, run
 
 pytestmark = requires_root
+
+END_MARKER = "end-of-output"
 
 
 @pytest.fixture
@@ -27,13 +30,14 @@ def client(create_cluster, fuse):
 
 
 def start_job(client):
-    """Returns a function that runs a command in a shell that is pinned to release 1, and returns one line of output."""
+    """Returns a function that runs a command in a shell that is pinned to release 1, and returns its output."""
     shell = subprocess.Popen([ROWAN_BINARY, "release", "exec", client.path, "--release", "1", "--", "sh"], text=True,
                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=1)
 
     def run_command(command):
-        shell.stdin.write(f"timeout --signal=KILL 60 {command} || echo failed\n")
-        return shell.stdout.readline().strip()
+        shell.stdin.write(f"timeout --signal=KILL 60 {command} || echo failed; echo {END_MARKER}\n")
+        # Waits for the command's exit, so that none of its output is attributed to the next command.
+        return "".join(takewhile(lambda line: line.strip() != END_MARKER, shell.stdout)).strip()
 
     return run_command
 
@@ -56,7 +60,8 @@ def test_job_continues_on_the_next_mount(client):
     command = f"cat {client.path}/current/assets/number"
     assert run_command(command) == "1"
     client.stop()
-    wait_until(lambda: run_command(f"stat -f -c %T {client.path}/releases 2>/dev/null") == "failed",
+    assert run_command(f"stat -f -c %T {client.path}/releases 2>/dev/null") == "failed"
+    wait_until(lambda: run_command(f"readlink {client.path}/current") == "failed",
                "the job has seen the unmount")
     client.start()
     assert run_command(command) == "1"
