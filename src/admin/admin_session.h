@@ -67,10 +67,10 @@ class AdminSession {
 
   // Asks a gateway about the live volume.
   template <typename TypedQuery>
-  Result<typename TypedQuery::Answer> AskVolume(const VolumeInfo& volume, TypedQuery query) {
+  Result<typename TypedQuery::Answer> RunVolumeQuery(const VolumeInfo& volume, TypedQuery query) {
     ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, GetGatewayPool());
     ViewReader reader(*pool, {.volume = volume.id});
-    return runtime().Run(reader.Ask(std::move(query)));
+    return runtime().Run(reader.RunQuery(std::move(query)));
   }
   Result<ServerPool*> GetGatewayPool();
 

@@ -13,10 +13,10 @@ Task<Result<bool>> UsesAnyObject(ViewReader& reader, InodeId inode, const std::s
   uint64_t page_bytes = 2 * kMaxIoBytes;
   for (uint64_t offset = 0;;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
-                              co_await reader.Ask(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
+                              co_await reader.RunQuery(FindDataQuery{inode, {offset, kMaxFileBytes - offset}}));
     for (const ByteRange& range : data.ranges) {
       for (uint64_t start = range.offset; start < range.offset + range.length;) {
-        const Result<ExtentMap> map = co_await reader.Ask(GetExtentsQuery{inode, {start, page_bytes}});
+        const Result<ExtentMap> map = co_await reader.RunQuery(GetExtentsQuery{inode, {start, page_bytes}});
         if (map.code() == ErrorCode::kTooLarge && page_bytes > kFragmentedPageBytes) {
           page_bytes = kFragmentedPageBytes;
           continue;
@@ -44,7 +44,7 @@ Task<Status> FindAffectedFiles(ViewReader& reader, std::string path, Attributes 
   }
   for (uint64_t cookie = 0; S_ISDIR(attributes.mode) && paths.size() < kMaxListedFiles;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
-                              co_await reader.Ask(ReadDirectoryQuery{attributes.inode, cookie}));
+                              co_await reader.RunQuery(ReadDirectoryQuery{attributes.inode, cookie}));
     std::vector<Task<Status>> file_searches;
     std::vector<Status> results;
     for (const DirectoryEntry& entry : page.entries) {
@@ -68,7 +68,7 @@ Status ListAffectedFiles(AdminSession& session, const VolumeInfo& volume, const 
                          std::vector<std::string>& paths) {
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session.GetGatewayPool());
   ViewReader reader(*pool, {volume.id});
-  ROWAN_ASSIGN_OR_RETURN(const Attributes root, session.runtime().Run(reader.Ask(GetAttributesQuery{kRootInode})));
+  ROWAN_ASSIGN_OR_RETURN(const Attributes root, session.runtime().Run(reader.RunQuery(GetAttributesQuery{kRootInode})));
   return session.runtime().Run(
       FindAffectedFiles(reader, volume.name + (volume.is_block ? "" : ":"), root, objects, paths));
 }

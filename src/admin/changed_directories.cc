@@ -14,7 +14,7 @@ constexpr size_t kMaxChangedInodes = 50'000;
 Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::set<InodeId>& directories) {
   if (!inode.IsDirectory() && inode.id() != kRootInode) {
     if (inode.attributes.link_count > 1) co_return false;
-    const Result<Attributes> linked = co_await reader.Ask(LookupQuery{inode.parent, inode.name});
+    const Result<Attributes> linked = co_await reader.RunQuery(LookupQuery{inode.parent, inode.name});
     if (!linked.ok() || linked->inode != inode.id()) co_return false;
   }
   if (inode.id() == kRootInode) {
@@ -22,7 +22,7 @@ Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::se
     co_return true;
   }
   for (InodeId directory = inode.IsDirectory() ? inode.id() : inode.parent; directories.insert(directory).second;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await reader.Ask(ReadDirectoryQuery{directory, 0, 1}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await reader.RunQuery(ReadDirectoryQuery{directory, 0, 1}));
     directory = page.parent;
   }
   co_return true;

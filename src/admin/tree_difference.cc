@@ -35,10 +35,10 @@ class TreeComparison {
   Task<Result<std::vector<PathChange>>> Run(std::string root_name) {
     EntryPair root;
     if (old_reader_.view().volume) {
-      ROWAN_CO_ASSIGN_OR_RETURN(root.old_entry, co_await old_reader_.Ask(GetAttributesQuery{kRootInode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(root.old_entry, co_await old_reader_.RunQuery(GetAttributesQuery{kRootInode}));
     }
     if (new_reader_.view().volume) {
-      ROWAN_CO_ASSIGN_OR_RETURN(root.new_entry, co_await new_reader_.Ask(GetAttributesQuery{kRootInode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(root.new_entry, co_await new_reader_.RunQuery(GetAttributesQuery{kRootInode}));
     }
     CompareEntries(root_name, root);
     while (!pending_directories_.empty()) {
@@ -58,7 +58,7 @@ class TreeComparison {
     std::vector<DirectoryEntry> entries;
     for (bool has_more = static_cast<bool>(directory); has_more;) {
       const ReadDirectoryQuery query{directory, entries.empty() ? 0 : entries.back().cookie, kPageEntryCount};
-      ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await reader.Ask(query));
+      ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await reader.RunQuery(query));
       std::ranges::move(page.entries, std::back_inserter(entries));
       has_more = !page.is_last;
     }

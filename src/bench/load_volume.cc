@@ -24,7 +24,8 @@ Task<Status> WriteRemainingBlocks(VolumeClient& client, uint64_t& next_index, ui
 
 // Returns the writer of the completed prefill.
 Task<Result<uint64_t>> PrefillVolume(VolumeClient& client, uint64_t volume_bytes, uint64_t writer) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await client.reader().Ask(GetAttributesQuery{kRootInode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                            co_await client.reader().RunQuery(GetAttributesQuery{kRootInode}));
   if (!client.volume().is_block || attributes.size != volume_bytes) {
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} exists, but is not a block volume of --size {}",
                         client.volume().name, volume_bytes);

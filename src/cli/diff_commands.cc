@@ -96,7 +96,7 @@ Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminSession& sessio
 Status RunSnapshotDiff(const GlobalOptions& options, const SnapshotDiffArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->AskVolume(volume, ListSnapshotsQuery{}));
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->RunVolumeQuery(volume, ListSnapshotsQuery{}));
   const auto find_view = [&](const std::string& name) -> Result<View> {
     const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
     if (found != snapshots.end()) return View{volume.id, found->version};

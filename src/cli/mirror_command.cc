@@ -173,7 +173,7 @@ Status DetachMirrors(const GlobalOptions& options, AdminSession& session, const 
   ROWAN_RETURN_IF_ERROR(ConfirmAction("Detach the mirrors? Only a complete new copy can replace them.", false));
   size_t deleted_count = 0;
   for (const VolumeInfo& volume : volumes) {
-    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(volume, ListSnapshotsQuery()));
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(volume, ListSnapshotsQuery()));
     for (const SnapshotInfo& snapshot : snapshots) {
       if (snapshot.name.starts_with(MakeMirrorSnapshotPrefix(target_cluster))) {
         ROWAN_RETURN_IF_ERROR(session.CallVolume(

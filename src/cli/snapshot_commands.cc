@@ -41,7 +41,8 @@ struct ListArguments {
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->AskVolume(volume, ListSnapshotsQuery{arguments.lists_deleted}));
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots,
+                         session->RunVolumeQuery(volume, ListSnapshotsQuery{arguments.lists_deleted}));
   Json json = Json::array();
   Table table{{"NAME", "VERSION", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
   for (const SnapshotInfo& snapshot : snapshots) {
@@ -72,7 +73,7 @@ Result<NamedSnapshots> FindSnapshots(AdminSession& session, const SnapshotArgume
   if (found.name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
   ROWAN_ASSIGN_OR_RETURN(found.volume, session.FindVolume(arguments.reference.volume_name));
   for (const bool is_deleted : {false, true}) {
-    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.AskVolume(found.volume, ListSnapshotsQuery{is_deleted}));
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(found.volume, ListSnapshotsQuery{is_deleted}));
     (is_deleted ? found.has_deleted : found.has_live) =
         std::ranges::count(snapshots, found.name, &SnapshotInfo::name) > 0;
   }

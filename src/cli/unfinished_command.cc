@@ -43,7 +43,7 @@ Task<Result<std::vector<UnfinishedFile>>> ListAllUnfinished(ViewReader& reader) 
   std::vector<UnfinishedFile> files;
   ListUnfinishedQuery query;
   do {
-    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage page, co_await reader.Ask(query));
+    ROWAN_CO_ASSIGN_OR_RETURN(UnfinishedPage page, co_await reader.RunQuery(query));
     std::ranges::move(page.files, std::back_inserter(files));
     query.cursor = std::move(page.next_cursor);
   } while (!query.cursor.empty());

@@ -130,14 +130,14 @@ struct ShowArguments {
 Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session->AskVolume(volume, GetUsageQuery{}));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session->RunVolumeQuery(volume, GetUsageQuery{}));
   Json json = ConvertToJson(volume);
   Table table{{"Name", volume.name},
               {"Type", GetTypeName(volume)},
               {"Shard", GetGroupName(volume.group)},
               {"Redundancy", std::string(GetRedundancyName(volume.redundancy))}};
   if (volume.is_block) {
-    ROWAN_ASSIGN_OR_RETURN(const Attributes device, session->AskVolume(volume, GetAttributesQuery{kRootInode}));
+    ROWAN_ASSIGN_OR_RETURN(const Attributes device, session->RunVolumeQuery(volume, GetAttributesQuery{kRootInode}));
     json["size_bytes"] = device.size;
     table.push_back({"Size", FormatSize(device.size)});
   }
@@ -267,7 +267,7 @@ struct DeleteArguments {
 
 Status CheckUnmounted(AdminSession& session, const VolumeInfo& volume) {
   return session.CheckUnmounted(fmt::format("volume {:?}", volume.name), [&]() -> Result<uint64_t> {
-    ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session.AskVolume(volume, GetUsageQuery{}));
+    ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session.RunVolumeQuery(volume, GetUsageQuery{}));
     return usage.session_count;
   });
 }

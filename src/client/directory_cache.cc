@@ -52,7 +52,8 @@ Task<DirectoryCache::SharedListing> DirectoryCache::GetListing(std::shared_ptr<V
 }
 
 Task<> DirectoryCache::Fetch(std::shared_ptr<ViewReader> reader, InodeId directory) {
-  auto page = co_await reader->Ask(ReadDirectoryQuery{.directory = directory, .max_entry_count = kFirstPageEntryCount});
+  auto page =
+      co_await reader->RunQuery(ReadDirectoryQuery{.directory = directory, .max_entry_count = kFirstPageEntryCount});
   const Key key{reader->view(), directory};
   const Future<SharedListing> fetched = std::move(pending_listings_.extract(key).mapped());
   if (!page.ok()) co_return fetched.Set(page.status());
@@ -68,7 +69,7 @@ Task<Result<Attributes>> DirectoryCache::Lookup(std::shared_ptr<ViewReader> read
   const auto found = listing->attributes_by_name.find(name);
   if (found != listing->attributes_by_name.end()) co_return *found->second;
   if (listing->page.is_last) co_return MakeError(ErrorCode::kNotFound);
-  co_return co_await reader->Ask(LookupQuery{directory, std::move(name)});
+  co_return co_await reader->RunQuery(LookupQuery{directory, std::move(name)});
 }
 
 Task<Result<DirectoryCache::Entries>> DirectoryCache::List(std::shared_ptr<ViewReader> reader, InodeId directory,
@@ -80,7 +81,7 @@ Task<Result<DirectoryCache::Entries>> DirectoryCache::List(std::shared_ptr<ViewR
     co_return Entries{{first, cached.end()}, listing, listing->page.is_last};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(DirectoryPage page,
-                            co_await reader->Ask(ReadDirectoryQuery{directory, after_cookie, max_entry_count}));
+                            co_await reader->RunQuery(ReadDirectoryQuery{directory, after_cookie, max_entry_count}));
   const auto storage = std::make_shared<DirectoryPage>(std::move(page));
   co_return Entries{storage->entries, storage, storage->is_last};
 }

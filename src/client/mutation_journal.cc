@@ -47,8 +47,6 @@ std::vector<uint64_t> MutationJournal::ListInheritedSequences(SessionId session)
 }
 
 std::optional<MutationJournal::Handle> MutationJournal::ResumeMutation(uint64_t fingerprint) {
-  // An NBD export inherits nothing, and all its mutations have one request id.
-  if (memory_ == nullptr) return std::nullopt;
   // Without FUSE, all mutations in progress have the same context, and the search would take quadratic time.
   if (inherited_count_ == 0) return std::nullopt;
   for (auto [handle, end] = entries_.equal_range(current_task_context); handle != end; ++handle) {

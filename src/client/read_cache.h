@@ -28,7 +28,7 @@ class ReadCache {
   size_t size_bytes() const { return blocks_.total_cost(); }
 
  private:
-  using BlockKey = std::pair<uint64_t, uint64_t>;  // Stamp and block index.
+  using BlockKey = std::pair<uint64_t, uint64_t>;  // Lease serial and block index.
   using Block = Future<std::optional<Buffer>>;
   // One read of adjacent blocks.
   struct Fetch {

@@ -120,12 +120,13 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
 // Each of these queries recalls what it finds. Their errors are left for the next attempt of the mutation to report.
 Task<Status> Session::WaitForRecalls(const Operation& operation) {
   if (const auto* set = std::get_if<SetLock>(&operation)) {
-    const Result<Answer> answer = co_await reader_.AskCommitted(TestLockQuery{set->inode, id(), set->lock});
+    const Result<Answer> answer = co_await reader_.QueryCommittedState(TestLockQuery{set->inode, id(), set->lock});
     const auto* conflict = answer.ok() ? std::get_if<FileLock>(&*answer) : nullptr;
     if (conflict != nullptr && conflict->delegation_epoch) co_return MakeError(ErrorCode::kWouldBlock);
   }
   const OperationTargets targets = GetProperties(operation).targets;
-  for (const OperationTarget& target : targets) std::ignore = co_await reader_.AskCommitted(MakeTargetQuery(target));
+  for (const OperationTarget& target : targets)
+    std::ignore = co_await reader_.QueryCommittedState(MakeTargetQuery(target));
   co_return Status();
 }
 

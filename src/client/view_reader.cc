@@ -118,11 +118,11 @@ Status ViewReader::AcceptVersion(Version version, Version request_floor) {
 }
 
 Task<Result<DirectoryPage>> ViewReader::ListNames(ReadDirectoryQuery query) {
-  if (!leased_) co_return co_await Ask(query);
+  if (!leased_) co_return co_await RunQuery(query);
   const auto directory = FindLeasedAttributes(GetAttributesQuery{query.directory});
   auto page = directory ? leased_->directories.FindNames(directory->attributes, query) : std::nullopt;
   if (!page) {
-    ROWAN_CO_ASSIGN_OR_RETURN(page, co_await Ask(query));
+    ROWAN_CO_ASSIGN_OR_RETURN(page, co_await RunQuery(query));
   }
   leased_->directories.RecordListing(query.directory, *page);
   co_return *std::move(page);
@@ -137,7 +137,9 @@ std::optional<LeasedAttributes> ViewReader::FindLeasedAttributes(const Query& qu
 
 void ViewReader::SetExternalCache(ExternalCache* cache) { leased_->leases.SetExternalCache(cache); }
 
-Task<> ViewReader::Prefetch(Query query) { std::ignore = co_await AskUntyped(std::move(query), /*is_prefetch=*/true); }
+Task<> ViewReader::Prefetch(Query query) {
+  std::ignore = co_await RunUntypedQuery(std::move(query), /*is_prefetch=*/true);
+}
 
 Task<> ViewReader::PrefetchFile(InodeId inode) {
   co_await Prefetch(GetAttributesQuery{inode});
@@ -177,7 +179,7 @@ void ViewReader::RecordMutation(const Operation& operation, const MutationResult
   if (requests_writer_leases_) leased_->directories.RecordMutation(operation, result);
 }
 
-Task<Result<Answer>> ViewReader::AskUntyped(Query query, bool is_prefetch) {
+Task<Result<Answer>> ViewReader::RunUntypedQuery(Query query, bool is_prefetch) {
   const LeaseClaim claim = leased_ ? leased_->leases.BeginRead() : LeaseClaim{};
   if (auto answer = leased_ ? leased_->AnswerLocally(claim, view_.volume, query) : std::nullopt) {
     ++leased_->hit_count;
@@ -228,7 +230,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
   ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await ReadFromServer(inode, range, claim, spreads_all_reads_));
   // The file has become quiet. With its size under the lease, later reads can use the cache.
   if (leased_ && leased_->leases.Accept(response.lease) && claim.is_unexpired && !file) {
-    std::ignore = co_await AskUntyped(GetAttributesQuery{inode});
+    std::ignore = co_await RunUntypedQuery(GetAttributesQuery{inode});
   }
   co_return std::move(response.data);
 }
@@ -295,10 +297,10 @@ Task<Result<RecallState>> ViewReader::RecallLease(LeaseKind kind, InodeId inode)
 }
 
 Task<Result<Attributes>> ViewReader::ResolvePath(std::string path) {
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await Ask(GetAttributesQuery{kRootInode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await RunQuery(GetAttributesQuery{kRootInode}));
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty()))) {
     if (name == ".") continue;
-    const Result<Attributes> child = co_await Ask(LookupQuery{attributes.inode, name});
+    const Result<Attributes> child = co_await RunQuery(LookupQuery{attributes.inode, name});
     if (!child.ok()) co_return MakeError(child.code(), "path {:?}: {}", path, GetErrorName(child.code()));
     attributes = *child;
   }

@@ -32,9 +32,9 @@ class ViewReader {
   ~ViewReader();
 
   template <typename TypedQuery>
-  Task<Result<typename TypedQuery::Answer>> Ask(TypedQuery query) {
+  Task<Result<typename TypedQuery::Answer>> RunQuery(TypedQuery query) {
     ROWAN_CO_ASSIGN_OR_RETURN(Answer answer, co_await (overlay_ != nullptr ? overlay_->AnswerQuery(std::move(query))
-                                                                           : AskCommitted(std::move(query))));
+                                                                           : QueryCommittedState(std::move(query))));
     auto* typed_answer = std::get_if<typename TypedQuery::Answer>(&answer);
     if (typed_answer == nullptr) co_return MakeError(ErrorCode::kCorrupt, "answer has type index {}", answer.index());
     co_return std::move(*typed_answer);
@@ -63,7 +63,7 @@ class ViewReader {
 
   // Makes Ask and Read go through `overlay`, which may be null. It uses the next two functions in their place.
   void SetOverlay(ReadOverlay* overlay) { overlay_ = overlay; }
-  Task<Result<Answer>> AskCommitted(Query query) { return AskUntyped(std::move(query)); }
+  Task<Result<Answer>> QueryCommittedState(Query query) { return RunUntypedQuery(std::move(query)); }
   Task<Result<BufferList>> ReadCommitted(InodeId inode, ByteRange range);
   // Waits until the lease that `inode` has now has ended, or until the holder of a lock delegation is found silent.
   // `inode` is as in RecallRequest.
@@ -98,7 +98,7 @@ class ViewReader {
  private:
   struct LeasedState;
 
-  Task<Result<Answer>> AskUntyped(Query query, bool is_prefetch = false);
+  Task<Result<Answer>> RunUntypedQuery(Query query, bool is_prefetch = false);
   Task<Result<ReadResponse>> ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim, bool may_spread);
   Task<std::optional<BufferList>> ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket);
   bool NeedsRecall(SessionId write_lease_holder) const;

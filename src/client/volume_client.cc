@@ -215,7 +215,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
                                              {expired_sessions_.begin(), expired_sessions_.end()}});
       if (opened.code() != ErrorCode::kConflict || !options_.is_exclusive) co_return opened;
       // It replaces only an exclusive session that is older than the floor, which this fresh read raises.
-      ROWAN_CO_RETURN_IF_ERROR(co_await reader_.Ask(GetUsageQuery{}));
+      ROWAN_CO_RETURN_IF_ERROR(co_await reader_.RunQuery(GetUsageQuery{}));
     }
   }
 
@@ -319,7 +319,7 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
 
 Task<Result<Version>> FindSnapshot(ServerPool& pool, const VolumeInfo& volume, const std::string& name) {
   ViewReader reader(pool, {volume.id});
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, co_await reader.Ask(ListSnapshotsQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, co_await reader.RunQuery(ListSnapshotsQuery{}));
   const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
   if (found != snapshots.end()) co_return found->version;
   co_return MakeError(ErrorCode::kNotFound, "volume {:?} has no snapshot {:?}", volume.name, name);

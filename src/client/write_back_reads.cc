@@ -49,14 +49,14 @@ Task<Result<Answer>> WriteBackCache::AnswerQuery(Query query) {
   if (properties.buffered_writes == BufferedWrites::kFlushed) {
     std::ignore = co_await Flush(properties.inode);
   }
-  co_return co_await reader_.AskCommitted(std::move(query));
+  co_return co_await reader_.QueryCommittedState(std::move(query));
 }
 
 Task<Result<Answer>> WriteBackCache::FetchAttributes(Query query) {
   const auto* lookup = std::get_if<LookupQuery>(&query);
   for (InodeId flushed_inode;;) {
     const uint64_t link_change_count = GetStableLinkChangeCount();
-    Result<Answer> answer = co_await reader_.AskCommitted(query);
+    Result<Answer> answer = co_await reader_.QueryCommittedState(query);
     const Attributes* committed = GetAttributes(answer);
     if (committed == nullptr || committed->inode == flushed_inode) co_return answer;
     const std::shared_ptr<Lease> lease = FindCurrentLease(committed->inode);

@@ -39,7 +39,7 @@ Task<Result<Attributes>> DirectoryChecks::AnswerCheck(pid_t thread_id, InodeId d
     lease_requests_.Spawn(reader_.Prefetch(GetAttributesQuery{directory}));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions,
-                            co_await reader_.Ask(GetAttributesQuery{directory, /*is_for_traversal=*/true}));
+                            co_await reader_.RunQuery(GetAttributesQuery{directory, /*is_for_traversal=*/true}));
   last_checks_.Insert(thread_id, permissions);
   co_return permissions;
 }

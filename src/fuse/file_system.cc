@@ -14,7 +14,7 @@ fuse_lowlevel_ops FileSystem::GetOperations() const {
 }
 
 Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::string target, co_await AskAboutInode(node, ReadSymlinkQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string target, co_await QueryInode(node, ReadSymlinkQuery{}));
   fuse_reply_readlink(request, target.c_str());
   co_return Status{};
 }
@@ -39,14 +39,13 @@ Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, 
 
 Task<Status> FileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
   if (!MayHaveXattrs(node)) co_return MakeError(ErrorCode::kNoAttribute);
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::string value,
-                            co_await AskAboutInode(node, GetXattrQuery{.name = std::move(name)}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string value, co_await QueryInode(node, GetXattrQuery{.name = std::move(name)}));
   co_return ReplyXattr(request, value, capacity);
 }
 
 Task<Status> FileSystem::ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity) {
   if (!MayHaveXattrs(node)) co_return ReplyXattr(request, "", capacity);
-  ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await AskAboutInode(node, ListXattrsQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await QueryInode(node, ListXattrsQuery{}));
   std::string list;
   for (const std::string& name : names) {
     if (!name.starts_with("trusted.") || fuse_req_ctx(request)->uid == 0) list.append(name).push_back('\0');
@@ -59,7 +58,7 @@ Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset,
   if (offset < 0) co_return MakeError(ErrorCode::kOutOfRange);
   for (uint64_t position = offset;;) {
     const FindDataQuery query{.range = {position, kMaxFileBytes - position}};
-    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await AskAboutInode(node, query));
+    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await QueryInode(node, query));
     const uint64_t data_offset = data.ranges.empty() ? data.end_offset : data.ranges.front().offset;
     if ((whence == SEEK_DATA ? position : static_cast<uint64_t>(offset)) >= data.file_size) {
       co_return MakeError(ErrorCode::kOutOfRange);
@@ -78,7 +77,7 @@ Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset,
 
 Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->Ask(GetUsageQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{}));
   co_return ReplyUsage(request, usage);
 }
 

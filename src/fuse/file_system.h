@@ -60,10 +60,10 @@ class FileSystem {
   virtual Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node);
 
   template <typename Query>
-  Task<Result<typename Query::Answer>> AskAboutInode(fuse_ino_t node, Query query) {
+  Task<Result<typename Query::Answer>> QueryInode(fuse_ino_t node, Query query) {
     ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
     query.inode = location.inode;
-    co_return co_await location.reader->Ask(std::move(query));
+    co_return co_await location.reader->RunQuery(std::move(query));
   }
 
   template <typename Derived, typename... Parameters, typename... Arguments>

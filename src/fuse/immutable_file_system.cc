@@ -102,7 +102,7 @@ bool ImmutableFileSystem::IsAlreadyCounted(Node& node) {
 // A lookup in the root is about to follow, so its listing is fetched in the same round trip.
 Task<Result<Attributes>> ImmutableFileSystem::GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root) {
   directories_.Prefetch(reader, root);
-  co_return co_await reader->Ask(GetAttributesQuery{root});
+  co_return co_await reader->RunQuery(GetAttributesQuery{root});
 }
 
 ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& directory_key,

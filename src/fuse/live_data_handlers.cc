@@ -43,7 +43,7 @@ Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId 
   std::optional<Attributes> attributes = page_cache_.FindLastAttributes(inode);
   if (!attributes) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes,
-                              co_await client_.reader().Ask(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
+                              co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
   }
   Caller caller = GetCaller(request);
   co_return co_await privileges_.PrepareChange(caller, *attributes);
@@ -163,7 +163,7 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
 
 // Nothing can be reserved, but a program that allocates in order to fail early is told what cannot fit now.
 Task<Status> LiveFileSystem::CheckQuota(InodeId inode, uint64_t length) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client_.reader().Ask(GetUsageQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client_.reader().RunQuery(GetUsageQuery{}));
   if (usage.quota_bytes == 0 || usage.used_bytes + length <= usage.quota_bytes) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await FetchAttributes(inode));
   const uint64_t min_added_bytes = length - std::min(length, file.allocated_bytes);

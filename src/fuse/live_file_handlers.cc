@@ -112,7 +112,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
 
     // Another host has created the name since the kernel's lookup, or that lookup has only claimed its absence. An
     // existing file can be opened even where none may be created.
-    const auto existing = co_await client_.reader().Ask(LookupQuery{creation.directory, name});
+    const auto existing = co_await client_.reader().RunQuery(LookupQuery{creation.directory, name});
     if (!existing.ok() && !has_existed) co_return created.status();
     if (existing.code() == ErrorCode::kNotFound) continue;
     ROWAN_CO_RETURN_IF_ERROR(existing);
@@ -131,7 +131,7 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
 Task<Result<Attributes>> LiveFileSystem::FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags) {
   if (const auto found = co_await recent_lookups_.FindFileOfCall(thread_id, inode)) co_return *found;
   // A truncation makes the old size irrelevant.
-  co_return co_await client_.reader().Ask(GetAttributesQuery{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0});
+  co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0});
 }
 
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
@@ -161,7 +161,7 @@ Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, Attributes attribu
 Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
   open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
-  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->ReleaseProcessLocks(file.lock_owner));
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
   co_return open_file->IsWritable(file.fh) ? co_await Sync(request, node, 0, file) : ReplySuccess(request);
 }
 

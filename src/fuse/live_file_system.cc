@@ -201,7 +201,7 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
 Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error) {
   InodeId inode;
   if (error.code == ErrorCode::kPermissionDenied) {
-    const Result<Attributes> child = co_await client_.reader().Ask(lookup);
+    const Result<Attributes> child = co_await client_.reader().RunQuery(lookup);
     if (!child.ok()) co_return error;
     if (S_ISDIR(child->mode)) inode = InodeId(nodes_.GetNode(child->inode));
   } else if (ConvertToErrno(error.code) != EIO) {

@@ -51,7 +51,7 @@ class LiveFileSystem final : public FileSystem {
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
-  Task<Result<Attributes>> FetchAttributes(InodeId inode) { return AskAboutInode(inode.value(), GetAttributesQuery{}); }
+  Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
   Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);

@@ -11,7 +11,8 @@ namespace {
 // gaps with the volume's current bytes, and writes on the condition that the range is still unchanged.
 Task<Status> WriteMergedBytes(VolumeClient& client, WriteData write, Buffer data, std::string_view mask) {
   const ByteRange range{write.offset, data.size()};
-  ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map, co_await client.reader().Ask(GetExtentsQuery{write.inode, range}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const ExtentMap map,
+                            co_await client.reader().RunQuery(GetExtentsQuery{write.inode, range}));
   Buffer merged = Buffer::AllocateZeroed(data.size());
   const std::span<char> bytes = merged.mutable_span();
   if (!map.extents.empty()) {

@@ -50,7 +50,7 @@ bool OpenFile::IsWritable(uint64_t handle) const {
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   const bool was_writable = std::exchange(state_.handles[handle], false);
   if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
-  while (MaySucceedLater(co_await ReleaseHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
+  while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
   if (was_writable && state_.is_unfinished && !has_writable_handles()) {
     co_await client_.WaitForNextMutation(kMaxFinishDelay);
   }
@@ -63,11 +63,11 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
   RetainState();
 }
 
-Task<Status> OpenFile::ReleaseHandleLocks(uint64_t handle) {
+Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
   const auto permit = co_await lock_mutex_.Acquire();
   for (const auto& [holder, lock_handle] : std::map(state_.lock_handles)) {
     if (lock_handle != handle) continue;
-    const Status status = co_await ReleaseLocks(holder);
+    const Status status = co_await RemoveHolderLocks(holder);
     if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode_, status);
     if (MaySucceedLater(status)) co_return status;
   }
@@ -149,7 +149,7 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   const bool was_holder = state_.lock_handles.contains(holder);
   if (lock.type == LockType::kUnlocked) {
     if (!was_holder) co_return Status{};
-    if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await ReleaseLocks(holder);
+    if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await RemoveHolderLocks(holder);
   }
   // What a lock has guarded is saved before an unlock or a downgrade. An error stays for fsync and close.
   if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
@@ -161,7 +161,7 @@ Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
   if (status.code == ErrorCode::kWouldBlock) {
     if (!was_holder) state_.lock_handles.erase(holder);
     // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
-    if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseLocks(holder));
+    if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveHolderLocks(holder));
   }
   co_return status;
 }
@@ -192,7 +192,7 @@ Task<Status> OpenFile::AcquireMappingLock() {
 
 Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
   if (lock_mutex_.available() == 0) const auto permit = co_await lock_mutex_.Acquire();
-  co_return co_await client_.reader().Ask(TestLockQuery{inode_, client_.session(), lock});
+  co_return co_await client_.reader().RunQuery(TestLockQuery{inode_, client_.session(), lock});
 }
 
 // Polls with a query, which costs no log entry. An unlock on this host ends the wait at once.
@@ -205,14 +205,14 @@ Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_inter
   }
 }
 
-Task<Status> OpenFile::ReleaseProcessLocks(uint64_t owner) {
+Task<Status> OpenFile::RemoveProcessLocks(uint64_t owner) {
   const LockHolder holder{owner, false};
   if (!state_.lock_handles.contains(holder)) co_return Status{};
   const auto permit = co_await lock_mutex_.Acquire();
-  co_return co_await ReleaseLocks(holder);
+  co_return co_await RemoveHolderLocks(holder);
 }
 
-Task<Status> OpenFile::ReleaseLocks(LockHolder holder) {
+Task<Status> OpenFile::RemoveHolderLocks(LockHolder holder) {
   std::ignore = co_await Flush();
   const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
   ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));

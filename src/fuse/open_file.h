@@ -64,7 +64,7 @@ class OpenFile {
   // Completes when `lock` has no conflict, or with kInterrupted once `is_interrupted` returns true.
   Task<Status> WaitForLock(FileLock lock, std::function<bool()> is_interrupted);
   // Closing any descriptor of a file releases the process's fcntl locks on it.
-  Task<Status> ReleaseProcessLocks(uint64_t owner);
+  Task<Status> RemoveProcessLocks(uint64_t owner);
 
  private:
   // The owner, and whether it is a flock.
@@ -82,10 +82,10 @@ class OpenFile {
 
   // Call it after each change of `state_`.
   void RetainState() { record_.Store(state_); }
-  Task<Status> ReleaseHandleLocks(uint64_t handle);
+  Task<Status> RemoveHandleLocks(uint64_t handle);
   // These require `lock_mutex_`.
   Task<Status> CommitLock(FileLock lock);
-  Task<Status> ReleaseLocks(LockHolder holder);
+  Task<Status> RemoveHolderLocks(LockHolder holder);
 
   Runtime& runtime_;
   VolumeClient& client_;

@@ -79,14 +79,14 @@ Status RequireAccess(bool is_granted) { return is_granted ? Status{} : MakeError
 }  // namespace
 
 Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
-  return reader_.Ask(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+  return reader_.RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
 }
 
 Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode, uint32_t bits) {
   if (inode.user_id == caller.user_id()) co_return HasAllBits(inode.mode >> 6, bits);
   // As Linux does, this ignores an ACL whose mask is empty.
   if (inode.has_xattrs && (inode.mode & S_IRWXG) != 0) {
-    const Result<std::string> acl = co_await reader_.Ask(GetXattrQuery{inode.inode, std::string(kAccessAclName)});
+    const Result<std::string> acl = co_await reader_.RunQuery(GetXattrQuery{inode.inode, std::string(kAccessAclName)});
     if (acl.ok()) co_return IsGrantedByAcl(caller, inode, *acl, bits);
     if (acl.code() != ErrorCode::kNoAttribute) co_return acl.status();
   }
@@ -160,7 +160,7 @@ Task<Status> PermissionChecker::CheckRename(Caller& caller, const RenameEntry& r
 Task<Result<Attributes>> PermissionChecker::FindChild(const Caller& caller, InodeId directory, std::string name) {
   const LookupQuery lookup = MakePathLookup(directory, std::move(name));
   if (const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup)) co_return *recent;
-  co_return co_await reader_.Ask(lookup);
+  co_return co_await reader_.RunQuery(lookup);
 }
 
 Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name) {
@@ -203,7 +203,7 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
   const bool changes_owner = change.user_id || change.group_id;
   if (!caller.is_squashed() && !changes_owner) co_return Status{};
   // A write clears the setuid bit without ending the lease on permissions.
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await reader_.Ask(GetAttributesQuery{
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await reader_.RunQuery(GetAttributesQuery{
                                                         change.inode, /*is_for_traversal=*/!changes_owner}));
   if (changes_owner && !S_ISDIR(inode.mode)) {
     if (const uint32_t bits = GetRemovedPrivilegeBits(caller, inode)) {

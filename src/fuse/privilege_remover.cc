@@ -22,7 +22,7 @@ PrivilegeRemover::PrivilegeRemover(VolumeClient& client) : client_(client), chec
 Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes file) {
   const Version* checked_version = checked_versions_.Find(file.inode);
   if (file.has_xattrs && (checked_version == nullptr || *checked_version != file.content_version || IsPartial(file))) {
-    if ((co_await client_.reader().Ask(GetXattrQuery{file.inode, kCapabilityXattrName})).ok()) {
+    if ((co_await client_.reader().RunQuery(GetXattrQuery{file.inode, kCapabilityXattrName})).ok()) {
       const SetXattr removal{.inode = file.inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
       ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));
     }
@@ -36,7 +36,7 @@ Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes fi
     return (file.mode & S_IXGRP) == 0 && (GetRemovedPrivilegeBits(caller, file) & S_ISGID) != 0;
   };
   if (needs_removal()) {
-    ROWAN_CO_ASSIGN_OR_RETURN(file, co_await client_.reader().Ask(GetAttributesQuery{file.inode}));
+    ROWAN_CO_ASSIGN_OR_RETURN(file, co_await client_.reader().RunQuery(GetAttributesQuery{file.inode}));
   }
   if (needs_removal()) {
     ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(MakeSetgidRemoval(file.inode))).status()));

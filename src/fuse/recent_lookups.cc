@@ -38,7 +38,7 @@ bool RecentLookups::RecordLookup(pid_t thread_id, const LookupQuery& lookup, con
 
 Task<bool> RecentLookups::IsRenameRace(pid_t thread_id) {
   const Lookup source = threads_.Find(thread_id)->previous;
-  if (HasSameInode(source.result, co_await reader_.Ask(source.query))) co_return false;  // Two hard links.
+  if (HasSameInode(source.result, co_await reader_.RunQuery(source.query))) co_return false;  // Two hard links.
   const CallKind kind = (co_await FindSystemCall(runtime_, thread_id)).kind;
   ThreadLookups* lookups = threads_.Find(thread_id);
   if (lookups == nullptr || (kind != CallKind::kRename && kind != CallKind::kUnknown)) co_return false;

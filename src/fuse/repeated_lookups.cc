@@ -30,7 +30,7 @@ Task<Result<Attributes>> RepeatedLookups::RunLookup(pid_t thread_id, LookupQuery
   Name name(lookup.directory, lookup.name);
   const InodeId* const known_inode = max_inodes_.Find(name);
   const InodeId max_inode = known_inode != nullptr ? *known_inode : InodeId();
-  const Result<Attributes> answer = co_await reader_.Ask(std::move(lookup));
+  const Result<Attributes> answer = co_await reader_.RunQuery(std::move(lookup));
   if (answer.ok() ? answer->inode <= max_inode : answer.code() != ErrorCode::kNotFound) co_return answer;
   if (answer.ok()) RecordInode(name, answer->inode);
   if (!max_inode || thread_id == 0) co_return answer;

@@ -28,14 +28,14 @@ Key MakeTreeKey(const Key& list_key, const SnapshotInfo& snapshot) {
 
 Task<Result<std::vector<SnapshotInfo>>> FetchSnapshots(ServerPool& pool, Key list_key, ListSnapshotsQuery query) {
   ViewReader reader(pool, {VolumeId(list_key[1])});
-  co_return co_await reader.Ask(std::move(query));
+  co_return co_await reader.RunQuery(std::move(query));
 }
 
 // kNotFound if the list's directory is not in `snapshot`.
 Task<Result<Attributes>> FetchDirectory(ServerPool& pool, Key list_key, Version snapshot) {
   const auto [flags, volume, directory] = list_key;
   ViewReader reader(pool, {VolumeId(volume), snapshot});
-  Result<Attributes> attributes = co_await reader.Ask(GetAttributesQuery{InodeId(directory)});
+  Result<Attributes> attributes = co_await reader.RunQuery(GetAttributesQuery{InodeId(directory)});
   if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
     co_return MakeError(ErrorCode::kNotFound);
   }

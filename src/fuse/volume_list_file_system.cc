@@ -60,7 +60,7 @@ auto VolumeListFileSystem::ResolveName(std::string name) -> Task<Result<KnownNam
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeTable::Volume* volume, volumes_.AddVolume(info));
   const fuse_ino_t node = volume->GetNodeMap().GetNode(kRootInode);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return KnownName{node, attributes};
 }
 
@@ -94,7 +94,7 @@ Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t 
   if (node == FUSE_ROOT_ID) {
     co_return ReplyAttributes(request, MakeVirtualRootAttributes(mount_time_), node, kUnlimitedCacheTimeout);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await AskAboutInode(node, GetAttributesQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return ReplyAttributes(request, attributes, node, 0);
 }
 

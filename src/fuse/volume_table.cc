@@ -31,6 +31,14 @@ Task<Status> CloseAttachment(VolumeTable::Attachment argument) {
   co_return status;
 }
 
+// A request that waits for a detachment only needs it to be over.
+Task<Status> LogDetachmentError(std::string volume_name, Task<Status> detachment) {
+  if (const Status status = co_await detachment; !status.ok()) {
+    LogWarning("error while detaching volume {:?}: {}", volume_name, status);
+  }
+  co_return Status{};
+}
+
 Task<> RunTransition(VolumeTable::Volume& volume, Task<Status> transition) {
   Status status = co_await transition;
   std::exchange(volume.transition, std::nullopt).value_or(Future<Status>()).Set(std::move(status));
@@ -227,7 +235,7 @@ void VolumeTable::DetachIdleVolumes() {
       volume->idle_time = {};
     } else if ((volume->idle_time >= options_.idle_timeout || volume->needs_new_session) &&
                !volume->attachment.file_system->HasOpenFiles()) {
-      StartTransition(*volume, Detach(*volume));
+      StartTransition(*volume, LogDetachmentError(volume->state.name, Detach(*volume)));
     }
   }
 }

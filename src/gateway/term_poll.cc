@@ -11,12 +11,12 @@ constexpr Duration kPollTimeout = 100ms;
 
 TermPoll::TermPoll(NodeContext context, GroupId group) {
   for (const Address& address : context.cluster.GetGroupClient(group).ListFollowerAddresses()) {
-    calls_.Spawn(AskFollower(context.rpc_client.Call(address, GetTermRequest{group}, kPollTimeout)));
+    calls_.Spawn(PollFollower(context.rpc_client.Call(address, GetTermRequest{group}, kPollTimeout)));
     ++pending_count_;
   }
 }
 
-Task<> TermPoll::AskFollower(Task<Result<TermReport>> call) {
+Task<> TermPoll::PollFollower(Task<Result<TermReport>> call) {
   if (const Result<TermReport> report = co_await call; report.ok()) reports_.push_back(*report);
   --pending_count_;
   call_completed_.NotifyAll();

@@ -19,7 +19,7 @@ class TermPoll {
   Task<bool> WaitForMajority(const std::vector<TermReport>& expected_reports);
 
  private:
-  Task<> AskFollower(Task<Result<TermReport>> call);
+  Task<> PollFollower(Task<Result<TermReport>> call);
 
   std::vector<TermReport> reports_;
   size_t pending_count_ = 0;

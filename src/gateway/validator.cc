@@ -38,14 +38,14 @@ Task<Result<VersionedAnswer>> Validator::AnswerClient(AnswerCache& cache, QueryR
     ++leased_answer_count_;
     // The answer is unchanged at every version that the client can have seen.
     co_return VersionedAnswer{std::max(entry->version, query.floor), entry->answer,
-                              leases_.PassOn(request.claim, entry->ticket)};
+                              leases_.DelegateLease(request.claim, entry->ticket)};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(VersionedAnswer response, co_await RunQuery(query));
   const std::optional<LeaseTicket> ticket = leases_.Accept(response.lease);
   if (ticket && leases_.Holds(ticket)) {
     cache.Insert(query.view.volume, query.query, {response.answer, response.version, *ticket});
   }
-  response.lease = leases_.PassOn(request.claim, ticket);
+  response.lease = leases_.DelegateLease(request.claim, ticket);
   co_return response;
 }
 

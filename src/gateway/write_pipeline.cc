@@ -35,7 +35,7 @@ Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, Muta
   if (result.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
   ROWAN_CO_RETURN_IF_ERROR(result);
   for (auto& [query, response] : result->leased_answers) {
-    response.lease = leases_.PassOn(request.claim, leases_.Accept(response.lease));
+    response.lease = leases_.DelegateLease(request.claim, leases_.Accept(response.lease));
   }
   ++(packed.reservation ? counters_.write_count : counters_.metadata_mutation_count);
   counters_.written_bytes += packed.payload.range.length;

@@ -19,7 +19,7 @@ bool LeaseRelay::CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& t
   return claim.is_unexpired && Holds(ticket) && grantor_.HasHolder(claim.holder);
 }
 
-std::optional<LeaseGrant> LeaseRelay::PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {
+std::optional<LeaseGrant> LeaseRelay::DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) {
   if (!ticket || is_closed_) return std::nullopt;
   return claim.accepts_grants && holder_.Holds(*ticket) ? grantor_.Grant(claim.holder, ticket->keys) : LeaseGrant{};
 }

@@ -20,7 +20,7 @@ class LeaseRelay {
   // True if what was cached under `ticket` is a fresh answer for the read that carries `claim`.
   bool CanAnswer(LeaseClaim claim, const std::optional<LeaseTicket>& ticket) const;
   // Grants the client what the relay still holds, and otherwise makes an offer.
-  std::optional<LeaseGrant> PassOn(LeaseClaim claim, const std::optional<LeaseTicket>& ticket);
+  std::optional<LeaseGrant> DelegateLease(LeaseClaim claim, const std::optional<LeaseTicket>& ticket);
 
   // Also drops the relay's own leases on those keys, unless another client uses them.
   void HandleReturn(const LeaseReturn& lease_return);

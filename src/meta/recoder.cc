@@ -152,7 +152,7 @@ Task<std::vector<ObjectRange>> Recoder::ListReadableObjects(std::span<const Obje
     }
     inspection_indexes.emplace_back(object, inspections.size() - 1);
   }
-  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/true, kRewritePayloadOptions.silence_timeout);
+  ObjectInspector inspector(context_.rpc_client, /*verifies_checksums=*/true, PayloadOptions::kSilenceTimeout);
   co_await inspector.InspectObjects(context_.cluster.topology(), inspections);
   std::vector<ObjectRange> readable_objects;
   for (const auto& [object, index] : inspection_indexes) {

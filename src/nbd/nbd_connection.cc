@@ -33,7 +33,7 @@ NbdConnection::NbdConnection(PosixRuntime& runtime, VolumeClient& client, FileDe
       memory_(kMaxConnectionBytes) {}
 
 Task<Status> NbdConnection::Serve(Export served) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await client_.reader().Ask(GetAttributesQuery{kRootInode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await client_.reader().RunQuery(GetAttributesQuery{kRootInode}));
   served.size = file.size;
   Negotiation negotiation(std::move(served));
   ROWAN_CO_RETURN_IF_ERROR(co_await RunWithTimeout(runtime_, kNegotiationTimeout, Negotiate(negotiation)));
@@ -99,7 +99,8 @@ Task<Result<BufferList>> NbdConnection::ExecuteRequest(const Request& request, B
     co_return EncodeSuccess(request, settings_, data);
   }
   if (request.command == Command::kBlockStatus) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await client_.reader().Ask(FindDataQuery{kRootInode, range}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data,
+                              co_await client_.reader().RunQuery(FindDataQuery{kRootInode, range}));
     co_return EncodeBlockStatus(request, data);
   }
   if (request.command == Command::kWrite) {

@@ -114,7 +114,7 @@ std::vector<SegmentNumber> LogCompactor::ListNearlyEmptySegments(bool is_idle) c
 Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   const bool is_busy = recent_put_bytes_ >= GetSegmentBytes();
   const bool keeps_spares = is_busy && !is_urgent && HasCapacity(2 * kMinSpareSegmentLimit * GetSegmentBytes());
-  ROWAN_CO_ASSIGN_OR_RETURN(const bool has_released, co_await ReleaseEmptySegments(keeps_spares));
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool has_released, co_await FreeEmptySegments(keeps_spares));
   if (has_released) co_return true;
 
   uint64_t garbage = SubtractSaturating(segments_.total_bytes(), index_.live_bytes() + writer_.queued_bytes());
@@ -130,11 +130,11 @@ Task<Result<bool>> LogCompactor::RunStep(bool is_urgent) {
   failed_victim_ = 0;
   if (victims.empty()) co_return false;
   ROWAN_CO_RETURN_IF_ERROR(co_await CompactSegments(std::move(victims)));
-  ROWAN_CO_RETURN_IF_ERROR(co_await ReleaseEmptySegments(keeps_spares));
+  ROWAN_CO_RETURN_IF_ERROR(co_await FreeEmptySegments(keeps_spares));
   co_return true;
 }
 
-Task<Result<bool>> LogCompactor::ReleaseEmptySegments(bool keeps_spares) {
+Task<Result<bool>> LogCompactor::FreeEmptySegments(bool keeps_spares) {
   if (!keeps_spares) segments_.ClearSpares();
   std::vector<SegmentNumber> empty_segments;
   for (const auto& [number, segment] : segments_.segments()) {

@@ -35,7 +35,7 @@ class LogCompactor {
   uint64_t GetAllowedGarbage() const;
   std::optional<SegmentNumber> ChooseVictim(bool skips_active_segment) const;
   std::vector<SegmentNumber> ListNearlyEmptySegments(bool is_idle) const;
-  Task<Result<bool>> ReleaseEmptySegments(bool keeps_spares);
+  Task<Result<bool>> FreeEmptySegments(bool keeps_spares);
   Task<Status> CompactSegments(std::vector<SegmentNumber> victims);
   Task<Status> RelocateLiveRecords(SegmentNumber number);
   // Adds the record to `runs_`, and relocates those when they fill a batch.

@@ -155,9 +155,10 @@ FileReader::Step FileReader::AcceptPayload(Operation& read, Result<BufferList>& 
   if (data.ok()) {
     const FileMap& map = *read.map;
     // A queried map is at or above the floor, and a leased one is unchanged at every version that the client has seen.
-    read.response = ReadResponse{std::max(map.version, request.floor), std::move(*data),
-                                 read.leases != nullptr ? read.leases->PassOn(request.claim, map.ticket) : std::nullopt,
-                                 map.extents.write_lease_holder};
+    read.response =
+        ReadResponse{std::max(map.version, request.floor), std::move(*data),
+                     read.leases != nullptr ? read.leases->DelegateLease(request.claim, map.ticket) : std::nullopt,
+                     map.extents.write_lease_holder};
     return Step::kFinish;
   }
   // If an object was collected after an overwrite or a relocation, the whole read starts again (I6).

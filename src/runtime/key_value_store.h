@@ -16,7 +16,6 @@ namespace rowan {
 
 struct KeyValueStoreOptions {
   size_t cache_bytes = 32 * kMiB;
-  size_t write_buffer_bytes = 16 * kMiB;
 };
 
 struct KeyValueUpdate {

@@ -34,13 +34,13 @@ Scheduler::EventId Scheduler::Schedule(Duration time, std::string_view host_name
 
 void Scheduler::Cancel(EventId id) {
   if (id == 0 || !IsPending(id)) return;
-  ReleaseSlot(id);
+  FreeEventSlot(id);
   if (heap_.size() <= 2 * slots_.size()) return;
   std::erase_if(heap_, [this](const HeapEntry& entry) { return !IsPending(entry.id); });
   std::ranges::make_heap(heap_, std::greater());
 }
 
-std::function<void()> Scheduler::ReleaseSlot(EventId id) {
+std::function<void()> Scheduler::FreeEventSlot(EventId id) {
   free_slots_.push_back(GetSlotIndex(id));
   return std::exchange(slots_[GetSlotIndex(id)], {}).callback;
 }
@@ -54,7 +54,7 @@ bool Scheduler::RunNextEvent(Duration deadline) {
     now_ = next.time;
     AddToTrace(now_.count() ^ next.id);
     current_host_name_ = slots_[GetSlotIndex(next.id)].host_name;
-    ReleaseSlot(next.id)();
+    FreeEventSlot(next.id)();
     RunReadyTasks();
     current_host_name_ = {};
     return true;

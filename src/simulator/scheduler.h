@@ -55,7 +55,7 @@ class Scheduler {
 
   static uint32_t GetSlotIndex(EventId id) { return id & ((1U << kSlotBits) - 1); }
   bool IsPending(EventId id) const { return slots_[GetSlotIndex(id)].id == id; }
-  std::function<void()> ReleaseSlot(EventId id);
+  std::function<void()> FreeEventSlot(EventId id);
 
   Duration now_{};
   uint64_t random_state_;

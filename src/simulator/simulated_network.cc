@@ -72,7 +72,7 @@ class SimulatedNetwork::Socket {
       if (front.empty()) received_.pop_front();
     }
     received_bytes_ -= limit;
-    peer_->ReleaseWindow(limit);
+    peer_->FreeWindow(limit);
     co_return limit;
   }
 
@@ -118,7 +118,7 @@ class SimulatedNetwork::Socket {
     writable_.NotifyAll();
   }
 
-  void ReleaseWindow(size_t size) {
+  void FreeWindow(size_t size) {
     const bool was_full = unread_bytes_ == window_bytes_;
     unread_bytes_ -= size;
     if (!was_full) return;

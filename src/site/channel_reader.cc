@@ -29,7 +29,7 @@ Task<Result<ChannelState>> ChannelReader::ReadChannel(std::string channel, std::
   }
   if (report) report->host_name.resize(std::min(report->host_name.size(), kMaxNameBytes));
   ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await batcher_.Submit({std::move(channel), std::move(report)}));
-  state.lease = leases_.PassOn(claim, leases_.Accept(state.lease));
+  state.lease = leases_.DelegateLease(claim, leases_.Accept(state.lease));
   co_return state;
 }
 

@@ -29,10 +29,9 @@ struct SiteOptions {
   PayloadOptions payload;
   // For reads that staging makes. A full window queues for longer than a host's read may take, and hedging it would
   // double what the stores send (journal/sites.md). These reads have no cache.
-  PayloadOptions staging_reads{.timeout = 30s, .min_hedge_delay = 700ms, .max_hedge_delay = 10s};
+  static constexpr PayloadOptions kStagingReads{.timeout = 30s, .min_hedge_delay = 700ms, .max_hedge_delay = 10s};
   ObjectLogOptions object_log;  // `capacity_bytes` above replaces its own.
   MapOptions map;
-  KeyValueStoreOptions map_store;
 };
 
 }  // namespace rowan

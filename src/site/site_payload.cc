@@ -35,13 +35,12 @@ Task<Result<Buffer>> ConcatenateReads(std::vector<Task<Result<Buffer>>> reads) {
 
 }  // namespace
 
-SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
-                         ReferenceChecker may_be_referenced)
+SitePayload::SitePayload(NodeContext context, std::unique_ptr<ObjectLog> log, ReferenceChecker may_be_referenced)
     : metrics_(context.runtime.metrics()),
       log_(std::move(log)),
       may_be_referenced_(std::move(may_be_referenced)),
-      store_health_(context, options.staging_reads),
-      stores_(context, options.staging_reads, store_health_) {}
+      store_health_(context, SiteOptions::kStagingReads),
+      stores_(context, SiteOptions::kStagingReads, store_health_) {}
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options,
                                                              ReferenceChecker may_be_referenced) {
@@ -52,8 +51,7 @@ Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context
     log_options.capacity_bytes = space.total_bytes / 100 * kDefaultCapacityPercent;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(auto log, co_await ObjectLog::Open(context.runtime, kDirectory, log_options));
-  co_return std::unique_ptr<SitePayload>(
-      new SitePayload(context, options, std::move(log), std::move(may_be_referenced)));
+  co_return std::unique_ptr<SitePayload>(new SitePayload(context, std::move(log), std::move(may_be_referenced)));
 }
 
 ObjectId SitePayload::GetCopiedObject(ObjectId log_object) {

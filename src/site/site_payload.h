@@ -43,8 +43,7 @@ class SitePayload {
   Status DeleteCopy(const ObjectId& object);
 
  private:
-  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
-              ReferenceChecker may_be_referenced);
+  SitePayload(NodeContext context, std::unique_ptr<ObjectLog> log, ReferenceChecker may_be_referenced);
 
   // Empty without a readable sparse copy.
   Task<BlockSet> ReadSparseBitmap(ObjectId object);

@@ -72,7 +72,7 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
   const IndexRange rows{first_row, end_row - first_row};
   const TimePoint suspects_time = context_.runtime.Now() + options_.max_hedge_delay;
   for (const bool includes_suspects : {false, true}) {
-    AskAllHolders(rows, includes_suspects);
+    RequestFromAllHolders(rows, includes_suspects);
     do {
       if (HasAllPieces() || ListSources(rows).size() == group_.data_fragment_count) co_return AssembleBlocks();
       if (IsObjectMissing()) {
@@ -88,7 +88,7 @@ Task<Result<Buffer>> CodedRead::ReadByDecoding() {
                       last_error_.ok() ? "timeout" : last_error_.ToString());
 }
 
-void CodedRead::AskAllHolders(IndexRange rows, bool includes_suspects) {
+void CodedRead::RequestFromAllHolders(IndexRange rows, bool includes_suspects) {
   for (const NodeId store : ListHolders(group_)) {
     const bool is_asked = std::ranges::any_of(calls_, [&](const Call& call) {
       return call.store == store && (call.range.rows.Contains(rows) || (!call.is_pending && !call.rows.ok()));
@@ -101,11 +101,12 @@ void CodedRead::AskAllHolders(IndexRange rows, bool includes_suspects) {
 void CodedRead::StartCall(NodeId store, FragmentRange range) {
   const ObjectId fragment = GetStoredId(request_.object, range.fragment_index);
   const IndexRange blocks = GetStoredBlocks(fragment, range.rows);
-  tasks_.Spawn(FinishCall(
-      calls_.emplace_back(Call{store, range}),
-      context_.rpc_client.Call(FindStore(context_.cluster.topology(), store)->address,
-                               ReadBlocksRequest{fragment, group_.epoch, blocks.first, blocks.count},
-                               start_time_ + options_.timeout - context_.runtime.Now(), options_.silence_timeout)));
+  tasks_.Spawn(
+      FinishCall(calls_.emplace_back(Call{store, range}),
+                 context_.rpc_client.Call(FindStore(context_.cluster.topology(), store)->address,
+                                          ReadBlocksRequest{fragment, group_.epoch, blocks.first, blocks.count},
+                                          start_time_ + options_.timeout - context_.runtime.Now(),
+                                          PayloadOptions::kSilenceTimeout)));
 }
 
 Task<> CodedRead::FinishCall(Call& call, Task<Result<Buffer>> response) {

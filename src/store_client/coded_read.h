@@ -40,7 +40,7 @@ class CodedRead {
   Task<bool> ReadDataFragments();
   Task<Result<Buffer>> ReadByDecoding();
   // Asks each holder for `rows`, unless an earlier call to it has failed or covers them.
-  void AskAllHolders(IndexRange rows, bool includes_suspects);
+  void RequestFromAllHolders(IndexRange rows, bool includes_suspects);
   void StartCall(NodeId store, FragmentRange range);
   Task<> FinishCall(Call& call, Task<Result<Buffer>> response);
 

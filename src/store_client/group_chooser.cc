@@ -34,7 +34,7 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
     return MakeError(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                      "no coded group has all its stores available");
   }
-  if (object_bytes <= options_.max_home_object_bytes) {
+  if (object_bytes <= PayloadOptions::kMaxHomeObjectBytes) {
     if (const std::optional<PlacementChoice> choice = ChooseHomePlacement()) return *choice;
   }
   UpdateCursor(copied_cursor_, /*is_coded=*/false);

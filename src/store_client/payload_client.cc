@@ -27,7 +27,7 @@ struct PayloadClient::State {
       objects = objects.subspan(page.size());
       const Result<Empty> result = co_await context.rpc_client.Call(
           FindStore(context.cluster.topology(), store)->address, DeleteObjectsRequest{{page.begin(), page.end()}},
-          options.timeout, options.silence_timeout);
+          options.timeout, PayloadOptions::kSilenceTimeout);
       result.ok() ? health.RecordFreeSpace(store) : health.RecordFailure(store, result.code());
       ROWAN_CO_RETURN_IF_ERROR(result);
     }
@@ -92,7 +92,7 @@ Task<Status> PayloadClient::RewriteOnStore(RewriteRangesRequest request) {
   // The store queues the request, reads and puts.
   const Result<RewriteRangesResponse> result =
       co_await context.rpc_client.Call(FindStore(context.cluster.topology(), store)->address, request,
-                                       3 * state_->options.timeout, state_->options.silence_timeout);
+                                       3 * state_->options.timeout, PayloadOptions::kSilenceTimeout);
   if (!result.ok()) state_->health.RecordFailure(store, result.code());
   ROWAN_CO_RETURN_IF_ERROR(result);
   for (const StoreSpace& member : result->members) {

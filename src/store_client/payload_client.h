@@ -18,7 +18,7 @@ struct PayloadOptions {
   size_t cache_bytes = 256 * kMiB;
   // Of a whole put or read, and of the silence of one store during it.
   Duration timeout = 1800ms;
-  Duration silence_timeout = 1s;
+  static constexpr Duration kSilenceTimeout = 1s;
   // A read also asks the next store when the last one has sent nothing at all for the first delay, or has not answered
   // within the second. A budget keeps such reads to a few percent, unless the store stays silent for the second.
   Duration min_hedge_delay = 30ms;
@@ -29,7 +29,7 @@ struct PayloadOptions {
   uint64_t group_rotation_bytes = 2 * kMiB;
   Duration group_rotation_interval = 250ms;
   // Larger objects are bound by bandwidth, not by messages, so they spread over all stores.
-  size_t max_home_object_bytes = 128 * kKiB;
+  static constexpr size_t kMaxHomeObjectBytes = 128 * kKiB;
   // Smaller objects are copied, because their cost is in messages and flushes (journal/erasure-coding.md). Above
   // kMaxObjectBytes, every object is copied first and recoded later. That saves a gateway the coding and half of its
   // messages, but writes three times the bytes in all, so it suits only stores with few I/O operations per second.

@@ -76,8 +76,8 @@ const PermitKey* ReadPlanner::FindKey(NodeId store) {
 
 Task<> ReadPlanner::FetchKey(NodeId store, Address address) {
   const TimePoint start_time = context_.runtime.Now();
-  Result<PermitKey> key =
-      co_await context_.rpc_client.Call(address, GetPermitKeyRequest{}, options_.timeout, options_.silence_timeout);
+  Result<PermitKey> key = co_await context_.rpc_client.Call(address, GetPermitKeyRequest{}, options_.timeout,
+                                                            PayloadOptions::kSilenceTimeout);
   if (!key.ok()) {
     health_.RecordFailure(store, key.code());
   }

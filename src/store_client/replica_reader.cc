@@ -93,7 +93,7 @@ void ReplicaReader::PrepareFirstCall(Read& read) {
   read.first_store = PlanFirstCall(*group, first_request);
   if (!read.first_store) return;
   read.first_call.emplace(context_.rpc_client.Call(FindStore(topology, read.first_store)->address, first_request,
-                                                   options_.timeout, options_.silence_timeout));
+                                                   options_.timeout, PayloadOptions::kSilenceTimeout));
 }
 
 Task<Result<Buffer>> ReplicaReader::ReadObject(ReadBlocksRequest request, bool is_forward_target) {
@@ -254,7 +254,7 @@ Task<Result<Buffer>> ReplicaReader::CallStore(const Attempt& attempt, NodeId sto
   const NodeInfo* node = FindStore(context_.cluster.topology(), store);
   if (node == nullptr) co_return MakeError(ErrorCode::kUnavailable, "store {} has been removed", store);
   co_return co_await context_.rpc_client.Call(node->address, attempt.request, attempt.deadline - context_.runtime.Now(),
-                                              options_.silence_timeout);
+                                              PayloadOptions::kSilenceTimeout);
 }
 
 Task<> ReplicaReader::ReadCopy(Attempt& attempt, NodeId store, Task<Result<Buffer>> call) {

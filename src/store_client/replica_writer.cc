@@ -104,8 +104,8 @@ Task<> ReplicaWriter::CallMember(std::shared_ptr<Attempt> attempt, size_t index)
   Result<PutObjectResponse> result;
   if (const NodeInfo* node = FindStore(context_.cluster.topology(), member.store)) {
     sent_bytes_ += member.request.blocks.size();
-    result = co_await context_.rpc_client.Call(node->address, member.request,
-                                               attempt->deadline - context_.runtime.Now(), options_.silence_timeout);
+    result = co_await context_.rpc_client.Call(
+        node->address, member.request, attempt->deadline - context_.runtime.Now(), PayloadOptions::kSilenceTimeout);
   }
   if (result.ok()) {
     ++attempt->success_count;

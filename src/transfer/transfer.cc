@@ -68,7 +68,7 @@ Task<Status> OverwriteBlocks(VolumeClient& client, TreeInode& image, TreeInode& 
 
 // An import would corrupt a file system that another host has mounted from the block volume.
 Task<Status> CheckNoOtherSession(VolumeClient& client) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client.reader().Ask(GetUsageQuery{}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client.reader().RunQuery(GetUsageQuery{}));
   if (usage.session_count <= 1) co_return Status();
   co_return MakeError(ErrorCode::kBusy,
                       "block volume {:?} is in use (session count {}); stop its users first, or pass --force",

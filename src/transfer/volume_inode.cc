@@ -16,12 +16,13 @@ class VolumeInode final : public TreeInode {
                                     bool is_open = false) {
     InodeMetadata metadata{attributes};
     if (S_ISLNK(attributes.mode)) {
-      ROWAN_CO_ASSIGN_OR_RETURN(metadata.symlink_target, co_await reader.Ask(ReadSymlinkQuery{attributes.inode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(metadata.symlink_target, co_await reader.RunQuery(ReadSymlinkQuery{attributes.inode}));
     }
     if (attributes.has_xattrs) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await reader.Ask(ListXattrsQuery{attributes.inode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await reader.RunQuery(ListXattrsQuery{attributes.inode}));
       for (const std::string& name : names) {
-        ROWAN_CO_ASSIGN_OR_RETURN(metadata.xattrs[name], co_await reader.Ask(GetXattrQuery{attributes.inode, name}));
+        ROWAN_CO_ASSIGN_OR_RETURN(metadata.xattrs[name],
+                                  co_await reader.RunQuery(GetXattrQuery{attributes.inode, name}));
       }
     }
     co_return Pointer(std::make_unique<VolumeInode>(client, reader, std::move(metadata), is_open));
@@ -30,7 +31,7 @@ class VolumeInode final : public TreeInode {
   Task<Result<std::vector<Entry>>> ListNextEntries() override {
     DirectoryPage page;
     while (page.entries.empty() && !is_listed_) {
-      ROWAN_CO_ASSIGN_OR_RETURN(page, co_await reader_.Ask(ReadDirectoryQuery{id(), last_cookie_}));
+      ROWAN_CO_ASSIGN_OR_RETURN(page, co_await reader_.RunQuery(ReadDirectoryQuery{id(), last_cookie_}));
       is_listed_ = page.is_last;
     }
     std::vector<Task<Result<Pointer>>> loads;
@@ -48,7 +49,7 @@ class VolumeInode final : public TreeInode {
 
   Task<Result<Pointer>> LookUp(std::string name) override {
     if (name == ".") co_return Pointer(std::make_unique<VolumeInode>(client_, reader_, metadata()));
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await reader_.Ask(LookupQuery{id(), std::move(name)}));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes found, co_await reader_.RunQuery(LookupQuery{id(), std::move(name)}));
     co_return co_await Load(client_, reader_, found);
   }
 
@@ -81,7 +82,7 @@ class VolumeInode final : public TreeInode {
   }
 
   Task<Result<DataRanges>> FindData(uint64_t offset) override {
-    return reader_.Ask(FindDataQuery{id(), {offset, attributes().size - offset}});
+    return reader_.RunQuery(FindDataQuery{id(), {offset, attributes().size - offset}});
   }
 
   Task<Result<BufferList>> Read(ByteRange range) override {
@@ -161,7 +162,7 @@ class VolumeInode final : public TreeInode {
 }  // namespace
 
 Task<Result<TreeInode::Pointer>> OpenVolumeRoot(VolumeClient& client, ViewReader& reader) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await reader.Ask(GetAttributesQuery{kRootInode}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes root, co_await reader.RunQuery(GetAttributesQuery{kRootInode}));
   co_return co_await VolumeInode::Load(client, reader, root);
 }
 

@@ -88,12 +88,12 @@ class SquashPolicy {
   Status Restrict(MarkImport&) { return {}; }
 
  private:
-  std::optional<Attributes> AskAttributes(const Query& query) {
+  std::optional<Attributes> QueryAttributes(const Query& query) {
     const Result<Answer> answer = volume_.GetReader().AnswerQuery(query);
     return answer.ok() ? std::optional(std::get<Attributes>(*answer)) : std::nullopt;
   }
 
-  std::optional<Attributes> FindAttributes(InodeId inode) { return AskAttributes(GetAttributesQuery{inode}); }
+  std::optional<Attributes> FindAttributes(InodeId inode) { return QueryAttributes(GetAttributesQuery{inode}); }
 
   Status CheckOwner(InodeId inode) {
     const auto attributes = FindAttributes(inode);
@@ -114,13 +114,13 @@ class SquashPolicy {
     ROWAN_RETURN_IF_ERROR(CheckAccess(directory, kChangeEntryBits));
     const auto parent = FindAttributes(directory);
     if (!parent || (parent->mode & S_ISVTX) == 0 || MayActAsOwner(privilege_, *parent)) return {};
-    const auto child = AskAttributes(LookupQuery{directory, name});
+    const auto child = QueryAttributes(LookupQuery{directory, name});
     return child ? CheckOwner(child->inode) : Status{};
   }
 
   // Moving a directory changes its ".." entry.
   Status CheckNewParent(InodeId directory, const std::string& name) {
-    const auto child = AskAttributes(LookupQuery{directory, name});
+    const auto child = QueryAttributes(LookupQuery{directory, name});
     return child && S_ISDIR(child->mode) ? CheckAccess(child->inode, S_IWOTH) : Status{};
   }
 

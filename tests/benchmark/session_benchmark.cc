@@ -91,7 +91,7 @@ class SessionBenchmark {
   Task<Status> FindOrCreateFiles(VolumeClient& volume) {
     while (files_.size() < kOpenFileCount) {
       const std::string name = std::to_string(files_.size());
-      if (const Result<Attributes> file = co_await volume.reader().Ask(LookupQuery{kRootInode, name}); file.ok()) {
+      if (const Result<Attributes> file = co_await volume.reader().RunQuery(LookupQuery{kRootInode, name}); file.ok()) {
         files_.push_back(file->inode);
         continue;
       }
@@ -116,7 +116,7 @@ class SessionBenchmark {
     ViewReader& reader = volume.reader();
     if (arguments_.workload == "stat") {
       const InodeId file = files_[runtime_.GetRandomBelow(files_.size())];
-      co_return (co_await Measure("stats", reader.Ask(GetAttributesQuery{file}))).status();
+      co_return (co_await Measure("stats", reader.RunQuery(GetAttributesQuery{file}))).status();
     }
     if (arguments_.workload == "file") {
       if (runtime_.GetRandomBelow(kOperationsPerWrite) > 0) {
@@ -127,7 +127,7 @@ class SessionBenchmark {
     }
     const std::string name = fmt::format("lock.{:x}", runtime_.GetRandom());
     ROWAN_CO_RETURN_IF_ERROR(co_await Measure("creations", volume.Mutate(CreateInode{kRootInode, name, S_IFREG})));
-    ROWAN_CO_RETURN_IF_ERROR(co_await Measure("lookups", reader.Ask(LookupQuery{kRootInode, name})));
+    ROWAN_CO_RETURN_IF_ERROR(co_await Measure("lookups", reader.RunQuery(LookupQuery{kRootInode, name})));
     co_return (co_await Measure("removals", volume.Mutate(RemoveEntry{kRootInode, name}))).status();
   }
 

@@ -37,10 +37,10 @@ class VolumeBenchmark {
     Measure("sequential 1 MiB writes", size / kMiB, [&](size_t index) { Write(kRootInode, index * kMiB, kMiB); });
     Measure("random 4 KiB writes", 2'000'000, [&](size_t) { Write(kRootInode, draw_offset(), kBlockBytes); });
     Measure("GetExtents, 4 KiB", 2'000'000,
-            [&](size_t) { Ask(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}}); });
+            [&](size_t) { RunQuery(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}}); });
     const Version version = state_->queries().GetVolumeSummary(volume_)->version;
     Measure("GetExtents, unchanged", 2'000'000,
-            [&](size_t) { Ask(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}, version}); });
+            [&](size_t) { RunQuery(GetExtentsQuery{kRootInode, {draw_offset(), kBlockBytes}, version}); });
     CreateSnapshot("base");
     Measure("random 4 KiB writes after a snapshot", 500'000,
             [&](size_t) { Write(kRootInode, draw_offset(), kBlockBytes); });
@@ -55,7 +55,7 @@ class VolumeBenchmark {
       Mutate(CloseFile{file});
     });
     Measure("random lookups", 200'000,
-            [&](size_t) { Ask(LookupQuery{kRootInode, std::to_string(random_() % file_count)}); });
+            [&](size_t) { RunQuery(LookupQuery{kRootInode, std::to_string(random_() % file_count)}); });
     const Version base = CreateSnapshot("base");
     for (size_t count = 0; count < 100; ++count) Write(kRootInode + 1 + random_() % file_count, 0, kBlockBytes);
     const Version target = CreateSnapshot("target");
@@ -114,7 +114,9 @@ class VolumeBenchmark {
     object_offset_ = 0;
   }
 
-  void Ask(Query query) { ROWAN_CHECK(state_->queries().AnswerQuery({{volume_}, {}, std::move(query)}).answer.ok()); }
+  void RunQuery(Query query) {
+    ROWAN_CHECK(state_->queries().AnswerQuery({{volume_}, {}, std::move(query)}).answer.ok());
+  }
 
   void Checkpoint() {
     state_->FlushCaches();

@@ -74,7 +74,7 @@ TEST_F(BackupTest, PromotionStopsARunningRoundAndUndoesIt) {
 
   SimulatedClient& client = MountVolume({}, kMirrorName);
   EXPECT_THAT(Read(client, file), IsOkAndHolds(1));
-  EXPECT_EQ(Run(client.reader().Ask(GetUsageQuery()))->used_bytes, kRange.length);
+  EXPECT_EQ(Run(client.reader().RunQuery(GetUsageQuery()))->used_bytes, kRange.length);
   EXPECT_GT(CreateWrittenFile(client, "next"), file);
   EXPECT_THAT(cluster_->WaitUntilOk([&] { return AuditStorage(*cluster_, {volume_, copy}); }), IsOk());
 }
@@ -121,7 +121,7 @@ TEST_F(BackupTest, RevertIsAtomicAcrossAFailoverAndAMove) {
   ASSERT_THAT(Run(cluster_->CallCatalog(MoveVolumeRequest{.name = kVolumeName, .target = other_shard})), IsOk());
   size_t old_listing_count = 0;
   const auto is_reverted = [&] {
-    const size_t entry_count = Run(client.reader().Ask(ReadDirectoryQuery{kRootInode, 0, 4096}))->entries.size();
+    const size_t entry_count = Run(client.reader().RunQuery(ReadDirectoryQuery{kRootInode, 0, 4096}))->entries.size();
     EXPECT_THAT(entry_count, testing::AnyOf(1, kFileCount + 1));
     old_listing_count += entry_count > 1;
     return entry_count == 1;
@@ -140,7 +140,7 @@ TEST_F(BackupTest, RevertRecallsWriteLeasesAndRevokesReadLeases) {
   ASSERT_THAT(Run(reader.WritePattern(cached_file, kRange, 2)), IsOk());
   ASSERT_TRUE(cluster_->WaitUntil([&] {
     EXPECT_THAT(Read(reader, cached_file), IsOkAndHolds(2));
-    std::ignore = Run(reader.reader().Ask(GetAttributesQuery{cached_file}));
+    std::ignore = Run(reader.reader().RunQuery(GetAttributesQuery{cached_file}));
     return cluster_->GetMetric("client_leased_answers_total", reader.host().name()) > 5;
   }));
   for (const std::string_view text : {"one", "two"}) {
@@ -157,7 +157,7 @@ TEST_F(BackupTest, RevertRecallsWriteLeasesAndRevokesReadLeases) {
 }
 
 TEST_F(BackupTest, ScheduleSurvivesFailoverAndPausesWhileTheVolumeIsDeleted) {
-  const auto list_snapshots = [&] { return *Run(MountVolume().reader().Ask(ListSnapshotsQuery())); };
+  const auto list_snapshots = [&] { return *Run(MountVolume().reader().RunQuery(ListSnapshotsQuery())); };
   ASSERT_THAT(Run(cluster_->CallVolume(SetSnapshotScheduleRequest{volume_.group, volume_.id, 5s, 4})), IsOk());
   CutPowerAndRestart({cluster_->FindLeader(volume_.group)});
   cluster_->RunFor(30s);

@@ -22,7 +22,7 @@ std::vector<Address> ListMetaAddresses(SimulatedCluster& cluster) {
 }
 
 Task<Result<uint64_t>> ReadMarker(ViewReader& reader) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes marker, co_await reader.Ask(LookupQuery{kRootInode, "marker"}));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes marker, co_await reader.RunQuery(LookupQuery{kRootInode, "marker"}));
   co_return uint64_t{marker.user_id};
 }
 

@@ -15,7 +15,7 @@ const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1,
 
 Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
   while (true) {
-    const Result<DirectoryPage> page = co_await client.reader().Ask(ReadDirectoryQuery{directory});
+    const Result<DirectoryPage> page = co_await client.reader().RunQuery(ReadDirectoryQuery{directory});
     EXPECT_THAT(page, IsOk());
     if (!page.ok() || page->entries.empty()) co_return;
     for (const DirectoryEntry& entry : page->entries) {
@@ -227,7 +227,7 @@ Task<> ClusterLoad::VerifyWorkloads() {
 Task<> ClusterLoad::DeleteEverything() {
   for (LoadedVolume& volume : volumes_) {
     co_await RemoveTree(*volume.verifier, kRootInode);
-    for (const SnapshotInfo& snapshot : *co_await volume.verifier->reader().Ask(ListSnapshotsQuery{})) {
+    for (const SnapshotInfo& snapshot : *co_await volume.verifier->reader().RunQuery(ListSnapshotsQuery{})) {
       EXPECT_THAT(co_await cluster_.CallVolume(DeleteSnapshotRequest{volume.info.group, volume.info.id, snapshot.name}),
                   IsOk());
     }

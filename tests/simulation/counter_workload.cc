@@ -131,7 +131,7 @@ class CounterWorkload final : public Workload {
 
   Task<Result<uint64_t>> ReadValue(ViewReader& reader, const Counter& counter) {
     if (counter.kind == CounterKind::kEntry) {
-      ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await reader.Ask(ReadDirectoryQuery{counter.inode}));
+      ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await reader.RunQuery(ReadDirectoryQuery{counter.inode}));
       uint64_t value = 0;
       for (const DirectoryEntry& entry : page.entries) value = std::max<uint64_t>(value, std::stoul(entry.name));
       co_return value;
@@ -144,8 +144,8 @@ class CounterWorkload final : public Workload {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
                               co_await (counter.kind == CounterKind::kRename || random_.DrawBoolean()
-                                            ? reader.Ask(LookupQuery{kRootInode, counter.name})
-                                            : reader.Ask(GetAttributesQuery{counter.inode})));
+                                            ? reader.RunQuery(LookupQuery{kRootInode, counter.name})
+                                            : reader.RunQuery(GetAttributesQuery{counter.inode})));
     co_return counter.kind == CounterKind::kSize ? attributes.size : attributes.user_id;
   }
 
@@ -167,7 +167,7 @@ class CounterWorkload final : public Workload {
   // A path walk asks for these attributes first, and their lease also keeps the directory's listing fresh.
   Task<> CheckDirectoryVersion(SimulatedClient& client, Counter& counter) {
     const Version min_version = counter.known_version;
-    const Result<Attributes> directory = co_await client.reader().Ask(GetAttributesQuery{counter.inode});
+    const Result<Attributes> directory = co_await client.reader().RunQuery(GetAttributesQuery{counter.inode});
     if (!context_.CheckStatus(client, "getattr of " + counter.name, directory.status())) co_return;
     if (directory->content_version < min_version) {
       context_.ReportViolation(client, fmt::format("{} has content_version {}; expected at least {}", counter.name,
@@ -181,7 +181,8 @@ class CounterWorkload final : public Workload {
     const uint32_t value = counter.last_started_value + 1 - random_.DrawInteger(0, 3);
     const bool was_present = counter.present_values.contains(value);
     const bool was_removed = counter.removed_values.contains(value);
-    const Status status = (co_await client.reader().Ask(LookupQuery{counter.inode, std::to_string(value)})).status();
+    const Status status =
+        (co_await client.reader().RunQuery(LookupQuery{counter.inode, std::to_string(value)})).status();
     if (status.code != ErrorCode::kNotFound && !context_.CheckStatus(client, "lookup", status)) co_return;
     if (status.ok() ? was_removed : was_present && counter.present_values.contains(value)) {
       context_.ReportViolation(client, fmt::format("stale lookup of {}/{}: {}", counter.name, value, status));

@@ -145,7 +145,7 @@ TEST_F(DirectPathTest, UploadedDataSurvivesAPowerLossAndAWipedStore) {
 
 TEST_F(DirectPathTest, CommitNeedsAWriteQuorumOfUploads) {
   EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/4), HasCode(ErrorCode::kStaleEpoch));
-  EXPECT_EQ(Run(writer_->reader().Ask(GetAttributesQuery{file_}))->size, 0);
+  EXPECT_EQ(Run(writer_->reader().RunQuery(GetAttributesQuery{file_}))->size, 0);
   EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/5), IsOk());
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
 }

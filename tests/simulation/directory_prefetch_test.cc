@@ -23,8 +23,8 @@ class DirectoryPrefetchTest : public ScenarioTest {
 
   // As in a path walk, which checks the directory's permissions first.
   Result<Attributes> LookUp(const std::string& name) {
-    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{kRootInode, asks_only_for_permissions_})), IsOk());
-    return Run(reader_->reader().Ask(LookupQuery{kRootInode, name}));
+    EXPECT_THAT(Run(reader_->reader().RunQuery(GetAttributesQuery{kRootInode, asks_only_for_permissions_})), IsOk());
+    return Run(reader_->reader().RunQuery(LookupQuery{kRootInode, name}));
   }
 
   // Returns how many of the lookups needed a server.
@@ -66,18 +66,19 @@ TEST_F(DirectoryPrefetchTest, CutOffHostDoesNotUseItsListing) {
   CountMisses(".absent", ErrorCode::kNotFound);
   SetLinksBlocked("client-1", NodeKind::kGateway, true);
   ASSERT_THAT(Run(writer_->CreateFile("new")), IsOk());
-  EXPECT_THAT(Run(reader_->reader().Ask(LookupQuery{kRootInode, "new"})).code(), testing::Ne(ErrorCode::kNotFound));
+  EXPECT_THAT(Run(reader_->reader().RunQuery(LookupQuery{kRootInode, "new"})).code(),
+              testing::Ne(ErrorCode::kNotFound));
 }
 
 TEST_F(DirectoryPrefetchTest, PrefetchedAttributesAreRevoked) {
   EXPECT_LT(CountMisses("", ErrorCode::kOk), kFileCount / 10);
   const InodeId file = LookUp(GetName(1))->inode;
   const GetXattrQuery xattr_query{file, "user.color"};
-  EXPECT_EQ(Run(reader_->reader().Ask(xattr_query)).code(), ErrorCode::kNoAttribute);
+  EXPECT_EQ(Run(reader_->reader().RunQuery(xattr_query)).code(), ErrorCode::kNoAttribute);
   ASSERT_THAT(Run(writer_->WritePattern(file, kRange, 1)), IsOk());
   EXPECT_EQ(LookUp(GetName(1))->size, kRange.offset + kRange.length);
   ASSERT_THAT(Run(writer_->volume().Mutate(SetXattr{.inode = file, .name = xattr_query.name, .value = "red"})), IsOk());
-  EXPECT_THAT(Run(reader_->reader().Ask(xattr_query)), IsOkAndHolds("red"));
+  EXPECT_THAT(Run(reader_->reader().RunQuery(xattr_query)), IsOkAndHolds("red"));
 }
 
 TEST_F(DirectoryPrefetchTest, OwnChangesKeepTheListingFresh) {
@@ -112,7 +113,7 @@ TEST_F(DirectoryPrefetchTest, WalkPrefetchesLaterDirectoriesAndSeesTheirChanges)
         ->attributes->inode;
   };
   const auto list = [&](InodeId directory) {
-    EXPECT_THAT(Run(reader_->reader().Ask(GetAttributesQuery{directory})), IsOk());
+    EXPECT_THAT(Run(reader_->reader().RunQuery(GetAttributesQuery{directory})), IsOk());
     return Run(reader_->reader().ListNames({directory}))->entries;
   };
   const InodeId tree = create(kRootInode, "tree", S_IFDIR);
@@ -127,7 +128,7 @@ TEST_F(DirectoryPrefetchTest, WalkPrefetchesLaterDirectoriesAndSeesTheirChanges)
   for (const DirectoryEntry& directory : directories) {
     const TimePoint start_time = reader_->runtime().Now();
     EXPECT_EQ(list(directory.attributes.inode).size(), 1);
-    EXPECT_THAT(Run(reader_->reader().Ask(MakePathLookup(directory.attributes.inode, "file"))), IsOk());
+    EXPECT_THAT(Run(reader_->reader().RunQuery(MakePathLookup(directory.attributes.inode, "file"))), IsOk());
     miss_count += reader_->runtime().Now() != start_time;
     cluster_->simulator().RunFor(50ms);
   }
@@ -148,7 +149,7 @@ TEST_F(DirectoryPrefetchTest, SmallFilesArePrefetchedAndRevoked) {
     return Run(ReadWriteId(reader_->reader(), LookUp(GetName(index))->inode, kFileRange));
   };
   ASSERT_THAT(LookUp("."), IsOk());
-  ASSERT_THAT(Run(reader_->reader().Ask(ReadDirectoryQuery{kRootInode, 0, kFileCount})), IsOk());
+  ASSERT_THAT(Run(reader_->reader().RunQuery(ReadDirectoryQuery{kRootInode, 0, kFileCount})), IsOk());
   size_t miss_count = 0;
   for (size_t index = 0; index < kReadCount - 1; ++index) {
     const TimePoint start_time = reader_->runtime().Now();

@@ -20,8 +20,8 @@ TEST_F(FragmentedFileTest, ReadsARangeWhoseExtentsExceedOneMessage) {
   ASSERT_THAT(data, IsOk());
   EXPECT_TRUE(data->Flatten().view() == std::string(kFileBytes, 'x'));
   EXPECT_GT(cluster_->GetMetric("gateway_fragmented_reads_total"), 0U);
-  EXPECT_THAT(Run(client.reader().Ask(GetExtentsQuery{file, {1, kMaxExtentsPerAnswer}})), IsOk());
-  EXPECT_THAT(Run(client.reader().Ask(GetExtentsQuery{file, {0, kMaxExtentsPerAnswer + 1}})),
+  EXPECT_THAT(Run(client.reader().RunQuery(GetExtentsQuery{file, {1, kMaxExtentsPerAnswer}})), IsOk());
+  EXPECT_THAT(Run(client.reader().RunQuery(GetExtentsQuery{file, {0, kMaxExtentsPerAnswer + 1}})),
               HasCode(ErrorCode::kTooLarge));
 
   // Each of these has an answer, but together they exceed a batch.

@@ -11,7 +11,7 @@ class InvariantTest : public ScenarioTest {
     return MountVolume({.preferred_server = gateway_name, .allows_failover = false, .io_timeout = io_timeout});
   }
   uint64_t GetSize(SimulatedClient& client, InodeId file) {
-    return Run(client.reader().Ask(GetAttributesQuery{file}))->size;
+    return Run(client.reader().RunQuery(GetAttributesQuery{file}))->size;
   }
   // Reads `file` until `reader` answers from its own cache, under a lease.
   void AcquireLease(SimulatedClient& reader, InodeId file) {
@@ -28,7 +28,7 @@ TEST_F(InvariantTest, I1IdsDoNotRepeatAfterPowerLosses) {
   std::set<Generation> generations;
   for (int round = 0; round < 5; ++round) {
     const InodeId file = CreateWrittenFile(client, "frame");
-    const ObjectId object = Run(client.reader().Ask(GetExtentsQuery{file, kRange}))->extents.at(0).source.object;
+    const ObjectId object = Run(client.reader().RunQuery(GetExtentsQuery{file, kRange}))->extents.at(0).source.object;
     EXPECT_TRUE(inodes.insert(file).second);
     EXPECT_TRUE(generations.insert(object.generation).second);
     ASSERT_THAT(Run(client.volume().Mutate(RemoveEntry{kRootInode, "frame"})), IsOk());
@@ -141,7 +141,7 @@ TEST_F(InvariantTest, I4AbandonedWriteDoesNotFollowALaterOneWhileAnEarlierOneIsU
   ASSERT_FALSE(earlier_write.is_set());
   GetHost("gateway-0").Resume();
   cluster_->RunFor(100ms);
-  EXPECT_EQ(Run(client.reader().Ask(GetAttributesQuery{file}))->user_id, 2U);
+  EXPECT_EQ(Run(client.reader().RunQuery(GetAttributesQuery{file}))->user_id, 2U);
 }
 
 TEST_F(InvariantTest, I4WriteOfACrashedClientDoesNotFollowThoseOfItsSuccessor) {
@@ -168,9 +168,9 @@ TEST_F(InvariantTest, I5ReadThroughAnotherGatewayReturnsTheAcknowledgedWrite) {
   SimulatedClient& reader = MountThrough("gateway-1");
   for (uint64_t write_id = 1; write_id <= 10; ++write_id) {
     const std::string name = std::to_string(write_id);
-    EXPECT_THAT(Run(reader.reader().Ask(LookupQuery{kRootInode, name})), HasCode(ErrorCode::kNotFound));
+    EXPECT_THAT(Run(reader.reader().RunQuery(LookupQuery{kRootInode, name})), HasCode(ErrorCode::kNotFound));
     const InodeId file = CreateWrittenFile(writer, name, write_id);
-    EXPECT_THAT(Run(reader.reader().Ask(LookupQuery{kRootInode, name})), IsOk());
+    EXPECT_THAT(Run(reader.reader().RunQuery(LookupQuery{kRootInode, name})), IsOk());
     EXPECT_THAT(Read(reader, file), IsOkAndHolds(write_id));
     ASSERT_THAT(Run(writer.WritePattern(file, kRange, 100)), IsOk());
     EXPECT_THAT(Read(reader, file), IsOkAndHolds(100));
@@ -188,7 +188,7 @@ TEST_F(InvariantTest, I5DeposedLeaderWithAFrozenClockAnswersNoRead) {
   for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Pause(/*freezes_clock=*/true);
   ASSERT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());
   for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Resume();
-  EXPECT_FALSE(Run(reader.reader().Ask(GetAttributesQuery{file})).ok());
+  EXPECT_FALSE(Run(reader.reader().RunQuery(GetAttributesQuery{file})).ok());
   EXPECT_FALSE(Read(reader, file).ok());
 }
 
@@ -197,7 +197,7 @@ TEST_F(InvariantTest, I5TermPollRejectsTheAnswerOfADeposedLeader) {
   SimulatedClient& writer = MountThrough("gateway-0");
   SimulatedClient& reader = MountThrough("gateway-1", 3s);
   // The usage is never leased, so the leader skips its own quorum round.
-  for (int count = 0; count < 2; ++count) ASSERT_THAT(Run(reader.reader().Ask(GetUsageQuery{})), IsOk());
+  for (int count = 0; count < 2; ++count) ASSERT_THAT(Run(reader.reader().RunQuery(GetUsageQuery{})), IsOk());
   ASSERT_GT(cluster_->GetMetric("gateway_term_polls_total", "gateway-1"), 0);
 
   // The gateway still reaches all members, but the old leader hears nothing of the new one.
@@ -210,7 +210,7 @@ TEST_F(InvariantTest, I5TermPollRejectsTheAnswerOfADeposedLeader) {
   GetHost("gateway-1").Pause(/*freezes_clock=*/false);
   CreateWrittenFile(writer, "texture");
   for (const std::string& name : {leader, std::string("gateway-1")}) GetHost(name).Resume();
-  const Result<VolumeUsage> usage = Run(reader.reader().Ask(GetUsageQuery{}));
+  const Result<VolumeUsage> usage = Run(reader.reader().RunQuery(GetUsageQuery{}));
   ASSERT_THAT(usage, IsOk());
   EXPECT_GT(usage->used_bytes, 0);
 }

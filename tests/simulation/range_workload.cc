@@ -83,7 +83,7 @@ class RangeWorkload final : public Workload {
       }
       for (const auto& snapshot : snapshots_) co_await ReadSnapshot(client, snapshot, file);
     }
-    const Result<std::vector<SnapshotInfo>> listed = co_await client.reader().Ask(ListSnapshotsQuery{});
+    const Result<std::vector<SnapshotInfo>> listed = co_await client.reader().RunQuery(ListSnapshotsQuery{});
     if (context_.CheckStatus(client, "ListSnapshots", listed.status())) {
       for (const SnapshotInfo& snapshot : *listed) {
         EXPECT_FALSE(deleted_names_.contains(snapshot.name)) << snapshot.name << " exists after its deletion";

@@ -114,7 +114,7 @@ Task<Result<ReleaseWorkload::Content>> ReleaseWorkload::ReadRelease(SimulatedCli
     ViewReader reader(client.pool(), release.volumes.at(index).view);
     for (size_t file = 0; file < kFileCount; ++file) {
       ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                                co_await reader.Ask(LookupQuery{kRootInode, std::to_string(file)}));
+                                co_await reader.RunQuery(LookupQuery{kRootInode, std::to_string(file)}));
       ROWAN_CO_ASSIGN_OR_RETURN(content[index][file],
                                 co_await ReadWriteId(reader, attributes.inode, {0, GetFileSize(file)}));
       if (!context_.is_stopping) co_await client.runtime().Sleep(max_duration / (kVolumeCount * kFileCount));

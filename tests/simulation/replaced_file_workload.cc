@@ -24,7 +24,7 @@ class ReplacedFileWorkload final : public Workload {
   Task<> RunRead(SimulatedClient& client) override {
     const SessionId session = client.volume().session();
     const TimePoint lookup_time = client.runtime().Now();
-    const Result<Attributes> file = co_await client.reader().Ask(LookupQuery{kRootInode, kFileName});
+    const Result<Attributes> file = co_await client.reader().RunQuery(LookupQuery{kRootInode, kFileName});
     if (!context_.CheckStatus(client, "lookup", file.status())) co_return;
     // I14 covers an inode that reaches the held list before the second report after its lookup began.
     if (client.runtime().Now() - lookup_time > SimulatedClientOptions().renewal_interval / 2) co_return;

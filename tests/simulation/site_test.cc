@@ -444,7 +444,7 @@ TEST_F(SiteTest, EveryRequestNeedsAChannelGrant) {
   cluster().RunFor(2s);
   EXPECT_THAT(Run(client.channel().ResolveCurrent()), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(Run(client.channel().GetRelease(number)), HasCode(ErrorCode::kPermissionDenied));
-  EXPECT_THAT(Run(reader.Ask(GetAttributesQuery{file})), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(Run(reader.RunQuery(GetAttributesQuery{file})), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(Run(reader.Read(file, {0, 1})), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(Run(client.channel().Close()), HasCode(ErrorCode::kPermissionDenied));
 }

@@ -57,13 +57,13 @@ TEST_F(WriteLeaseTest, SmallWritesReadsAndAttributesAreLocalAndShareOneCommit) {
   ASSERT_THAT(Run(holder_->volume().Mutate(SetAttributes{.inode = file_, .mode = 0400, .modification_time = 5s})),
               IsOk());
   EXPECT_THAT(Read(*holder_, file_), IsOkAndHolds(1));
-  Attributes local = *Run(holder_->reader().Ask(LookupQuery{kRootInode, "frame"}));
+  Attributes local = *Run(holder_->reader().RunQuery(LookupQuery{kRootInode, "frame"}));
   EXPECT_EQ(std::tuple(local.size, local.mode, local.modification_time), std::tuple(20'000, S_IFREG | 0400, 5s));
   EXPECT_EQ(CountRequests(), request_count);
   ASSERT_THAT(Flush(), IsOk());
   EXPECT_EQ(CountRequests(), request_count + 1);
 
-  const Attributes committed = *Run(other_->reader().Ask(GetAttributesQuery{file_}));
+  const Attributes committed = *Run(other_->reader().RunQuery(GetAttributesQuery{file_}));
   local.content_version = committed.content_version;
   local.write_lease_holder = SessionId();
   EXPECT_TRUE(local == committed);
@@ -77,10 +77,10 @@ TEST_F(WriteLeaseTest, EveryUseByAnotherHostIncludesTheBufferedWrites) {
   };
   const std::vector<std::function<uint64_t(const std::string&)>> size_getters = {
       [&](auto&) { return Run(other_->reader().Read(file_, {0, kMiB}))->size(); },
-      [&](auto&) { return Run(other_->reader().Ask(GetAttributesQuery{file_}))->size; },
-      [&](auto& name) { return Run(other_->reader().Ask(LookupQuery{kRootInode, name}))->size; },
-      [&](auto&) { return Run(other_->reader().Ask(FindDataQuery{file_, {0, kMiB}}))->file_size; },
-      [&](auto&) { return Run(other_->reader().Ask(GetExtentsQuery{file_, {0, kMiB}}))->file_size; },
+      [&](auto&) { return Run(other_->reader().RunQuery(GetAttributesQuery{file_}))->size; },
+      [&](auto& name) { return Run(other_->reader().RunQuery(LookupQuery{kRootInode, name}))->size; },
+      [&](auto&) { return Run(other_->reader().RunQuery(FindDataQuery{file_, {0, kMiB}}))->file_size; },
+      [&](auto&) { return Run(other_->reader().RunQuery(GetExtentsQuery{file_, {0, kMiB}}))->file_size; },
       [&](auto&) {
         return Run(other_->volume().Write({.inode = file_, .is_append = true}, Buffer::Copy("x")))->range.offset;
       },
@@ -90,7 +90,7 @@ TEST_F(WriteLeaseTest, EveryUseByAnotherHostIncludesTheBufferedWrites) {
         const Version snapshot =
             Run(cluster_->CallShard(CreateSnapshotRequest{volume_.group, volume_.id, name}))->version;
         ViewReader reader(other_->pool(), {volume_.id, snapshot});
-        return Run(reader.Ask(GetAttributesQuery{file_}))->size;
+        return Run(reader.RunQuery(GetAttributesQuery{file_}))->size;
       },
   };
   for (size_t index = 0; index < size_getters.size(); ++index) {
@@ -117,20 +117,20 @@ TEST_F(WriteLeaseTest, HolderSeesItsOwnChangesOfLinksAndRenamesOnlyAfterAFlush) 
   BufferWrite(1);
   ASSERT_THAT(Run(holder_->volume().Mutate(RenameEntry{kRootInode, "frame", kRootInode, "final"})), IsOk());
   EXPECT_EQ(cluster_->GetMetric("gateway_writes_total"), 1);
-  EXPECT_EQ(Run(holder_->reader().Ask(LookupQuery{kRootInode, "frame"})).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(LookupQuery{kRootInode, "frame"})).code(), ErrorCode::kNotFound);
   CreateOpenFile("newer");
   ASSERT_THAT(Run(holder_->volume().Mutate(RenameEntry{kRootInode, "newer", kRootInode, "final"})), IsOk());
-  EXPECT_EQ(Run(holder_->reader().Ask(GetAttributesQuery{file_}))->link_count, 0);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(GetAttributesQuery{file_}))->link_count, 0);
 }
 
 TEST_F(WriteLeaseTest, UnlinkOutdatesOnlyItsOwnFile) {
   const InodeId journal = CreateOpenFile("journal");
   ASSERT_THAT(Run(holder_->volume().Mutate(RemoveEntry{kRootInode, "journal"})), IsOk());
   const uint64_t request_count = CountRequests();
-  EXPECT_EQ(Run(holder_->reader().Ask(LookupQuery{kRootInode, "frame"}))->link_count, 1);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(LookupQuery{kRootInode, "frame"}))->link_count, 1);
   EXPECT_EQ(CountRequests(), request_count);
-  EXPECT_EQ(Run(holder_->reader().Ask(GetAttributesQuery{journal}))->link_count, 0);
-  EXPECT_EQ(Run(holder_->reader().Ask(LookupQuery{kRootInode, "journal"})).code(), ErrorCode::kNotFound);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(GetAttributesQuery{journal}))->link_count, 0);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(LookupQuery{kRootInode, "journal"})).code(), ErrorCode::kNotFound);
 }
 
 TEST_F(WriteLeaseTest, NameStaysLeasedAcrossOtherRenamesAndTheClose) {
@@ -138,13 +138,13 @@ TEST_F(WriteLeaseTest, NameStaysLeasedAcrossOtherRenamesAndTheClose) {
   ASSERT_THAT(Run(holder_->volume().Mutate(RenameEntry{kRootInode, "other", kRootInode, "final"})), IsOk());
   ASSERT_THAT(Run(holder_->volume().Mutate(CloseFile{file_})), IsOk());
   const uint64_t request_count = CountRequests();
-  EXPECT_EQ(Run(holder_->reader().Ask(MakePathLookup(kRootInode, "frame")))->inode, file_);
+  EXPECT_EQ(Run(holder_->reader().RunQuery(MakePathLookup(kRootInode, "frame")))->inode, file_);
   EXPECT_EQ(CountRequests(), request_count);
 }
 
 TEST_F(WriteLeaseTest, LargeFileGetsAReadLeaseAsSoonAsItIsClosed) {
   const auto is_leased = [&] {
-    EXPECT_THAT(Run(other_->reader().Ask(GetAttributesQuery{file_})), IsOk());
+    EXPECT_THAT(Run(other_->reader().RunQuery(GetAttributesQuery{file_})), IsOk());
     return other_->reader().FindLeasedAttributes(GetAttributesQuery{file_}).has_value();
   };
   ASSERT_TRUE(cluster_->WaitUntil(is_leased));
@@ -171,7 +171,7 @@ TEST_F(WriteLeaseTest, FlushThroughSeveralGatewaysShowsNoHoleWhenOneIsSlowAndThe
   ASSERT_TRUE(
       cluster_->WaitUntil([&] { return cluster_->GetMetric("gateway_writes_total") >= kPieceCount + 5; }, 1s, 1ms));
   cluster_->SetPartitioned({holder_->host().name()}, true);
-  const uint64_t size = Run(other_->reader().Ask(GetAttributesQuery{file_}))->size;
+  const uint64_t size = Run(other_->reader().RunQuery(GetAttributesQuery{file_}))->size;
   EXPECT_LT(size, (kPieceCount + 4) * kMiB);
   for (uint64_t offset = 0; offset < size; offset += kMiB) {
     EXPECT_THAT(Read(*other_, file_, {offset, kMiB}), IsOkAndHolds(1));
@@ -190,7 +190,7 @@ TEST_F(WriteLeaseTest, WritesOfAPausedHolderCommitLateIfNobodyHasChangedTheConte
   EXPECT_THAT(Flush(), IsOk());
   EXPECT_THAT(Read(*other_, file_), IsOkAndHolds(1));
   EXPECT_EQ(Run(holder_->volume().Mutate(CloseFile{file_}))->attributes->mode, S_IFREG | 0600);
-  EXPECT_TRUE(Run(other_->reader().Ask(ListUnfinishedQuery()))->files.empty());
+  EXPECT_TRUE(Run(other_->reader().RunQuery(ListUnfinishedQuery()))->files.empty());
 }
 
 TEST_F(WriteLeaseTest, WritesOfAPausedHolderFailOnceAnotherHostHasWritten) {
@@ -204,7 +204,8 @@ TEST_F(WriteLeaseTest, WritesOfAPausedHolderFailOnceAnotherHostHasWritten) {
   EXPECT_EQ(Run(WriteBuffered(file_, kRange, 3)).code(), ErrorCode::kIoError);
   ASSERT_THAT(Run(holder_->volume().Mutate(CloseFile{file_})), IsOk());
   EXPECT_THAT(Read(*other_, file_), IsOkAndHolds(2));
-  EXPECT_EQ(Run(other_->reader().Ask(ListUnfinishedQuery()))->files.at(0).cause, UnfinishedCause::kWriteBackFailed);
+  EXPECT_EQ(Run(other_->reader().RunQuery(ListUnfinishedQuery()))->files.at(0).cause,
+            UnfinishedCause::kWriteBackFailed);
 }
 
 TEST_F(WriteLeaseTest, LostHolderDelaysOthersOnlyOnce) {
@@ -212,7 +213,7 @@ TEST_F(WriteLeaseTest, LostHolderDelaysOthersOnlyOnce) {
   cluster_->SetPartitioned({holder_->host().name()}, true);
   const TimePoint start_time = cluster_->runtime().Now();
   for (const InodeId file : {file_, second_file}) {
-    EXPECT_THAT(Run(other_->reader().Ask(GetAttributesQuery{file})), IsOk());
+    EXPECT_THAT(Run(other_->reader().RunQuery(GetAttributesQuery{file})), IsOk());
   }
   EXPECT_LT(cluster_->runtime().Now() - start_time, kWriteLeaseDuration + 500ms);
   EXPECT_EQ(CountBreaks(), 2);

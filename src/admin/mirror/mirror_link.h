@@ -40,7 +40,7 @@ struct MirrorLink {
   Task<Result<typename TypedQuery::Answer>> QuerySource(View view, TypedQuery query) {
     return RunOnSource([=](ClusterAccess& cluster) -> Task<Result<typename TypedQuery::Answer>> {
       ViewReader reader(cluster.gateways, view);
-      co_return co_await reader.Ask(query);
+      co_return co_await reader.RunQuery(query);
     });
   }
   Task<Result<BufferList>> ReadSource(View view, InodeId inode, ByteRange range) {

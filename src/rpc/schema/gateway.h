@@ -85,7 +85,7 @@ struct MutateRequest {
   static constexpr Method kMethod{505, "Mutate", Role::kClient, MethodKind::kHostIo};
   using Response = MutationResult;
 
-  // The client stamps it, so a request that waited in a socket through a fence cannot be given a newer one (I3).
+  // The client sets it, so a request that waited in a socket through a fence cannot be given a newer one (I3).
   Generation generation;
   Mutation mutation;
   BufferList data;  // Of WriteData: from 1 to kMaxIoBytes bytes.

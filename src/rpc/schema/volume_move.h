@@ -7,7 +7,8 @@
 
 namespace rowan {
 
-// From the catalog to the source. Starts or continues the move, and returns true once the source has let go.
+// From the catalog to the source. Starts or continues the move. Returns true once the source shard no longer owns the
+// volume.
 struct MoveShardVolumeRequest {
   static constexpr Method kMethod{340, "MoveShardVolume", Role::kServer};
   using Response = bool;

@@ -70,7 +70,7 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(store_options)));
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  options.write_buffer_size = store_options.write_buffer_bytes;
+  options.write_buffer_size = 16 * kMiB;
   // A flushed table spans all keys, so each compaction of level 0 rewrites the whole next level. With the default of
   // 256 MiB for that level, the cost of a change grows with the store up to that size (journal/transfer.md).
   options.max_bytes_for_level_base = 16 * kMiB;

@@ -35,13 +35,13 @@ class LeaseTest : public testing::Test {
 
   LeaseTicket AcquireLease(LeaseKey key) {
     const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {key}));
-    return client_.Accept(relay_.PassOn({client_.id(), true, true}, relay_ticket)).value_or(LeaseTicket{});
+    return client_.Accept(relay_.DelegateLease({client_.id(), true, true}, relay_ticket)).value_or(LeaseTicket{});
   }
 
   // The grant that follows a change, as it leaves the relay.
   std::optional<LeaseGrant> GrantToWriter(LeaseKey key) {
     const auto grant = authority_->GrantAfterChange(relay_.id(), std::vector<LeaseKeys>{{key}}).front();
-    return relay_.PassOn({client_.id(), true, true}, relay_.Accept(grant));
+    return relay_.DelegateLease({client_.id(), true, true}, relay_.Accept(grant));
   }
 
   bool Accepts(const std::optional<LeaseGrant>& grant) {
@@ -152,7 +152,7 @@ TEST_F(LeaseTest, ClosingRelayGrantsNothingAndWaitsOutTheTermOfAnUnreachableClie
   close.Spawn(relay_.Close());
   simulator_.RunFor(10ms);
   const auto relay_ticket = relay_.Accept(authority_->Grant(relay_.id(), {kOtherKey}));
-  EXPECT_FALSE(relay_.PassOn({client_.id(), true, true}, relay_ticket));
+  EXPECT_FALSE(relay_.DelegateLease({client_.id(), true, true}, relay_ticket));
   EXPECT_GT(MeasureChangeDelay(kKey), kUsableLeaseDuration);
 }
 

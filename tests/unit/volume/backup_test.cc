@@ -23,14 +23,14 @@ class BackupTest : public testing::Test {
     ASSERT_TRUE(mirror_.CopyPages(shard_));
   }
   static std::vector<std::string> ListUnfinishedPaths(TestShard& shard) {
-    const UnfinishedPage page = *shard.Ask(ListUnfinishedQuery{.omits_open_files = true});
+    const UnfinishedPage page = *shard.RunQuery(ListUnfinishedQuery{.omits_open_files = true});
     std::vector<std::string> paths;
     std::ranges::transform(page.files, std::back_inserter(paths), &UnfinishedFile::path);
     return paths;
   }
   static std::vector<std::string> ListSnapshotNames(TestShard& shard, bool lists_deleted = false) {
     std::vector<std::string> names;
-    std::ranges::transform(*shard.Ask(ListSnapshotsQuery{lists_deleted}), std::back_inserter(names),
+    std::ranges::transform(*shard.RunQuery(ListSnapshotsQuery{lists_deleted}), std::back_inserter(names),
                            &SnapshotInfo::name);
     return names;
   }
@@ -70,12 +70,12 @@ TEST_F(BackupTest, RevertOutdatesEverythingThatWasCachedDuringIt) {
   while (AdvanceRevert(shard_)) {
     EXPECT_EQ(shard_.Mutate(RemoveEntry{kRootInode, "scene"}).code(), ErrorCode::kVolumeHeld);
     const Version pin = shard_.Mutate(CreatePin())->version;
-    EXPECT_TRUE(shard_.GetView(pin).Ask(LookupQuery{kRootInode, "later"}).ok());
+    EXPECT_TRUE(shard_.GetView(pin).RunQuery(LookupQuery{kRootInode, "later"}).ok());
     seen_version = std::max({pin, shard_.Mutate(OpenSession{"host-b"})->version, shard_.GetVersion()});
   }
   EXPECT_GT(shard_.GetAttributes(file_).content_version, seen_version);
   EXPECT_GT(shard_.GetAttributes(kRootInode).content_version, seen_version);
-  EXPECT_EQ(shard_.Ask(GetExtentsQuery{file_, {0, 10}, seen_version})->extents.at(0).source.object, old_object);
+  EXPECT_EQ(shard_.RunQuery(GetExtentsQuery{file_, {0, 10}, seen_version})->extents.at(0).source.object, old_object);
 
   ASSERT_TRUE(shard_.Apply(FreeUnlinkedInodes{kVolume, seen_version}).ok());
   shard_.ReclaimAll();

@@ -19,7 +19,7 @@ TEST_F(DelayedDuplicateTest, CreationDoesNotRecreateADeletedSnapshot) {
   ASSERT_TRUE(Apply(DeleteSnapshotCommand{kGroup, kVolume, "daily", MakeId()}).ok());
   Reopen();
   EXPECT_EQ(Apply(creation)->version, version);
-  EXPECT_TRUE(Ask(ListSnapshotsQuery())->empty());
+  EXPECT_TRUE(RunQuery(ListSnapshotsQuery())->empty());
 }
 
 TEST_F(DelayedDuplicateTest, RequestThatPrecededItsVolumeAppliesWhenRetried) {
@@ -41,7 +41,7 @@ TEST_F(DelayedDuplicateTest, MutationThatWasRefusedForSpaceDoesNotApplyLater) {
     const std::vector<Result<MutationResult>> results = Apply(commit)->mutation_results;
     EXPECT_EQ(results[0].code(), ErrorCode::kNoSpace);
     EXPECT_TRUE(results[1].ok());
-    EXPECT_EQ(Ask(LookupQuery{kRootInode, "new"}).code(), ErrorCode::kNotFound);
+    EXPECT_EQ(RunQuery(LookupQuery{kRootInode, "new"}).code(), ErrorCode::kNotFound);
   }
 }
 
@@ -51,7 +51,7 @@ TEST_F(DelayedDuplicateTest, DeletionSparesALaterSnapshotOfTheSameName) {
   ASSERT_TRUE(Apply(deletion).ok());
   CreateSnapshot("daily");
   EXPECT_TRUE(Apply(deletion).ok());
-  EXPECT_EQ(Ask(ListSnapshotsQuery())->size(), 1U);
+  EXPECT_EQ(RunQuery(ListSnapshotsQuery())->size(), 1U);
 }
 
 TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIsEvicted) {
@@ -60,7 +60,7 @@ TEST_F(DelayedDuplicateTest, ResizeDoesNotRestoreAnOldQuotaEvenAfterItsOutcomeIs
   for (int count = 0; count < 2000; ++count) {
     ASSERT_TRUE(Apply(ResizeShardVolumeCommand{kGroup, kVolume, {}, kGiB, MakeId()}).ok());
     std::ignore = Apply(first);
-    ASSERT_EQ(Ask(GetUsageQuery())->quota_bytes, kGiB) << count;
+    ASSERT_EQ(RunQuery(GetUsageQuery())->quota_bytes, kGiB) << count;
   }
   EXPECT_EQ(Apply(first).code(), ErrorCode::kConflict);
 }

@@ -76,7 +76,7 @@ class ExtentMapChecker {
     }
     std::vector<ByteRange> actual;
     for (uint64_t offset = start_offset; offset < size;) {
-      const DataRanges data = *shard_.Ask(FindDataQuery{file_, {offset, UINT64_MAX}});
+      const DataRanges data = *shard_.RunQuery(FindDataQuery{file_, {offset, UINT64_MAX}});
       for (const ByteRange& range : data.ranges) append_range(actual, range.offset, range.offset + range.length);
       RC_ASSERT(data.end_offset > offset);
       offset = data.end_offset;
@@ -87,12 +87,13 @@ class ExtentMapChecker {
   // As a gateway does: whatever is reported unchanged must equal what was cached.
   void ValidateCachedRanges() {
     for (auto& [query, extents] : cached_ranges_) {
-      const ExtentMap current = *shard_.Ask(GetExtentsQuery{file_, query.range});
-      if (shard_.Ask(query)->is_unchanged) RC_ASSERT(current.extents == extents);
+      const ExtentMap current = *shard_.RunQuery(GetExtentsQuery{file_, query.range});
+      if (shard_.RunQuery(query)->is_unchanged) RC_ASSERT(current.extents == extents);
     }
     const ByteRange range{DrawBelow(max_unit_count_ * model_.unit_bytes), 1 + DrawBelow(kMiB)};
-    cached_ranges_.push_back({{file_, range, shard_.GetVersion()}, shard_.Ask(GetExtentsQuery{file_, range})->extents});
-    RC_ASSERT(shard_.Ask(cached_ranges_.back().first)->is_unchanged);
+    cached_ranges_.push_back(
+        {{file_, range, shard_.GetVersion()}, shard_.RunQuery(GetExtentsQuery{file_, range})->extents});
+    RC_ASSERT(shard_.RunQuery(cached_ranges_.back().first)->is_unchanged);
   }
 
   void CheckAccounting() {
@@ -100,7 +101,7 @@ class ExtentMapChecker {
     uint64_t referenced_bytes = 0;
     for (const ObjectUsage& usage : shard_.ListObjects()) referenced_bytes += usage.referenced_bytes;
     RC_ASSERT(referenced_bytes == model_.CountMappedBytes());
-    RC_ASSERT(shard_.Ask(GetUsageQuery())->used_bytes == referenced_bytes);
+    RC_ASSERT(shard_.RunQuery(GetUsageQuery())->used_bytes == referenced_bytes);
   }
 
  private:
@@ -131,7 +132,7 @@ TEST(ExtentMapTest, LargeTruncationIsDeferredAndOldDataNeverReappears) {
   shard.disk.read_count = 0;
   ASSERT_TRUE(shard.Mutate(SetAttributes{.inode = file, .size = 0}).ok());
   EXPECT_LT(shard.disk.read_count, 200u);
-  EXPECT_EQ(shard.Ask(GetUsageQuery())->used_bytes, 0u);
+  EXPECT_EQ(shard.RunQuery(GetUsageQuery())->used_bytes, 0u);
 
   const ObjectId object = shard.Write(file, kSize - 10, 5);
   const std::vector<Extent> expected = {{kSize - 10, {object, 0, 5}}};
@@ -148,9 +149,9 @@ TEST(ExtentMapTest, WriteToAnotherChunkLeavesRangeUnchanged) {
   shard.Write(file, 0, kMiB);
   const GetExtentsQuery query{file, {0, 4096}, shard.GetVersion()};
   shard.Write(file, volume::kChunkBytes, 4096);
-  EXPECT_TRUE(shard.Ask(query)->is_unchanged);
+  EXPECT_TRUE(shard.RunQuery(query)->is_unchanged);
   shard.Write(file, 4095, 1);
-  EXPECT_FALSE(shard.Ask(query)->is_unchanged);
+  EXPECT_FALSE(shard.RunQuery(query)->is_unchanged);
 }
 
 TEST(ExtentMapTest, OffsetsAtTheFileSizeLimitDoNotOverflow) {
@@ -160,10 +161,10 @@ TEST(ExtentMapTest, OffsetsAtTheFileSizeLimitDoNotOverflow) {
   EXPECT_EQ(shard.Mutate(WriteData{file, 0, true, shard.MakePayload(1)}).code(), ErrorCode::kTooLarge);
   EXPECT_EQ(shard.Mutate(WriteData{file, UINT64_MAX, false, shard.MakePayload(2)}).code(), ErrorCode::kTooLarge);
   EXPECT_EQ(shard.Mutate(AllocateRange{file, {2, UINT64_MAX}, true}).code(), ErrorCode::kTooLarge);
-  EXPECT_EQ(shard.Ask(GetExtentsQuery{file, {kMaxFileBytes - 5, 100}})->extents.at(0).source.length, 5u);
-  EXPECT_TRUE(shard.Ask(GetExtentsQuery{file, {UINT64_MAX - 5, 100}, Version(1)})->extents.empty());
+  EXPECT_EQ(shard.RunQuery(GetExtentsQuery{file, {kMaxFileBytes - 5, 100}})->extents.at(0).source.length, 5u);
+  EXPECT_TRUE(shard.RunQuery(GetExtentsQuery{file, {UINT64_MAX - 5, 100}, Version(1)})->extents.empty());
   const uint64_t last_block_offset = (kMaxFileBytes - 10) / kHoleBlockBytes * kHoleBlockBytes;
-  EXPECT_EQ(shard.Ask(FindDataQuery{file, {0, UINT64_MAX}})->ranges,
+  EXPECT_EQ(shard.RunQuery(FindDataQuery{file, {0, UINT64_MAX}})->ranges,
             (std::vector<ByteRange>{{last_block_offset, kMaxFileBytes - last_block_offset}}));
   ASSERT_TRUE(shard.Mutate(SetAttributes{.inode = file, .size = 1}).ok());
   EXPECT_TRUE(shard.ListObjects().empty());
@@ -177,7 +178,7 @@ TEST(ExtentMapTest, ConditionalWriteConflictsOnlyWithChangesOfItsRange) {
     return WriteData{
         .inode = file,
         .offset = 100,
-        .expected_extents_checksum = ComputeExtentsChecksum(shard.Ask(GetExtentsQuery{file, {100, 10}})->extents)};
+        .expected_extents_checksum = ComputeExtentsChecksum(shard.RunQuery(GetExtentsQuery{file, {100, 10}})->extents)};
   };
   const auto commit_write = [&](WriteData write) {
     write.payload = shard.MakePayload(10);

@@ -12,7 +12,7 @@ TEST(FragmentedMapTest, FindDataStopsEarlyAmongManyRanges) {
   for (uint64_t index = 0; index < kRangeCount; ++index) shard.Write(file, index * kStride, 1);
   uint64_t range_count = 0;
   for (uint64_t offset = 0; offset < (kRangeCount - 1) * kStride;) {
-    const DataRanges page = *shard.Ask(FindDataQuery{file, {offset, kGiB}});
+    const DataRanges page = *shard.RunQuery(FindDataQuery{file, {offset, kGiB}});
     EXPECT_LT(page.ranges.size(), kRangeCount);
     range_count += page.ranges.size();
     offset = page.end_offset;
@@ -26,7 +26,7 @@ TEST(FragmentedMapTest, FindDataStopsEarlyAmongManyExtentsOfOneRange) {
   TestShard shard;
   const InodeId file = shard.Create("fragmented");
   for (uint64_t index = 0; index < kExtentCount; ++index) shard.Write(file, index * kStride, 1);
-  const DataRanges page = *shard.Ask(FindDataQuery{file, {0, kGiB}});
+  const DataRanges page = *shard.RunQuery(FindDataQuery{file, {0, kGiB}});
   EXPECT_LT(page.end_offset, page.file_size);
   EXPECT_EQ(page.ranges, (std::vector<ByteRange>{{0, page.end_offset}}));
 }

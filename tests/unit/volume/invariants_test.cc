@@ -43,7 +43,7 @@ TEST_F(InvariantsTest, I2WriteAcrossChunksIsOneVersionOrNothing) {
   EXPECT_EQ(GetVersion(), before + 1);
   ASSERT_TRUE(Apply(ResizeShardVolumeCommand{kGroup, kVolume, {}, kMaxIoBytes + 1}).ok());
   EXPECT_EQ(Mutate(WriteData{file_, 0, false, MakePayload(kMaxIoBytes)}).code(), ErrorCode::kQuotaExceeded);
-  EXPECT_EQ(Ask(GetExtentsQuery{file_, {0, 2 * kMaxIoBytes}})->extents,
+  EXPECT_EQ(RunQuery(GetExtentsQuery{file_, {0, 2 * kMaxIoBytes}})->extents,
             (std::vector<Extent>{{12345, {object, 0, kMaxIoBytes}}}));
 }
 
@@ -172,7 +172,7 @@ TEST_F(InvariantsTest, I13PinKeepsObjectsUntilItsSessionExpires) {
   EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kReferenced);
   EXPECT_EQ(GetView(pin).ListExtents(file_).at(0).source.object, object);
   ASSERT_TRUE(Apply(ExpireSessions{kVolume, {reader}}).ok());
-  EXPECT_EQ(GetView(pin).Ask(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
+  EXPECT_EQ(GetView(pin).RunQuery(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
   ReclaimAll();
   EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
 }
@@ -219,7 +219,7 @@ TEST_F(InvariantsTest, I14UnlinkedFileLastsUntilAReportAfterTheUnlinkOmitsIt) {
 
   FreeInodes();
   ReclaimAll();
-  EXPECT_EQ(Ask(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
+  EXPECT_EQ(RunQuery(GetAttributesQuery{file_}).code(), ErrorCode::kStale);
   EXPECT_EQ(state->garbage().GetObjectState(object), ObjectState::kDead);
   EXPECT_FALSE(state->queries().GetVolumeSummary(kVolume)->has_unlinked_inodes);
 }
@@ -230,7 +230,7 @@ TEST_F(InvariantsTest, I14PartlyReclaimedFileIsStaleNotSparse) {
   FreeInodes();
   ASSERT_TRUE(Apply(ReclaimRecords()).ok());
   ASSERT_TRUE(state->garbage().HasReclaimableRecords());
-  EXPECT_EQ(Ask(GetExtentsQuery{file_, {0, 10}}).code(), ErrorCode::kStale);
+  EXPECT_EQ(RunQuery(GetExtentsQuery{file_, {0, 10}}).code(), ErrorCode::kStale);
   ReclaimAll();
   EXPECT_TRUE(ListObjects().empty());
 }

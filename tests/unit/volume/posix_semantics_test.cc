@@ -41,7 +41,7 @@ TEST_F(PosixSemanticsTest, NamesAreAnyBytesExceptSlashAndNul) {
   EXPECT_EQ(Mutate(CreateInode{kRootInode, std::string(256, 'x'), S_IFREG}).code(), ErrorCode::kNameTooLong);
   const std::string name = std::string(254, '\xff') + '\n';
   const InodeId inode = Create(name);
-  EXPECT_EQ(Ask(LookupQuery{kRootInode, name})->inode, inode);
+  EXPECT_EQ(RunQuery(LookupQuery{kRootInode, name})->inode, inode);
 }
 
 TEST_F(PosixSemanticsTest, DataChangesClearPrivilegeBitsInTheirOwnCommit) {
@@ -121,7 +121,7 @@ TEST_F(PosixSemanticsTest, SymlinkKeepsItsTarget) {
            ->attributes;
   EXPECT_EQ(link.mode, S_IFLNK | 0777u);
   EXPECT_EQ(link.size, 4u);
-  EXPECT_EQ(*Ask(ReadSymlinkQuery{link.inode}), "../x");
+  EXPECT_EQ(*RunQuery(ReadSymlinkQuery{link.inode}), "../x");
 }
 
 TEST_F(PosixSemanticsTest, SetgidDirectoryPassesOnItsGroupAndUmaskApplies) {
@@ -137,15 +137,15 @@ TEST_F(PosixSemanticsTest, DefaultAclReplacesUmask) {
   ASSERT_TRUE(Mutate(SetXattr{directory_, kDefaultAcl, default_acl}).ok());
   const Attributes file = *Mutate(CreateInode{directory_, "file", S_IFREG | 0666, 077})->attributes;
   EXPECT_EQ(file.mode, S_IFREG | 0664u);
-  EXPECT_EQ(*Ask(GetXattrQuery{file.inode, kAccessAcl}), EncodeExtendedAcl(6, 6, 4));
-  EXPECT_EQ(*Ask(ListXattrsQuery{file.inode}), std::vector{kAccessAcl});
-  EXPECT_EQ(*Ask(GetXattrQuery{Create("child", kDirectoryMode, directory_), kDefaultAcl}), default_acl);
+  EXPECT_EQ(*RunQuery(GetXattrQuery{file.inode, kAccessAcl}), EncodeExtendedAcl(6, 6, 4));
+  EXPECT_EQ(*RunQuery(ListXattrsQuery{file.inode}), std::vector{kAccessAcl});
+  EXPECT_EQ(*RunQuery(GetXattrQuery{Create("child", kDirectoryMode, directory_), kDefaultAcl}), default_acl);
 }
 
 TEST_F(PosixSemanticsTest, AccessAclAndModeUpdateEachOther) {
   EXPECT_EQ(Mutate(SetXattr{file_, kAccessAcl, EncodeExtendedAcl(7, 6, 0)})->attributes->mode, S_IFREG | 0760u);
   ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 0411}).ok());
-  EXPECT_EQ(*Ask(GetXattrQuery{file_, kAccessAcl}), EncodeExtendedAcl(4, 1, 1));
+  EXPECT_EQ(*RunQuery(GetXattrQuery{file_, kAccessAcl}), EncodeExtendedAcl(4, 1, 1));
   const std::string minimal = EncodeAcl({{ACL_USER_OBJ, 6}, {ACL_GROUP_OBJ, 4}, {ACL_OTHER, 0}});
   const Attributes attributes = *Mutate(SetXattr{file_, kAccessAcl, minimal})->attributes;
   EXPECT_EQ(attributes.mode, S_IFREG | 0640u);
@@ -169,7 +169,7 @@ TEST_F(PosixSemanticsTest, GrowingDirectoryListsEachOldNameOnce) {
   std::multiset<std::string> old_names;
   uint64_t cookie = 0;
   for (bool is_last = false; !is_last;) {
-    const DirectoryPage page = *Ask(ReadDirectoryQuery{directory_, cookie, 7});
+    const DirectoryPage page = *RunQuery(ReadDirectoryQuery{directory_, cookie, 7});
     for (const DirectoryEntry& entry : page.entries) {
       EXPECT_GT(entry.cookie, std::exchange(cookie, entry.cookie));
       if (entry.name.starts_with("old")) old_names.insert(entry.name);
@@ -185,7 +185,7 @@ TEST_F(PosixSemanticsTest, LocksSplitMergeAndConflict) {
   const SessionId other = OpenWriter("host-b");
   ASSERT_EQ(Lock(session, LockType::kExclusive, 0, 49), ErrorCode::kOk);
   ASSERT_EQ(Lock(session, LockType::kExclusive, 50, 99), ErrorCode::kOk);
-  const FileLock conflict = *Ask(TestLockQuery{file_, other, {LockType::kShared}});
+  const FileLock conflict = *RunQuery(TestLockQuery{file_, other, {LockType::kShared}});
   EXPECT_EQ(std::pair(conflict.first_offset, conflict.last_offset), std::pair(0ul, 99ul));
   ASSERT_EQ(Lock(session, LockType::kShared, 10, 19), ErrorCode::kOk);
   ASSERT_EQ(Lock(session, LockType::kUnlocked, 30, 39), ErrorCode::kOk);

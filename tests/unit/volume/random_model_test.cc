@@ -52,10 +52,10 @@ struct Model {
 void CheckView(const TestView& view, const Model& model) {
   SCOPED_TRACE(fmt::format("snapshot {}", view.snapshot));
   for (const auto& [id, inode] : model.inodes) {
-    const Result<Attributes> attributes = view.Ask(GetAttributesQuery{id});
+    const Result<Attributes> attributes = view.RunQuery(GetAttributesQuery{id});
     ASSERT_EQ(attributes.status(), Status());
     ASSERT_EQ(attributes->link_count, model.CountLinks(id));
-    const Result<std::string> xattr = view.Ask(GetXattrQuery{id, "user.tag"});
+    const Result<std::string> xattr = view.RunQuery(GetXattrQuery{id, "user.tag"});
     ASSERT_EQ(xattr.ok() ? *xattr : "", inode.xattr);
     if (!inode.is_directory) {
       ASSERT_EQ(FileModel::FromExtents(kUnitBytes, attributes->size, view.ListExtents(id)).units, inode.file.units);
@@ -64,7 +64,7 @@ void CheckView(const TestView& view, const Model& model) {
     std::map<std::string, InodeId> entries;
     for (const DirectoryEntry& entry : view.ListDirectory(id)) {
       ASSERT_TRUE(entries.emplace(entry.name, entry.attributes.inode).second);
-      ASSERT_EQ(*view.Ask(LookupQuery{id, entry.name}), entry.attributes);
+      ASSERT_EQ(*view.RunQuery(LookupQuery{id, entry.name}), entry.attributes);
     }
     ASSERT_EQ(entries, inode.entries);
   }
@@ -295,7 +295,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
       const uint64_t choice = DrawBelow(4);
       choice == 0 ? shard_.Reopen() : choice == 1 ? static_cast<void>(shard_.ReclaimAll()) : CheckAllViews();
     }
-    CheckView(shard_.GetView(shard_.Ask(ListSnapshotsQuery())->at(0).version), model_);
+    CheckView(shard_.GetView(shard_.RunQuery(ListSnapshotsQuery())->at(0).version), model_);
     shard_.DeleteSnapshot("backup");
     for (auto& [id, inode] : model_.inodes) {
       inode.entries.clear();
@@ -340,8 +340,8 @@ class RandomModelTest : public testing::TestWithParam<int> {
       referenced_bytes += usage.referenced_bytes;
     }
     EXPECT_EQ(referenced_bytes, expected_bytes);
-    EXPECT_EQ(shard.Ask(GetUsageQuery())->used_bytes, expected_bytes);
-    EXPECT_EQ(shard.Ask(GetUsageQuery())->inode_count, model.inodes.size());
+    EXPECT_EQ(shard.RunQuery(GetUsageQuery())->used_bytes, expected_bytes);
+    EXPECT_EQ(shard.RunQuery(GetUsageQuery())->inode_count, model.inodes.size());
   }
 
   void CheckShardLeaksNothing() {
@@ -364,7 +364,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     uint64_t referenced_bytes = 0;
     for (const ObjectUsage& usage : shard_.ListObjects()) referenced_bytes += usage.referenced_bytes;
     EXPECT_EQ(referenced_bytes, expected_bytes);
-    EXPECT_EQ(shard_.Ask(GetUsageQuery())->used_bytes, expected_bytes);
+    EXPECT_EQ(shard_.RunQuery(GetUsageQuery())->used_bytes, expected_bytes);
     EXPECT_EQ(shard_.ListObjects().size() + shard_.state->garbage().ListDeadObjects(SIZE_MAX).size(),
               shard_.last_object_sequence);
   }
@@ -410,7 +410,7 @@ TEST_P(RandomModelTest, RevertsAndMirrorsMatchTheModel) {
   CheckAllViews();
   CheckPromotedMirrorLeaksNothing();
   CheckShardLeaksNothing();
-  EXPECT_EQ(shard_.Ask(GetUsageQuery())->inode_count, model_.DropUnlinkedInodes().inodes.size());
+  EXPECT_EQ(shard_.RunQuery(GetUsageQuery())->inode_count, model_.DropUnlinkedInodes().inodes.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomModelTest, testing::Range(0, 24));

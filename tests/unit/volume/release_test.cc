@@ -35,7 +35,7 @@ TEST_F(ReleaseTest, ListingOfASnapshotExaminesABoundedNumberOfNewerEntries) {
   ReadDirectoryQuery query{.directory = directory, .accepts_empty_page = true};
   for (bool is_last = false; !is_last;) {
     disk.read_count = 0;
-    const DirectoryPage page = *snapshot.Ask(query);
+    const DirectoryPage page = *snapshot.RunQuery(query);
     EXPECT_LT(disk.read_count, 5000);
     for (const DirectoryEntry& entry : page.entries) names.push_back(entry.name);
     query.after_cookie = page.entries.empty() ? page.resume_cookie : page.entries.back().cookie;
@@ -43,7 +43,7 @@ TEST_F(ReleaseTest, ListingOfASnapshotExaminesABoundedNumberOfNewerEntries) {
   }
   EXPECT_EQ(names, std::vector<std::string>{"old"});
   // A client of version 0.1 takes an empty page for the end.
-  EXPECT_EQ(snapshot.Ask(ReadDirectoryQuery{directory})->entries.size(), 1);
+  EXPECT_EQ(snapshot.RunQuery(ReadDirectoryQuery{directory})->entries.size(), 1);
 }
 
 TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
@@ -52,8 +52,8 @@ TEST_F(ReleaseTest, SnapshotLastsUntilItsLastNameIsDeleted) {
   CreateSnapshot("a");
   EXPECT_EQ(Apply(CreateSnapshotCommand{kGroup, kVolume, "c", {}, 0, snapshot})->version, snapshot);
   DeleteSnapshot("b");
-  EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).name, "c");
-  EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery())->inode_count, 3u);
+  EXPECT_EQ(RunQuery(ListSnapshotsQuery())->at(0).name, "c");
+  EXPECT_EQ(GetView(snapshot).RunQuery(GetUsageQuery())->inode_count, 3u);
   DeleteSnapshot("c");
   EXPECT_EQ(state->queries().ReadDifference({kGroup, kVolume, {}, snapshot}).code(), ErrorCode::kStale);
 }
@@ -64,19 +64,19 @@ TEST_F(ReleaseTest, DeletedSnapshotLastsUntilItIsOldAndUnpinned) {
   ASSERT_TRUE(Apply(deletion).ok());
   const Version namesake = CreateSnapshot("a");
   ASSERT_TRUE(Apply(deletion).ok());
-  EXPECT_EQ(Ask(ListSnapshotsQuery())->at(0).version, namesake);
+  EXPECT_EQ(RunQuery(ListSnapshotsQuery())->at(0).version, namesake);
 
   time += 23h;
   ASSERT_TRUE(Apply(PurgeDeletedSnapshots{kVolume, 24h}).ok());
-  EXPECT_EQ(Ask(ListSnapshotsQuery{.lists_deleted = true})->at(0).version, snapshot);
+  EXPECT_EQ(RunQuery(ListSnapshotsQuery{.lists_deleted = true})->at(0).version, snapshot);
   const SessionId reader = OpenWriter("reader");
   ASSERT_TRUE(Mutate(CreatePin{snapshot}, reader).ok());
   time += 1h;
   ASSERT_TRUE(Apply(PurgeDeletedSnapshots{kVolume, 24h}).ok());
-  EXPECT_TRUE(Ask(ListSnapshotsQuery{.lists_deleted = true})->empty());
-  EXPECT_TRUE(GetView(snapshot).Ask(GetUsageQuery()).ok());
+  EXPECT_TRUE(RunQuery(ListSnapshotsQuery{.lists_deleted = true})->empty());
+  EXPECT_TRUE(GetView(snapshot).RunQuery(GetUsageQuery()).ok());
   ASSERT_TRUE(Mutate(CloseSession{}, reader).ok());
-  EXPECT_EQ(GetView(snapshot).Ask(GetUsageQuery()).code(), ErrorCode::kStale);
+  EXPECT_EQ(GetView(snapshot).RunQuery(GetUsageQuery()).code(), ErrorCode::kStale);
 }
 
 // The store reads for a difference of 100 files, across a deleted snapshot.
@@ -136,7 +136,7 @@ TEST_F(ReleaseTest, PartialSnapshotIsInvisibleAndResumesAfterARestart) {
   const Version snapshot = CreateSnapshot("first");
   const std::vector<ObjectRange> first_ranges = site_.Stage(GetDifferenceSource(), Version(), snapshot, 1);
   site_.Reopen();
-  EXPECT_EQ(site_.GetView(snapshot).Ask(GetAttributesQuery{kRootInode}).code(), ErrorCode::kStale);
+  EXPECT_EQ(site_.GetView(snapshot).RunQuery(GetAttributesQuery{kRootInode}).code(), ErrorCode::kStale);
   EXPECT_EQ(site_.replica->FinishSnapshot(kVolume).code, ErrorCode::kConflict);
   EXPECT_FALSE(site_.replica->GetPartialSnapshot(kVolume)->cursor.empty());
   EXPECT_EQ(site_.Stage(GetDifferenceSource(), Version(), snapshot, 1), first_ranges);

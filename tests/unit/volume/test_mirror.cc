@@ -7,7 +7,7 @@ void CopyExtents(const TestView& source, TestShard& target, const FileRange& fil
   const auto [inode, range] = file_range;
   for (uint64_t offset = 0; offset < range.length; offset += kMaxIoBytes) {
     const ByteRange piece{range.offset + offset, std::min(kMaxIoBytes, range.length - offset)};
-    const ExtentMap map = *source.Ask(GetExtentsQuery{inode, piece});
+    const ExtentMap map = *source.RunQuery(GetExtentsQuery{inode, piece});
     for (const Extent& extent : map.extents) {
       const WriteData write{inode, extent.file_offset, false, {extent.source, kMaxObjectBytes}};
       EXPECT_EQ(target.Mutate(write).status(), Status());
@@ -44,7 +44,7 @@ bool TestMirror::CopyPages(TestShard& source, size_t max_page_count, size_t save
       }
     }
     if (page.next_cursor.empty()) {
-      EXPECT_TRUE(ApplyStep(FinishMirrorRound{.unfinished_imports = view.Ask(ListUnfinishedQuery())->files}).ok());
+      EXPECT_TRUE(ApplyStep(FinishMirrorRound{.unfinished_imports = view.RunQuery(ListUnfinishedQuery())->files}).ok());
       source_version = std::exchange(round_version, Version());
       ++epoch;
       saved_cursor.clear();

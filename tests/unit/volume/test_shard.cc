@@ -60,7 +60,7 @@ size_t MemoryStore::CountKeys(std::string_view prefix) const {
 std::vector<DirectoryEntry> TestView::ListDirectory(InodeId directory) const {
   std::vector<DirectoryEntry> entries;
   for (bool is_last = false; !is_last;) {
-    const DirectoryPage page = *Ask(ReadDirectoryQuery{directory, entries.empty() ? 0 : entries.back().cookie, 3});
+    const DirectoryPage page = *RunQuery(ReadDirectoryQuery{directory, entries.empty() ? 0 : entries.back().cookie, 3});
     entries.insert(entries.end(), page.entries.begin(), page.entries.end());
     is_last = page.is_last;
   }
@@ -69,9 +69,9 @@ std::vector<DirectoryEntry> TestView::ListDirectory(InodeId directory) const {
 
 std::vector<Extent> TestView::ListExtents(InodeId file) const {
   std::vector<Extent> extents;
-  const uint64_t size = Ask(GetAttributesQuery{file})->size;
+  const uint64_t size = RunQuery(GetAttributesQuery{file})->size;
   for (uint64_t offset = 0; offset < size; offset += kMaxIoBytes) {
-    const ExtentMap map = *Ask(GetExtentsQuery{file, {offset, kMaxIoBytes}});
+    const ExtentMap map = *RunQuery(GetExtentsQuery{file, {offset, kMaxIoBytes}});
     extents.insert(extents.end(), map.extents.begin(), map.extents.end());
   }
   return extents;

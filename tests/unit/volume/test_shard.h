@@ -42,7 +42,7 @@ using DifferenceFunction = std::function<Result<DifferencePage>(const ReadDiffer
 // Queries one view of kVolume.
 struct TestView {
   template <typename T>
-  Result<typename T::Answer> Ask(const T& query) const {
+  Result<typename T::Answer> RunQuery(const T& query) const {
     ROWAN_ASSIGN_OR_RETURN(Answer answer, answer_query({{kVolume, snapshot}, Version(), query}).answer);
     return std::get<typename T::Answer>(std::move(answer));
   }
@@ -89,10 +89,10 @@ class TestShard {
   Version GetVersion() { return state->queries().GetVolumeSummary(kVolume)->version; }
   TestView GetView(Version snapshot = {});
   template <typename T>
-  Result<typename T::Answer> Ask(const T& query) {
-    return GetView().Ask(query);
+  Result<typename T::Answer> RunQuery(const T& query) {
+    return GetView().RunQuery(query);
   }
-  Attributes GetAttributes(InodeId inode) { return *Ask(GetAttributesQuery{inode}); }
+  Attributes GetAttributes(InodeId inode) { return *RunQuery(GetAttributesQuery{inode}); }
   DifferenceFunction GetDifferenceSource();
   std::vector<ObjectUsage> ListObjects();
 

@@ -7,7 +7,7 @@ namespace {
 class UnfinishedFilesTest : public testing::Test, public TestShard {
  protected:
   Status Hold() { return Apply(HoldVolumeCommand{kGroup, kVolume, 1, 1s}).status(); }
-  std::vector<UnfinishedFile> ListFiles() { return Ask(ListUnfinishedQuery())->files; }
+  std::vector<UnfinishedFile> ListFiles() { return RunQuery(ListUnfinishedQuery())->files; }
   std::vector<UnfinishedFile> MakeList(UnfinishedCause cause) {
     return {{file_, "/textures/wood.tx", "host-a", cause}};
   }
@@ -43,7 +43,7 @@ TEST_F(UnfinishedFilesTest, EntriesOfFeatureVersion1KeepTheirMeaning) {
   session = OpenWriter("host-b");
   ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .size = 0}).ok());
   EXPECT_EQ(Hold().code, ErrorCode::kBusy);
-  EXPECT_TRUE(GetView(CreateSnapshot("old")).Ask(ListUnfinishedQuery())->files.empty());
+  EXPECT_TRUE(GetView(CreateSnapshot("old")).RunQuery(ListUnfinishedQuery())->files.empty());
   ASSERT_TRUE(Mutate(CloseFile{file_}).ok());
   EXPECT_EQ(Hold(), Status());
 }
@@ -109,10 +109,10 @@ TEST_F(UnfinishedFilesTest, SnapshotAndItsReplicaKeepTheMarks) {
   site.Stage(GetDifferenceSource(), Version(), unfinished);
   site.Stage(GetDifferenceSource(), unfinished, finished);
   for (const TestView& view : {GetView(unfinished), site.GetView(unfinished)}) {
-    EXPECT_EQ(view.Ask(ListUnfinishedQuery())->files, MakeList(UnfinishedCause::kOpen));
+    EXPECT_EQ(view.RunQuery(ListUnfinishedQuery())->files, MakeList(UnfinishedCause::kOpen));
   }
   for (const TestView& view : {GetView(finished), site.GetView(finished)}) {
-    EXPECT_TRUE(view.Ask(ListUnfinishedQuery())->files.empty());
+    EXPECT_TRUE(view.RunQuery(ListUnfinishedQuery())->files.empty());
   }
 }
 
@@ -124,12 +124,12 @@ TEST_F(UnfinishedFilesTest, PagesListEveryMarkOnce) {
   std::set<std::string> paths;
   ListUnfinishedQuery query;
   do {
-    const UnfinishedPage page = *Ask(query);
+    const UnfinishedPage page = *RunQuery(query);
     for (const UnfinishedFile& file : page.files) EXPECT_TRUE(paths.insert(file.path).second);
     query.cursor = page.next_cursor;
   } while (!query.cursor.empty());
   EXPECT_EQ(paths.size(), 600);
-  EXPECT_TRUE(Ask(ListUnfinishedQuery{.omits_open_files = true})->files.empty());
+  EXPECT_TRUE(RunQuery(ListUnfinishedQuery{.omits_open_files = true})->files.empty());
 }
 
 }  // namespace
