@@ -12,7 +12,8 @@ from soak.checker import check_history
 from soak.faults import DISK_IMAGE_FAULTS, FAULT_WEIGHTS, generate_schedule
 from soak.history import FINAL_MACHINE, HistoryWriter, Window
 from soak.local_run import RunOptions, run_locally
-from soak.machine import FILE_MOUNTS, NBD_SERVERS, RELEASE_MOUNTS, SOURCE_MOUNTS, WRITE_BACK_MOUNT, Machine
+from soak.machine import (ALL_VOLUMES_MOUNTS, FILE_MOUNTS, NBD_SERVERS, RELEASE_MOUNTS, SOURCE_MOUNTS, WRITE_BACK_MOUNT,
+                          Machine)
 from soak.recording import prepare_volumes, read_final_state, record_workloads
 
 OPTIONS = {
@@ -74,7 +75,7 @@ def main() -> bool:
         with record_workloads(create_machine(arguments, arguments.machine), arguments.output, arguments.seed):
             time.sleep(arguments.duration)
     elif arguments.command == "mark-isolated":
-        clients = [*FILE_MOUNTS, *NBD_SERVERS, *RELEASE_MOUNTS, *SOURCE_MOUNTS, WRITE_BACK_MOUNT]
+        clients = [*FILE_MOUNTS, *ALL_VOLUMES_MOUNTS, *NBD_SERVERS, *RELEASE_MOUNTS, *SOURCE_MOUNTS, WRITE_BACK_MOUNT]
         start = time.monotonic()
         time.sleep(arguments.duration)
         window = Window(arguments.machine, "isolation", clients, start, time.monotonic())

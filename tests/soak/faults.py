@@ -15,6 +15,7 @@ from soak.history import HistoryWriter, Window
 from soak.local_cluster import ADMINISTRATOR_HOST, CLIENT_HOSTS, LocalCluster, get_role
 from soak.machine import (BLOCK_VOLUME, FILE_VOLUME, MOUNTS, NO_FAILOVER_MOUNT, RELEASE_MOUNTS, RELEASE_VOLUMES,
                           WRITE_BACK_MOUNTS, Machine, get_host_index)
+from soak.workloads.reverts import get_reverted_volume
 
 VOLUMES = (FILE_VOLUME, FILE_VOLUME, BLOCK_VOLUME, *RELEASE_VOLUMES)
 # Around the election timeout (0.5 s), the lease duration (0.8 s) and the silence after which a gateway is fenced (5 s).
@@ -126,6 +127,16 @@ class FaultInjector:
         log_step(f"cutting the link to {peer}")
         with self._cluster.network.cut_links([(self._cluster.host_indexes[name], self._cluster.host_indexes[peer])]):
             self._verify_progress()
+            self._sleep()
+
+    def cut_direct_path(self) -> None:
+        """A host loses some or all stores, so its uploads are missing while the gateway's puts arrive."""
+        index = self._random.randrange(len(CLIENT_HOSTS))
+        stores = self._shuffle(self._cluster.list_nodes("store"))[:self._random.choice([1, 2, 3, None])]
+        log_step(f"cutting the links from {CLIENT_HOSTS[index]} to {stores}")
+        hosts = self._cluster.host_indexes
+        with self._cluster.network.cut_links([(hosts[CLIENT_HOSTS[index]], hosts[store]) for store in stores]):
+            self._verify_progress(index)
             self._sleep()
 
     def misroute_address(self) -> None:
@@ -349,7 +360,7 @@ class FaultInjector:
             self._machine.clients[name].start()
 
     def _start_volume_move(self) -> "subprocess.Popen[bytes]":
-        volume = self._random.choice(VOLUMES)
+        volume = self._random.choice([*VOLUMES, get_reverted_volume(self._machine.index)])
         source = next(entry["shard"] for entry in self._cluster.run_json("volume", "list") if entry["name"] == volume)
         shards = {group["name"] for group in self._cluster.run_json("status")["groups"]}
         shard = self._random.choice(sorted(shards - {"catalog", source}))
@@ -433,7 +444,7 @@ FAULT_WEIGHTS = {
     "collect_garbage": 2, "pause_client": 3, "kill_client": 3, "cut_power": 4, "overlap_faults": 4,
     "cut_link": 3, "stall_node_repeatedly": 2, "slow_network": 2, "stall_disks": 1, "wipe_two_stores": 2,
     "change_redundancy": 3, "pause_write_lease_holder": 3, "kill_mount_server": 5, "take_over_mount": 5,
-    "kill_mount_server_during_pause": 4, "misroute_address": 2,
+    "kill_mount_server_during_pause": 4, "misroute_address": 2, "cut_direct_path": 3,
 }
 DISK_IMAGE_FAULTS = {"cut_power", "stall_disks"}
 

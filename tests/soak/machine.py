@@ -15,7 +15,6 @@ RELEASE_VOLUMES = ("soak-textures", "soak-geometry")
 
 # Clients with default failover and --io-timeout. The suffix is the index of their host and of their first server.
 MOUNTS = ("mount-0", "mount-1", "mount-2")
-MOUNT_OPTIONS = {MOUNTS[2]: ["--kernel-cache"]}
 NBD_SERVERS = ("nbd-0", "nbd-1", "nbd-2")
 RELEASE_MOUNTS = ("release-0", "release-1", "release-2")
 SOURCE_MOUNTS = ("textures-0", "geometry-1")
@@ -28,7 +27,10 @@ NO_LEASES_MOUNT = "no-leases-0"
 # These two return EIO during faults, and so produce changes with an unknown outcome.
 NO_FAILOVER_MOUNT = "no-failover-1"
 SHORT_TIMEOUT_MOUNT = "short-timeout-2"
-FILE_MOUNTS = (*MOUNTS, NO_LEASES_MOUNT, NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT, SHARED_WRITE_BACK_MOUNT)
+ALL_VOLUMES_MOUNTS = ("all-volumes-1", "all-volumes-2")
+MOUNT_OPTIONS = {MOUNTS[2]: ["--kernel-cache"], ALL_VOLUMES_MOUNTS[1]: ["--idle-timeout", "1s"]}
+FILE_MOUNTS = (*MOUNTS, NO_LEASES_MOUNT, NO_FAILOVER_MOUNT, SHORT_TIMEOUT_MOUNT, SHARED_WRITE_BACK_MOUNT,
+               ALL_VOLUMES_MOUNTS[0])
 HOST_COUNT = 3
 
 
@@ -55,8 +57,12 @@ class Machine:
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run("--json", *arguments))
 
-    def get_path(self, client_name: str) -> Path:
+    def get_mount_point(self, client_name: str) -> Path:
         return self.directory / client_name
+
+    def get_path(self, client_name: str) -> Path:
+        """Returns the client's socket or root directory. For a mount of all volumes, it is that of FILE_VOLUME."""
+        return self.get_mount_point(client_name) / (FILE_VOLUME if client_name in ALL_VOLUMES_MOUNTS else "")
 
     def get_gateway(self, client_name: str) -> str:
         return self.gateways[get_host_index(client_name) % len(self.gateways)]
@@ -70,6 +76,8 @@ class Machine:
     def start_live_clients(self) -> None:
         for name in MOUNTS:
             self.start_mount(name, FILE_VOLUME, *MOUNT_OPTIONS.get(name, []))
+        for name in ALL_VOLUMES_MOUNTS:
+            self.start_mount(name, "--all", *MOUNT_OPTIONS.get(name, []))
         for name, volume in zip(SOURCE_MOUNTS, RELEASE_VOLUMES):
             self.start_mount(name, volume, *(["--write-back"] if name in WRITE_BACK_MOUNTS else []))
         for name in WRITE_BACK_FILE_MOUNTS:
@@ -91,7 +99,7 @@ class Machine:
             self.clients.popitem()[1].stop()
 
     def _start_client(self, name: str, arguments: list[object], is_mount: bool) -> None:
-        path = self.get_path(name)
+        path = self.get_mount_point(name)
         (path if is_mount else self.directory).mkdir(parents=True, exist_ok=True)
         self.clients[name] = Client(path, self.directory / f"{name}.state", self.config, [*arguments, path], is_mount,
                                     self.host_command_prefixes[get_host_index(name) % HOST_COUNT])

@@ -26,6 +26,8 @@ WRITE_SIZE = 30_000
 # Longer than the 15 s after which the space of a deleted file returns.
 MAX_OPEN_PERIOD = 40
 FIRST_USER_ID = 100_000
+# Of a directory with one subdirectory.
+INITIAL_LINK_COUNT = 3
 
 # The value that `read_owner` last returned for each path.
 _last_owner_values: dict[Path, int] = {}
@@ -45,13 +47,16 @@ def get_temporary_path(path: Path) -> Path:
     return temporary_path
 
 
-def replace_file(path: Path, value: int) -> None:
+def replace_content(path: Path, data: bytes, write_size: int) -> None:
     temporary_path = get_temporary_path(path)
-    data = encode_content(value, get_file_size(value))
     with contextlib.closing(FileDevice(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as file:
-        for offset in range(0, len(data), WRITE_SIZE):
-            file.write(offset, data[offset:offset + WRITE_SIZE])
+        for offset in range(0, len(data), write_size):
+            file.write(offset, data[offset:offset + write_size])
     temporary_path.rename(path)
+
+
+def replace_file(path: Path, value: int) -> None:
+    replace_content(path, encode_content(value, get_file_size(value)), WRITE_SIZE)
 
 
 def replace_symlink(path: Path, value: int) -> None:
@@ -109,6 +114,18 @@ def read_owner(entry_name: str, path: Path) -> int:
     return INVALID_VALUE if value == previous_value else value
 
 
+def add_subdirectory(path: Path, value: int) -> None:
+    if value == 0:
+        path.unlink()
+    (path / str(value)).mkdir(parents=True, exist_ok=True)
+
+
+def count_subdirectories(path: Path) -> int:
+    """The walk through `path` gets a lease on its permissions, which must not answer the `stat` of `path`."""
+    (path / "0").stat()
+    return path.stat().st_nlink - INITIAL_LINK_COUNT
+
+
 @dataclass
 class Storage:
     write: Callable[[Path, int], None]
@@ -128,6 +145,8 @@ STORAGES = {
     "mapping": Storage(write_and_sync, read_mapping),
     "file-owner": Storage(set_owner, partial(read_owner, "")),
     "directory-owner": Storage(set_directory_owner, partial(read_owner, "file")),
+    "busy-directory-owner": Storage(set_directory_owner, partial(read_owner, "file")),
+    "subdirectories": Storage(add_subdirectory, count_subdirectories),
 }
 
 
@@ -169,6 +188,14 @@ def run_open_file_reader(client: str, worker: Worker) -> None:
                 call.arguments = decode_file(file.read(0, max(FILE_SIZES)))
 
 
+def run_entry_writer(client: str, worker: Worker) -> None:
+    """Keeps a directory changing, so that other mounts can lease only its permissions."""
+    key = f"{get_key('busy-directory-owner', worker.machine.index)}/{client}"
+    while worker.sleep(0.5):
+        with worker.record(client, key, "write", worker.create_unique_value()) as call:
+            replace_symlink(worker.machine.get_path(client) / key, call.value)
+
+
 class CounterWorkload(Workload):
     def prepare(self, machine: Machine, machine_count: int) -> None:
         (machine.get_path(MOUNTS[0]) / "counters").mkdir()
@@ -181,7 +208,7 @@ class CounterWorkload(Workload):
     def list_tasks(self, machine: Machine) -> list[Task]:
         return [*(partial(run_writer, name) for name in STORAGES),
                 *(partial(run_reader, client) for client in FILE_MOUNTS),
-                *(partial(run_open_file_reader, client) for client in MOUNTS)]
+                *(partial(run, client) for run in (run_open_file_reader, run_entry_writer) for client in MOUNTS)]
 
     def read_final_state(self, worker: Worker, machine_count: int) -> None:
         for index in range(machine_count):

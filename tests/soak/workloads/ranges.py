@@ -129,13 +129,14 @@ def run_snapshots(target: Target, worker: Worker) -> None:
 
 
 def apply_change(content: bytearray, write: Call) -> None:
-    change, offset, length = write.arguments
+    """A fourth argument is the earlier version whose data the write restores."""
+    change, offset, length, value = [*write.arguments, write.value][:4]
     end = min(offset + length, len(content)) if change == "zeros" else offset + length
     content.extend(bytes(max(end - len(content), 0)))
     if change == "truncate":
         del content[end:]
     elif offset < end:
-        content[offset:end] = encode_content(write.value if change == "data" else 0, end - offset)
+        content[offset:end] = encode_content(value if change == "data" else 0, end - offset)
 
 
 def matches_content(read: Call, content: bytearray) -> bool:
@@ -168,6 +169,18 @@ def check_versions(reads: list[Call], writes: list[Call], content: bytearray) ->
     return violations + check_version_order(list(observations.values()))
 
 
+def check_ranges(calls: list[Call], initial_content: bytearray) -> list[Violation]:
+    reads, attempts = split_calls(calls)
+    reads = [Call(read.machine, read.client, read.key, read.action, read.arguments[2], read.arguments[3],
+                  read.value, read.arguments) if read.action == "read-snapshot" else read for read in reads]
+    writes: dict[int, Call] = {}
+    for attempt in sorted(attempts, key=lambda call: call.start):
+        write = writes.setdefault(attempt.value, Call(attempt.machine, attempt.client, attempt.key, "write",
+                                                      attempt.start, math.inf, attempt.value, attempt.arguments))
+        write.end = attempt.latest_effect_time
+    return check_versions(reads, list(writes.values()), initial_content)
+
+
 class RangeWorkload(Workload):
     def prepare(self, machine: Machine, machine_count: int) -> None:
         (machine.get_path(MOUNTS[0]) / "ranges").mkdir()
@@ -189,12 +202,4 @@ class RangeWorkload(Workload):
     def check(self, calls: list[Call]) -> list[Violation]:
         if not calls[0].key.startswith("ranges/"):
             return []
-        reads, attempts = split_calls(calls)
-        reads = [Call(read.machine, read.client, read.key, read.action, read.arguments[2], read.arguments[3],
-                      read.value, read.arguments) if read.action == "read-snapshot" else read for read in reads]
-        writes: dict[int, Call] = {}
-        for attempt in sorted(attempts, key=lambda call: call.start):
-            write = writes.setdefault(attempt.value, Call(attempt.machine, attempt.client, attempt.key, "write",
-                                                          attempt.start, math.inf, attempt.value, attempt.arguments))
-            write.end = attempt.latest_effect_time
-        return check_versions(reads, list(writes.values()), bytearray(REGION_SIZE if "block" in calls[0].key else 0))
+        return check_ranges(calls, bytearray(REGION_SIZE if "block" in calls[0].key else 0))
