@@ -172,6 +172,11 @@ prefetching are 5 points. So even without any code of its own, it would need 11 
   would wait for the slowest disk read of its batch.
 - Skipping the lookup of a new object's record in RocksDB, which is 4 to 9% of a meta server, or about 1% in all.
 
+The near parity did not hold at `585f589`, which also has rate limits, per-user statistics, the direct path and Reno only on loopback:
+22.1, 19.5 and 19.8 µs in gateways against 18.2, 17.3 and 16.9 for 0.1. That difference was not profiled. Nor was the fall from 352k
+to 202k reads/s within 60 s. In a run of 35 s on the shared machine, the meta servers' preloading of object records had grown from 6%
+to 16% of their time, which makes it the first suspect.
+
 ## Outdated maps and fragmented ranges
 
 **A cached map was dropped only if every store said that an object is missing.** Compaction revokes no lease, and a dead store
