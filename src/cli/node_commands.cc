@@ -238,6 +238,24 @@ struct RemoveArguments {
   }
 };
 
+// `rowan status` advises the removal of a store that fails its check, seconds before the catalog records it as down.
+Status WaitUntilFailureIsRecorded(AdminSession& session, const NodeInfo& store) {
+  constexpr Duration kTimeout = 30s;
+  auto& runtime = session.runtime();
+  for (const TimePoint deadline = runtime.Now() + kTimeout;
+       session.topology().nodes.at(store.id).is_live && runtime.Now() < deadline;) {
+    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
+                           session.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+    if (std::ranges::any_of(status.nodes,
+                            [&](const NodeStatus& node) { return node.info.id == store.id && node.info.is_live; })) {
+      break;
+    }
+    runtime.Run(runtime.Sleep(200ms));
+    ROWAN_RETURN_IF_ERROR(session.RefreshTopology());
+  }
+  return {};
+}
+
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
@@ -245,6 +263,9 @@ Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments)
   ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
                                                    options.config_path, session->connection().config.cluster_id));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
+  if (node.kind == NodeKind::kStore) {
+    ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(*session, node));
+  }
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(RemoveNodeRequest{session->CreateRequestId(), node.name}));
   ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
   ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));

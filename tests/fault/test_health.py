@@ -43,6 +43,13 @@ def test_dead_stores_fail_the_check_at_once(create_cluster):
     assert not has_finding(findings, "", "run `rowan node remove store-0`")
 
 
+def test_advice_for_a_dead_store_works_at_once(create_cluster):
+    cluster = create_cluster("--stores", 4)
+    cluster.kill_nodes("store-0")
+    assert has_finding(list_findings(cluster), "degraded", "start it, or run `rowan node remove store-0`")
+    assert cluster.run_json("node", "remove", "store-0", "--yes")["name"] == "store-0"
+
+
 def test_advice_for_a_dead_gateway_works(create_cluster):
     cluster = create_cluster()
     cluster.kill_nodes("gateway-0")
