@@ -32,6 +32,32 @@ std::vector<std::vector<CompactionCandidate>> PackCandidates(std::vector<Compact
   return batches;
 }
 
+// Each result has the extents of one source object, and the smallest comes first.
+std::vector<std::vector<CompactionCandidate>> GroupBySourceObject(std::span<const CompactionCandidate> candidates) {
+  std::map<ObjectId, std::vector<CompactionCandidate>> batches_by_object;
+  std::map<ObjectId, size_t> bytes_by_object;
+  for (const CompactionCandidate& candidate : candidates) {
+    std::map<ObjectId, std::vector<Extent>> extents_by_object;
+    for (const Extent& extent : candidate.extents) {
+      // Shared extents can add up to more than one object holds.
+      if ((bytes_by_object[extent.source.object] += extent.source.length) <= kMaxObjectBytes) {
+        extents_by_object[extent.source.object].push_back(extent);
+      }
+    }
+    for (auto& [object, extents] : extents_by_object) {
+      batches_by_object[object].push_back({candidate.inode, std::move(extents)});
+    }
+  }
+  std::vector<std::vector<CompactionCandidate>> batches;
+  batches.reserve(batches_by_object.size());
+  for (auto& [object, batch] : batches_by_object) {
+    batches.push_back(std::move(batch));
+  }
+  std::ranges::sort(batches, {},
+                    [&](const auto& batch) { return bytes_by_object.at(batch.front().extents.front().source.object); });
+  return batches;
+}
+
 }  // namespace
 
 Compactor::Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, ShardOptions options)
@@ -63,13 +89,30 @@ Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
       break;
     }
     std::vector<Task<Result<uint64_t>>> relocations;
-    for (std::vector<CompactionCandidate>& batch : PackCandidates(*std::move(candidates))) {
-      relocations.push_back(Relocate(std::move(batch), mode, buffer_space));
+    const std::vector<std::vector<CompactionCandidate>> batches = PackCandidates(*std::move(candidates));
+    relocations.reserve(batches.size());
+    for (const std::vector<CompactionCandidate>& batch : batches) {
+      relocations.push_back(Relocate(batch, mode, buffer_space));
     }
+    std::vector<CompactionCandidate> refused_candidates;
+    size_t batch_index = 0;
     // A relocation that fails, usually because of a concurrent write, is left to the next pass.
     for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
       rewriter_.RecordResult(byte_count.code());
       if (byte_count.ok()) report.relocated_bytes += *byte_count;
+      if (mode == CompactionMode::kUrgent && byte_count.code() == ErrorCode::kNoSpace) {
+        std::ranges::copy(batches[batch_index], std::back_inserter(refused_candidates));
+      }
+      ++batch_index;
+    }
+    // An object is freed only when all its extents have moved, so passes that succeed in part would fill the reserve.
+    for (std::vector<CompactionCandidate>& batch : GroupBySourceObject(refused_candidates)) {
+      const Result<uint64_t> byte_count = co_await Relocate(std::move(batch), mode, buffer_space);
+      rewriter_.RecordResult(byte_count.code());
+      if (!byte_count.ok()) {
+        break;
+      }
+      report.relocated_bytes += *byte_count;
     }
     // Commits and validations share this loop, and get it to themselves for half of the time.
     co_await (mode == CompactionMode::kPeriodic ? context_.runtime.Sleep(context_.runtime.Now() - start_time)
