@@ -34,6 +34,15 @@ Overwriting a file in 64 KiB calls at 80% fill failed with ENOSPC as soon as cod
 | Urgent compaction fell back to copies, which filled all reserves and freed nothing | It must code, and runs only when recoding has nothing to do |
 | Recoding took the live parts of many sparse targets in id order, and filled the reserve before any target was empty | It takes one target after the other, and retries a failed batch first |
 
+On a loaded machine the test still got ENOSPC, in 3 of 7 runs. The first guess, slow rewrites, was not the cause. A log of
+every rewrite showed that nearly all stores had reached the limit of the reserve, so that no relocation fitted.
+
+| Cause | Change |
+|---|---|
+| A put failed as soon as one store refused it, so the deletion of the target overtook the other stores' writes. Fragments stayed in 6 of 6 simulated seeds. | A put that fails for lack of space waits for its other calls |
+| Orphans of failed writes and of a dead leader stayed for up to 5 minutes (found by reading) | A store that refuses a put sweeps at once, and writes wait 10 s for that |
+| With both changes, 1 of 8 runs still failed, for good. An urgent pass moves extents in file order, so if only its small batch fits, it takes reserve and empties few objects. | Refused batches are retried by source object, the smallest first |
+
 ## Growth
 
 The groups of a layout double so that a store has at least 48 memberships. Old groups hold more data than new ones, so

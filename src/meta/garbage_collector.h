@@ -29,7 +29,8 @@ class GarbageCollector {
   ShardOptions options_;
   // The last command per volume, which is not worth repeating.
   std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_proposals_;
-  std::optional<TimePoint> last_deletion_time_;
+  // The previous leader may have been deleting until this one began.
+  TimePoint last_deletion_time_ = runtime_.Now();
   TaskGroup tasks_;
 };
 

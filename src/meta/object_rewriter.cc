@@ -21,6 +21,8 @@ Task<Result<Attachment::ObjectReservation>> ObjectRewriter::Rewrite(std::vector<
 void ObjectRewriter::RecordResult(ErrorCode code) {
   if (code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kBusy) {
     last_unavailable_time_ = context_.runtime.Now();
+  } else if (code == ErrorCode::kNoSpace) {
+    last_no_space_time_ = context_.runtime.Now();
   }
 }
 

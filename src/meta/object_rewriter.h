@@ -21,6 +21,8 @@ class ObjectRewriter {
   void RecordResult(ErrorCode code);
   // True if one has failed since `time` because a store or the shard was slow or unreachable.
   bool HasBeenUnavailableSince(TimePoint time) const { return last_unavailable_time_ >= time; }
+  // True if one has failed since `time` because a store was full.
+  bool HasLackedSpaceSince(TimePoint time) const { return last_no_space_time_ >= time; }
 
   PayloadClient& payload() { return payload_; }
   Attachment& attachment() { return attachment_; }
@@ -30,6 +32,7 @@ class ObjectRewriter {
   PayloadClient& payload_;
   Attachment attachment_;
   std::optional<TimePoint> last_unavailable_time_;
+  std::optional<TimePoint> last_no_space_time_;
 };
 
 }  // namespace rowan

@@ -10,6 +10,16 @@ constexpr Duration kRecentDeletionPeriod = 2s;
 constexpr int kMaxIdlePasses = 3;
 // While rewrites time out, writes wait for this long after the last deletion. A store may also be down for good.
 constexpr Duration kMaxUnavailableDuration = 1min;
+// While rewrites find the reserve full. It covers the fencing of a previous leader, and the sweep of its orphans.
+constexpr Duration kMaxFullReserveDuration = 10s;
+
+// How long after the last deletion writes keep waiting, given the failures of rewrites since `start_time`.
+Duration GetRetryPeriod(const ObjectRewriter& rewriter, TimePoint start_time) {
+  if (rewriter.HasBeenUnavailableSince(start_time)) {
+    return kMaxUnavailableDuration;
+  }
+  return rewriter.HasLackedSpaceSince(start_time) ? kMaxFullReserveDuration : kRecentDeletionPeriod;
+}
 
 }  // namespace
 
@@ -48,8 +58,7 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
     has_relocated |= report.relocated_bytes > 0;
     if (idle_pass_count == kMaxIdlePasses) {
       // The write failed before `start_time`, so the period counts from there however long the passes took.
-      const Duration period =
-          rewriter_.HasBeenUnavailableSince(start_time) ? kMaxUnavailableDuration : kRecentDeletionPeriod;
+      const Duration period = GetRetryPeriod(rewriter_, start_time);
       co_return has_relocated || collector_.HasDeletedSince(start_time - period);
     }
   }

@@ -35,7 +35,9 @@ Task<> GarbageSweeper::SweepPeriodically() {
   // Soon after a start, which may have undone deletions, and after a failure.
   const Duration short_interval = context_.options.sweep_interval / 10;
   for (Duration delay = short_interval;;) {
-    co_await context_.runtime.Sleep(delay / 2 + context_.runtime.GetRandomDuration(delay / 2));
+    const TimePoint due_time = context_.runtime.Now() + delay / 2 + context_.runtime.GetRandomDuration(delay / 2);
+    // sweep_page_interval bounds the load on the shards, however often sweeps are requested.
+    std::ignore = co_await WaitUntil(context_.runtime, sweep_requested_, due_time);
     const bool has_succeeded = (co_await Sweep(context_.options.sweep_page_interval)).ok();
     delay = has_succeeded ? context_.options.sweep_interval : short_interval;
   }

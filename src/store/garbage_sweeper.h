@@ -15,6 +15,8 @@ class GarbageSweeper {
 
   // One sweep without pauses, and then compaction.
   Task<Result<StoreGarbageReport>> CollectNow();
+  // Starts the next periodic sweep early. Failed puts leave orphans, which may be what fills the store.
+  void RequestSweep() { sweep_requested_.NotifyAll(); }
 
  private:
   Task<> SweepPeriodically();
@@ -27,6 +29,7 @@ class GarbageSweeper {
   Task<Status> HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects);
 
   const StoreContext& context_;
+  WaitQueue sweep_requested_;
   TaskGroup tasks_;
 };
 

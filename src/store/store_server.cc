@@ -118,7 +118,11 @@ class StoreService {
     if (request.leaves_headroom) kind = PutKind::kConversion;
     pending_puts_.emplace(request.object, request.blocks);
     const absl::Cleanup erase_pending_put = [&] { pending_puts_.erase(request.object); };
-    ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind));
+    const Status status = co_await context_.log.PutBlocks(request.object, std::move(request.blocks), kind);
+    if (status.code == ErrorCode::kNoSpace) {
+      sweeper_.RequestSweep();
+    }
+    ROWAN_CO_RETURN_IF_ERROR(status);
     // The epoch may have been sealed, and this store's objects listed, during the write.
     ROWAN_CO_RETURN_IF_ERROR(CheckEpoch(request));
     ++put_count_;

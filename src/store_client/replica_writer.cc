@@ -80,6 +80,12 @@ Task<Status> ReplicaWriter::PutInEpoch(std::shared_ptr<Attempt> attempt) {
     if (deferred_indexes.empty()) break;
     for (const size_t index : std::exchange(deferred_indexes, {})) StartCall(attempt, index);
   }
+  const bool is_full = attempt->full_count + attempt->required_count > members.size();
+  // A full store refuses before the others have written. The caller's deletion would overtake their puts, whose
+  // fragments would then occupy the reserve until the orphan sweep.
+  while (is_full && attempt->pending_count > 0) {
+    co_await attempt->call_completed.Wait();
+  }
   attempt->is_in_background = true;
   for (const Attempt::Member& member : members) {
     if (member.is_pending) health_.GetBacklogBytes(member.store) += member.request.blocks.size();
@@ -87,7 +93,6 @@ Task<Status> ReplicaWriter::PutInEpoch(std::shared_ptr<Attempt> attempt) {
 
   if (attempt->success_count >= attempt->required_count) co_return Status();
   if (attempt->error.code == ErrorCode::kStaleEpoch) co_return attempt->error;
-  const bool is_full = attempt->full_count + attempt->required_count > members.size();
   co_return MakeError(is_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                       "cannot write to {} stores of placement group {}: {}", attempt->required_count,
                       object.placement.group(), attempt->error);

@@ -215,6 +215,23 @@ TEST_P(CodedGroupTest, KeepsEveryAcknowledgedObjectThroughChangesAndFaults) {
   RunChangesWithFaults(/*max_object_bytes=*/20'000);
 }
 
+TEST_P(CodedGroupTest, DeletionAfterARefusedPutLeavesNoFragment) {
+  StartCluster();
+  GetStore(1).Kill();
+  store_options_.capacity_bytes = kMiB;
+  StartStore(1);
+  simulator_.RunFor(1s);
+  const ObjectId object = MakeObjectId(1, MakeCodedPlacement(PlacementGroupId(1), 4, kMaxObjectBytes).value());
+  const PutOptions options{.needs_all_fragments = true, .uses_reserve = true};
+  EXPECT_EQ(simulator_.Run(client_->PutObject(object, MakeObjectData(object, kMaxObjectBytes), options)).code,
+            ErrorCode::kNoSpace);
+  EXPECT_EQ(simulator_.Run(client_->DeleteObjects({object})), Status());
+  simulator_.RunFor(1s);
+  for (uint64_t store = 1; store <= kMemberCount; ++store) {
+    EXPECT_EQ(CountStoredObjects(store), 0) << "store " << store;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CodedGroupTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

@@ -157,6 +157,23 @@ TEST_P(PayloadClientTest, FullStoresRefusePutsUntilObjectsAreDeleted) {
   PutObjects(40, 50000);
 }
 
+TEST_P(PayloadClientTest, StoreThatRefusesAPutSweepsItsOrphans) {
+  store_options_.capacity_bytes = 4 * kMiB;
+  store_options_.sweep_interval = 24h;
+  StartCluster();
+  Status status;
+  while (status.ok()) {
+    status = simulator_.Run(PutNext(50000));
+  }
+  simulator_.RunFor(2s);
+  for (const auto& [object, size] : sizes_) {
+    dead_objects_.insert(object);
+  }
+  EXPECT_EQ(simulator_.Run(PutNext(50000)).code, ErrorCode::kNoSpace);
+  simulator_.RunFor(2s);
+  EXPECT_EQ(CountCopies(1) + CountCopies(2) + CountCopies(3), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PayloadClientTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
