@@ -33,7 +33,8 @@ Commit c8be8ab split large frames over four connections where a round trip took 
 machines of the reference cluster, four plain TCP connections carry only 0 to 30% more than one, because the limit is each
 machine's tunnel. That does not pay for the reassembly and its copy. Rowan itself was not measured there with striping.
 
-A hop still receives a whole frame before it acts on it. Forwarding pieces as they arrive was not built.
+A hop still receives a whole frame before it acts on it. Instead of forwarding pieces as they arrive, bulk data now
+takes only one hop (`direct-path.md`).
 
 Reno is no longer forced: its gain had not repeated (`message-costs.md`), and between those machines Reno, CUBIC and BBR
 are equal within the noise.

@@ -133,7 +133,8 @@ machine a smaller share.
 With the kernel's permission checks, which are the default (`permissions.md`), the directory lock is the limit again.
 
 A task moves its frame through the gateways four times: 4 MiB in, 5.6 out, 4 in and 4 out. Twice MooseFS's rate with 32 tasks
-would need 4,100 MB/s there, and they carry 2,860. Only a path between hosts and stores could remove that.
+would need 4,100 MB/s there, and they carry 2,860. Only a path between hosts and stores could remove that
+(`direct-path.md`).
 
 ## On one machine: two limits
 
