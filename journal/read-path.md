@@ -173,9 +173,66 @@ prefetching are 5 points. So even without any code of its own, it would need 11 
 - Skipping the lookup of a new object's record in RocksDB, which is 4 to 9% of a meta server, or about 1% in all.
 
 The near parity did not hold at `585f589`, which also has rate limits, per-user statistics, the direct path and Reno only on loopback:
-22.1, 19.5 and 19.8 µs in gateways against 18.2, 17.3 and 16.9 for 0.1. That difference was not profiled. Nor was the fall from 352k
-to 202k reads/s within 60 s. In a run of 35 s on the shared machine, the meta servers' preloading of object records had grown from 6%
-to 16% of their time, which makes it the first suspect.
+22.1, 19.5 and 19.8 µs in gateways against 18.2, 17.3 and 16.9 for 0.1. The next two sections examine that difference,
+and the fall from 352k to 202k reads/s within 60 s.
+
+## The remaining difference is mostly the admission limit
+
+All runs of these two sections were of `4268d13`, on a machine with a load average of 140 to 220 and without hardware counters. So
+the variants ran at the same time, each as a cluster in tmpfs with 3 gateways, 4 stores, a volume of 512 MiB and `cache_size=32M`
+(the benchmark's ratio), at depth 1,536. A variant is a copy of the binary in which one function returns a constant.
+**Nothing was repeated on a quiet machine.** Three runs of 10 s, with CPU in µs per operation:
+
+| | Reads/s | Gateway CPU | Meta CPU |
+|---|---|---|---|
+| Release 0.1 | 52k, 65k, 68k | 15.1, 14.2, 15.2 | 7.9, 7.2, 8.0 |
+| Unchanged | 49k, 58k, 60k | 16.9, 16.4, 17.6 | 9.7, 9.9, 10.4 |
+| `ConcurrencyLimit::HasCapacity` always true | 55k, 66k, 70k | 14.8, 14.9, 15.8 | 8.1, 8.1, 8.8 |
+| `LoadMeter::Record` empty | 45k, 62k, 64k | 17.8, 15.7, 16.8 | 11.4, 9.3, 9.7 |
+
+- The gateways' ratio to 0.1 is 1.14, as on the quiet machine, and 1.02 without the limit.
+- Admission's own functions are only 2.0% of a gateway's profile. The rest is probably smaller batches from fewer requests in
+  progress, because the meta servers gain as much. Batch sizes were not counted.
+- The limit follows latency, so a busy machine may overstate its share. On the quiet one, a limit of at least 1,024 gained only
+  0.45 µs (above), which was about half of the difference then.
+- The guess that the later features were the cause found no support. Accounting is 0.3% of the profile against 0.2% in 0.1, rate
+  limits and the direct path are under 0.1%, and no thread of a gateway but its first took 0.15 µs per operation.
+- The frame pool and its prefetching are 6.2%, in place of the misses in the callbacks of 0.1.
+
+The limit stays as it is: it bounds a light host's latency under overload ([admission.md](admission.md)).
+
+## The fall under sustained load
+
+**It needs no disk, and release 0.1 has it too.** In tmpfs, with 1 GiB and 64M, the first and last 10 s of 70 s had 103k and 52k
+reads/s, and 97k and 64k for 0.1 beside it. The machine's other load changed meanwhile, and a second run that began at 57k hardly
+fell. So the runs below first age a volume with about 380,000 random writes (260,000 in the first run), three per block as in the
+quiet run, and then measure it for 20 to 30 s beside a fresh one.
+
+| | Reads/s | Meta CPU | Store CPU |
+|---|---|---|---|
+| Fresh | 37.2k, 35.5k, 51.4k | 12.7, 14.4, 8.7 | 22.0, 22.0, 14.0 |
+| Aged | 28.4k, 29.8k, 37.9k | 21.5, 21.7, 15.0 | 29.5, 30.4, 19.7 |
+| Aged, meta servers with their default cache | 28.6k, 35.3k, 47.4k | 17.5, 15.7, 10.0 | 29.4, 28.2, 16.9 |
+| Aged, without compaction (runs 2 and 3) | 30.7k, 40.7k | 22.8, 15.2 | 25.4, 16.8 |
+| Aged, without preloading (runs 2 and 3) | 27.4k, 37.1k | 22.2, 13.8 | 33.4, 20.9 |
+| Aged, without the admission limit (run 3) | 47.1k | 12.1 | 17.1 |
+
+- **The map outgrows the record cache.** `tools/benchmark.py` sets `cache_size=128M` for the gateways' sake, but on all nodes. A meta
+  server divides it among four groups, so a shard has 16 MiB for records and 8 MiB for RocksDB, a twentieth of the default there.
+  Each random write adds extents. The profile gains RocksDB's lookups, `memcmp`, and the write-back of evicted records.
+- **The admission limit seems to amplify it** (one run): a slower leader lowers the limit.
+- **Compaction** costs the stores 3 to 5 µs per operation, and 3 to 7% of the rate.
+- **Preloading was the wrong suspect.** It is where the misses are paid; without it, they are paid when entries apply.
+- In one more run, aging cost 14% of the reads/s, 5% with the default cache, and 8% in release 0.1.
+
+This reproduces a fall of 14 to 26%, not the 43% of the quiet run. That run's stores reached 20 GiB, so its disk may also have been
+throttled, which was not tested. Nor were the scans off the loop and the bound on tombstones switched off. Nothing was changed. The next
+step is to limit only the gateways' caches in the benchmark, and to let a meta server's shards share one budget, since the busy one
+gets a quarter while the others are idle.
+
+Aging in an open loop of 16,000 writes/s, where about 10,000 were possible, ended with 2,700 to 6,300 failed writes in three of seven
+clusters, and no wrong answer. Those were the three without compaction or preloading. Sessions had changed gateways, and reached their
+limit of 16,384 results behind one unfinished sequence. Why that sequence took so long was not examined.
 
 ## Outdated maps and fragmented ranges
 
