@@ -2,6 +2,7 @@
 
 import os
 import random
+import time
 
 import pytest
 
@@ -46,11 +47,10 @@ def count_received_bytes(host):
 
 def wait_for_bytes(host, byte_count):
     """Also waits for the transfer to end, because the count includes the protocol's overhead."""
-    counts = []
-
     def has_finished():
-        counts.append(count_received_bytes(host))
-        return len(counts) > 10 and counts[-1] >= byte_count and counts[-1] - counts[-10] < 2000
+        first_count = count_received_bytes(host)
+        time.sleep(1)
+        return first_count >= byte_count and count_received_bytes(host) - first_count < 2000
 
     wait_until(has_finished, f"the host has received {byte_count} bytes")
 
