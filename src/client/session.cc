@@ -125,8 +125,9 @@ Task<Status> Session::WaitForRecalls(const Operation& operation) {
     if (conflict != nullptr && conflict->delegation_epoch) co_return MakeError(ErrorCode::kWouldBlock);
   }
   const OperationTargets targets = GetProperties(operation).targets;
-  for (const OperationTarget& target : targets)
+  for (const OperationTarget& target : targets) {
     std::ignore = co_await reader_.QueryCommittedState(MakeTargetQuery(target));
+  }
   co_return Status();
 }
 
