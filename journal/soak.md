@@ -1,0 +1,42 @@
+# Soak runs
+
+The [soak test](../docs/soak.md) is written from the documentation. The direct path, permission leases, `mount --all`,
+`.snapshots` and `volume revert` were newer than its workloads, so it got `frames`, `reverts`, two more counters and the
+fault `cut_direct_path`. All runs shared a busy machine with 32 cores.
+
+## Can it fail?
+
+The first two changes were in one binary. Both runs had only the fault `cut_direct_path`.
+
+| Change to the product | Result |
+|---|---|
+| Every GETATTR of a directory counts as a permission check | 1,002 violations in `counters` and `directories`, in 45 s |
+| A revert revokes no lease | 75 violations in `reverts`, in 45 s |
+| A gateway commits an upload without the stores' acknowledgements | 8 unexpected EIO in `counters`, and `status` reports a lost object. `frames` saw none, and the run ended before its final reads. |
+| Version 0.1, with the ten earlier workloads | 920 violations in five workloads in one minute: it has no write leases, and releases the files of killed writers |
+
+A mount exports no metrics, so the use of the direct path was read from `ss -ti` in the hosts' namespaces. Within the first
+two minutes of seed 108, the open connections to stores had sent 162 MiB and received 199 MiB; those to gateways 39 and 292 MiB.
+
+## Runs
+
+The background load was 500 to 3,000 operations per second. Seeds from 106 on have the new workloads.
+
+| Commit | Seed | Faults drawn from | Minutes | Recorded calls | Faults | Result |
+|---|---|---|---|---|---|---|
+| `0404d7b` | 1 | 23 of the 34 kinds | 6 | 270,991 | 12 | **Failed**, 1 |
+| `577eca2` | 1 | The same | 5 | 436,929 | 25 | Passed |
+| `0404d7b` | 4 | All but misrouting | 8 | 556,794 | 35 | Passed |
+| `32f0373` | 5 | Mounts, partitions, moves, kills and power | 8 | 661,275 | 53 | Passed |
+| `577eca2` | 6 | All | 12 | 1,145,287 | 74 | Passed |
+| `e055465` | 7 | All | 13 | 1,015,108 | 30 | **Failed**, 2 |
+| `e055465` | 8 | Disks, links, mounts and combined | 13 | 993,429 | 70 | Passed |
+| `e6b9cce` | 9 | All | 10 | 822,486 | 46 | Passed |
+| A development build with the direct path | 101 | All | 6 | 452,124 | 19 | Passed |
+| `62f1de6`, at `-O1` | 106 | All | 8 | 775,754 | 50 | Passed |
+| `4268d13` | 107 | Disks, links, mounts and combined | 7 | 432,518 | 21 | Passed |
+| `647be9d` | 108 | All | 10 | 856,564 | 34 | Passed |
+
+1. A shard evicted its busy sessions from its cache and stayed overloaded, so one write timed out. `85a55d7` fixed that.
+2. `rowan gc` repeated compaction until a pass moved nothing, which took up to 4 minutes under steady overwrites.
+   `c02b283` bounds it. With seed 108 it still took about 80 s, at a load average near 200.
