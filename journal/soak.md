@@ -40,3 +40,12 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
 1. A shard evicted its busy sessions from its cache and stayed overloaded, so one write timed out. `85a55d7` fixed that.
 2. `rowan gc` repeated compaction until a pass moved nothing, which took up to 4 minutes under steady overwrites.
    `c02b283` bounds it. With seed 108 it still took about 80 s, at a load average near 200.
+
+## Checks that are not in the repository
+
+- The soak with 13 stores that grow to 17, 400 cold files, and a repeated `rowan mirror` to a second cluster whose nodes are
+  killed too: 6 minutes on the development build and 3 on `647be9d`. The 960,746 calls had no violation, and each of 146 reads
+  of the mirror equalled a version of its source. At the end the stores were evenly filled, the cold files intact, and the mirrors
+  equal to their sources.
+- The same random calls of four users on ext4 and on six mounts with different options, with modes, ACLs, sticky directories,
+  reverts and `.snapshots`, without faults: about 35,000 calls in six seeds, one of them on `647be9d`. No result differed.
