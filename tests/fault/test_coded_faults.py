@@ -87,6 +87,15 @@ def test_flipped_bits_in_data_and_parity_are_never_returned_and_are_repaired(cre
     mount = cluster.mount("files", *WAIT_FOREVER)
     files = write_files(mount.path, 64)
     stores = cluster.list_nodes("store")
+    # A stream stays in one placement group, which leaves out one store. A new mount process starts in another group.
+    for name in stores:
+        directory = cluster.get_node_directory(name) / "data/objects/segments"
+        while not any(path.read_bytes().strip(b"\0") for path in directory.glob("*")):
+            mount.stop()
+            mount.start()
+            file_name = f"file-{len(files)}"
+            files[file_name] = generate_data(file_name, 8 * MIB)
+            (mount.path / file_name).write_bytes(files[file_name])
     # After the last round, most fragments are ones that a repair has rebuilt.
     for index in range(0, len(stores), 2):
         wait_until_consistent(cluster)
