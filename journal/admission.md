@@ -84,3 +84,10 @@ Gateways that wait for one leader see the same latency, but have different basel
 grew: 329 to 1,812 requests in one run. The limit now stays above what the gateway has lately completed in 8 ms. In
 `AdmissionTest`, a floor below twice the minimum delayed the learning of a new baseline, so it applies only above that. The
 busy machine could not show its gain alone.
+
+## On an idle machine
+
+At `18c10b4`, 3 of 6 overloads kept the target of 90% of the peak, and the worst kept 71%. The peak is measured first, and falls as the
+cluster ages. A light host's p99 was 3.6, 22 and 8 times its idle value at 2x, and 10, 14 and 17 times at 10x, against a target of 5. The
+busy machine had met that only because its idle p99 was 8 to 22 ms. An append beside eight streams on the disk took 5.2 to 6.2 times its
+idle time; in memory it had taken 2.3 times.

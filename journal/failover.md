@@ -174,6 +174,16 @@ returned to the starved gateway.
 Of 30 faults on a machine whose load average moved between 45 and 190, 3 exceeded 1.5 s: a leader starved twice (9.7 and 2.0 s)
 and killed once (3.6 s). In the first, the p99 was 956 ms before the fault, and the next peak was below the offered rate. The
 others were not examined. Three logged handovers of a starved leader took 0.85 to 0.90 s. At 70%, a stall of 0.9 s leaves a backlog
-that needs 2.1 s, so the roofline for the recovery is 3 s. A run on a quiet machine is still missing.
+that needs 2.1 s, so the roofline for the recovery is 3 s.
 
 Four runs with 3,000 connections, now with a check for ended nodes, did not reproduce the suspected crash of a gateway.
+
+## On an idle machine
+
+The guess was that the busy machine had caused the 3 misses. At `18c10b4` an idle one gave 25 stalls of 30 above the target of 1.5 s, and
+24 misses of the p99's (`docs/guarantees.md`). Its peak was two to four times as high, and so was the offered rate.
+
+The tool measures the peak once, in a new cluster's first 6 s, and that rate does not last. In every run the p99 *before* the fault
+rose from under 80 ms to between 0.6 and 1.9 s, and a killed store, for which nothing waits, showed 7 to 10 s. The order of the faults was
+fixed, so these runs cannot separate a fault's own cost from the cluster's age. A starved leader is suspect by itself: it took 6 to 7 s,
+and the next fault only 2 s. Not tried: a new cluster per fault, or `--rate 155000`, which is 70% of the rate after a minute.

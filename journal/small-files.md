@@ -58,8 +58,6 @@ itself, by a notification that needs a worker and a new thread. A later request 
 returned. The median GETATTR fell from 2,333 µs to 8, and all 750 together from 2.0 s to 14 ms (one run each). Any `fstat` or
 `futimens` after a write to a file that is also open for reading had that cost.
 
-Its total time has not been measured on an idle machine since, nor have those of `tar`, rsync, git and SQLite.
-
 ## Ten times the size
 
 With 800 and 8,000 files, on a machine with a load of 150, `ls -lR` took 0.96 and 8.8 s and `du` 0.15 and 3.0 s (one run each). The
@@ -72,3 +70,24 @@ On one idle machine it took 2.3, 2.7 and 2.6 times a bare commit, against a targ
 shows 12 requests before the RENAME, together 0.55 ms: 20 µs or more for each of four reads of the kernel stack, and 100 µs for the
 worker that inspects the target's lookup. That is half a local commit, and would be a twentieth of one between machines. The rest of
 the gap is not explained. That run began before the new directory's permissions could be leased, which the benchmark now waits for.
+
+## Against the targets on an idle machine
+
+Commit `18c10b4`; the runs are in `docs/performance.md`. Rates are relative to MooseFS unless stated.
+
+| Program | Target | 400 files | 4,000 files, one run |
+|---|---|---|---|
+| Write-back streams of 8 KiB; 1 MiB | 1.5 | 1.6; 2.3 | 3.8; 2.4 |
+| `maketx`; EXR: time over the local disk's | At most 1.3 | 1.17; 0.98 | |
+| `tar`; rsync; git; SQLite | 1.5 | 3.4; 1.25; 1.11; 1.23 | 1.52; 1.45; 1.22; 1.49 |
+| Default stream, over release 0.1 | 2.5 | 1.8 | |
+| Cold read; fragmented | 2 | 1.4; 2.1 | 2.5; 3.3 |
+| `ls -lR`; `du`; imports | 1 | 0.38; 0.59; 1.2 | 0.54; 0.80; 1.4 |
+| `rm -r` | 0.5 | 0.26 | 0.31 |
+| Shared rename: time over a bare commit's | At most 1.7 | 2.4 | 2.5 |
+
+Ten times the size took at most 11 times as long. The targets of `tools/benchmark.py --only file` are 1 for streams of 1 MiB, and 2 otherwise.
+Its comparison of 0.1 with GlusterFS and CephFS, which was not repeated, is in `docs/performance.md` at `7f4a767`.
+
+The large `maketx` failed its comparison, also on a local disk: it clamps alpha, and 7 pixels of the noise were out of range. The input
+is now clamped.

@@ -85,3 +85,8 @@ did not change, and the shard still references it afterwards. A store that does 
 
 Wrong guess: the first test damaged a store's log while it was stopped, and expected a damaged copy. fsck found none,
 presumably because recovery drops a bad record in the log's tail and repair replaces it. The test now damages a running store.
+
+## Replacing on an idle machine
+
+At `18c10b4`, ten times the files took 18, 14 and 19 times as long to replace, so the target of linear growth is missed between 10,000
+and 100,000. These runs were not profiled. `gc` of 100,000 files took 16 to 20 s, against 6.7 s in one run of 0.1 on another machine.
