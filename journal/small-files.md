@@ -90,4 +90,4 @@ Ten times the size took at most 11 times as long. The targets of `tools/benchmar
 Its comparison of 0.1 with GlusterFS and CephFS, which was not repeated, is in `docs/performance.md` at `7f4a767`.
 
 The large `maketx` failed its comparison, also on a local disk: it clamps alpha, and 7 pixels of the noise were out of range. The input
-is now clamped.
+is now clamped. One run at 6476 x 3238 on a shared machine then passed: `maketx` took 20.0 s against 15.7 s locally, and EXR 5.2 against 3.0.

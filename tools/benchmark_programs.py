@@ -137,8 +137,9 @@ class Programs:
     def time_image_output(self, local: Path, remote: Path, program: str, name: str) -> float:
         if not self.image.exists():
             width = round(2048 * (self.file_count / 200) ** 0.5)
+            # maketx clamps alpha, so an input value outside [0, 1] would fail the comparison.
             run_command("oiiotool", "--pattern", "noise:type=gaussian:mean=0.5", f"{width}x{width // 2}", 4,
-                        "-d", "half", "-o", self.image, directory=self.tree)
+                        "--clamp:min=0:max=1", "-d", "half", "-o", self.image, directory=self.tree)
         seconds = self.time_command(program, self.image, "-o", name, directory=local)
         run_command("idiff", "-fail", "0.001", "-warn", "0.001", self.image, name, directory=remote)
         return seconds
