@@ -11,7 +11,8 @@ using FeatureVersion = Id<struct FeatureVersionTag>;
 
 inline constexpr FeatureVersion kFeatureVersion1{1};  // Rowan 0.1.
 inline constexpr FeatureVersion kFeatureVersion2{2};  // Rowan 0.2.
+inline constexpr FeatureVersion kFeatureVersion3{3};  // Rowan 0.3.
 // The highest that this build supports. New clusters start with it.
-inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion2;
+inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion3;
 
 }  // namespace rowan
