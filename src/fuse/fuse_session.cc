@@ -2,18 +2,16 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <cerrno>
 #include <climits>
 #include <fstream>
-#include <thread>
 
 #include "base/log.h"
 #include "fuse/file_system.h"
+#include "fuse/private_descriptors.h"
 #include "fuse/process_status.h"
 #include "fuse/reply_deadline.h"
 #include "runtime/file_descriptor.h"
@@ -49,24 +47,6 @@ bool IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(thread_id, "comm
 void RaiseReadAhead(dev_t device_number) {
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number)))
       << kReadAheadBytes / kKiB;
-}
-
-// Runs `function` on a thread that has no file descriptor but `device`, if that is not negative, and a clone of it at
-// that. The thread may wait in the kernel for the reply to a request, even after SIGKILL. The process's descriptors
-// must be closed all the same, because only then does a successor start, or the kernel end the requests.
-void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
-  std::thread([&] {
-    // The first call needs Linux 5.9, and containers may forbid the second.
-    if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) != 0 && unshare(CLONE_FILES) != 0) return function();
-    closefrom(std::max(device, STDERR_FILENO) + 1);
-    if (device >= 0) {
-      // ThreadSanitizer knows only one descriptor table, so these calls bypass it.
-      for (int descriptor = STDERR_FILENO + 1; descriptor < device; ++descriptor) syscall(SYS_close, descriptor);
-      const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
-      if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
-    }
-    function();
-  }).join();
 }
 
 template <typename T>
@@ -193,6 +173,7 @@ void FuseSession::Negotiate(fuse_conn_info& connection) {
   connection.max_background = kMaxBackgroundRequestCount;
   connection.congestion_threshold = kMaxBackgroundRequestCount;
   connection.time_gran = 1;
+  can_omit_open_directory_ = (connection.capable & FUSE_CAP_NO_OPENDIR_SUPPORT) != 0;
   patch_next_reply_ = [this](const iovec& payload) {
     if (payload.iov_len != sizeof(fuse_init_out)) return;
     kernel_features().CompleteInitReply(GetTrailingStruct<fuse_init_out>(payload), options_.page_limit);

@@ -79,6 +79,8 @@ class FuseSession {
   const FuseOptions& options() const { return options_; }
   // Valid from `on_negotiated` on.
   const KernelFeatures& kernel_features() const { return dispatcher_->kernel_features(); }
+  // Whether ENOSYS in reply to OPENDIR means that directories need no opening (Linux 5.1), and is not an error.
+  bool can_omit_open_directory() const { return can_omit_open_directory_; }
   // As in SupervisorLink.
   bool is_resuming() const { return supervisor_.is_resuming(); }
   bool fails_inherited_requests() const { return supervisor_.fails_inherited_requests(); }
@@ -102,6 +104,7 @@ class FuseSession {
   RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
   DirectoryOffsets directory_offsets_{&retained_memory()};
   FileSystem* file_system_ = nullptr;
+  bool can_omit_open_directory_ = false;
   // Shared with the worker threads that send notifications.
   std::shared_ptr<fuse_session> session_;
   std::unique_ptr<RequestDispatcher> dispatcher_;  // Set while mounted.

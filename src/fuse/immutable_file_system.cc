@@ -29,7 +29,11 @@ fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
   operations.readdir = kCallback<&Self::ReadDirectory<false>>;
   operations.readdirplus = kCallback<&Self::ReadDirectory<true>>;
   operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
-  operations.opendir = operations.open;
+  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
+    const fuse_file_info directory{.keep_cache = 1, .cache_readdir = 1};
+    FuseSession::FromRequest(request).can_omit_open_directory() ? fuse_reply_err(request, ENOSYS)
+                                                                : fuse_reply_open(request, &directory);
+  };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
     static_cast<Self&>(FuseSession::FromRequest(request).file_system().GetCallbackTarget())
         .Forget(node, static_cast<int64_t>(lookup_count));

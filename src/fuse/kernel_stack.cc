@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstring>
+#include <memory>
 
 #include "fuse/system_call.h"
 #include "runtime/file_descriptor.h"
@@ -14,14 +15,33 @@ namespace {
 
 // The stack of a running thread is empty, and a caller needs some microseconds from its request to its sleep.
 constexpr int kMaxReadCount = 32;
-// About the validation that an inspection saves. An execve on an old kernel waits this long for each inspection.
+// About the validation that an inspection saves. An execve on an old kernel waits this long once.
 constexpr Duration kLockTimeout = 5ms;
+// An execve may need a notification, which needs a worker too. So the inspections that wait for an execve may occupy
+// only half of the runtime's workers.
+constexpr size_t kMaxInspectionCount = 32;
 
 // Older kernels hold the lock of /proc/TID/stack during the path walk of execve. Newer ones take it only after the last
 // walk, when the process has no other thread any more.
 bool IsStackUnlockedDuringPathWalks() {
   utsname system{};
   return uname(&system) == 0 && strverscmp(system.release, "5.8") >= 0;
+}
+
+// Returns a permit that lasts until its last copy is destroyed. Returns null at the limit, or while an earlier
+// inspection of `thread_id` has one. Only handlers call it, and they run one at a time.
+std::shared_ptr<pid_t> AdmitInspection(pid_t thread_id) {
+  static std::array<std::weak_ptr<pid_t>, kMaxInspectionCount> permits;
+  std::weak_ptr<pid_t>* free_entry = nullptr;
+  for (auto& entry : permits) {
+    const auto other_id = entry.lock();
+    if (other_id && *other_id == thread_id) return nullptr;
+    if (!other_id) free_entry = &entry;
+  }
+  if (free_entry == nullptr) return nullptr;
+  auto permit = std::make_shared<pid_t>(thread_id);
+  *free_entry = permit;
+  return permit;
 }
 
 }  // namespace
@@ -47,7 +67,9 @@ KernelStack ReadKernelStack(pid_t thread_id) {
 Task<KernelStack> FindStackOfDirectoryRequest(PosixRuntime& runtime, pid_t thread_id) {
   static const bool kIsUnlocked = IsStackUnlockedDuringPathWalks();
   if (kIsUnlocked) co_return ReadKernelStack(thread_id);
-  co_return co_await InspectCaller(runtime, [thread_id] { return ReadKernelStack(thread_id); }, kLockTimeout);
+  const auto permit = AdmitInspection(thread_id);
+  if (!permit) co_return KernelStack();
+  co_return co_await InspectCaller(runtime, [permit] { return ReadKernelStack(*permit); }, kLockTimeout);
 }
 
 }  // namespace rowan

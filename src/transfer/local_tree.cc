@@ -291,7 +291,10 @@ Task<Result<std::vector<Status>>> LocalTree::FlushFiles(std::vector<WrittenFile>
     for (const auto& [file_system_id, descriptor] : files) {
       const auto [flush, is_first] = flushes.try_emplace(file_system_id);
       if (is_first) flush->second = CheckCall(syncfs(descriptor), "cannot flush the file system");
-      results.push_back(flush->second);
+      // Before Linux 5.8, syncfs ignores errors of write-back. This call reports them, and causes no further I/O.
+      const Status status =
+          CheckCall(sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE), "cannot flush the file");
+      results.push_back(status.ok() ? flush->second : status);
     }
   });
   co_return results;
