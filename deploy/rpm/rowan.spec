@@ -40,3 +40,4 @@ cp -al "%{rowan_root}/usr" "%{buildroot}"
 /usr/share/bash-completion/completions/rowan
 /usr/share/doc/rowan
 /usr/share/man/man1/rowan.1.gz
+/usr/share/rowan

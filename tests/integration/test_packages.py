@@ -37,7 +37,7 @@ def test_tarball_runs_the_demo(tmp_path, fuse):
     run_command("tar", "-C", tmp_path, "-xf", build_package("tarball", tmp_path))
     (prefix,) = tmp_path.glob("rowan-*")
     for path in ["sbin/mount.rowan", "lib/systemd/system/rowan@.service", "lib/sysctl.d/60-rowan.conf",
-                 "share/doc/rowan/libraries/libc6.copyright"]:
+                 "share/doc/rowan/libraries/libc6.copyright", "share/rowan/smb-rowan.conf", "share/rowan/alerts.yml"]:
         assert (prefix / path).is_file()
     assert r"rowan release publish" in run_command("zcat", prefix / "share/man/man1/rowan.1.gz")
     completion = 'source "$0"; COMP_WORDS=(rowan --json volume create --b); COMP_CWORD=4; _rowan; echo $COMPREPLY'
@@ -130,6 +130,7 @@ def test_package_serves_a_mount_from_fstab_and_stops_nodes_at_removal(tmp_path, 
         done
         PATH=/usr/sbin:/usr/bin
         $1 output/* >&2
+        ls /usr/share/rowan/{smb-rowan.conf,alerts.yml} >&2
         stat --format %U:%a /var/lib/rowan/nodes
         rowan cluster up cluster --sites 0 --set cache_size=128M >&2
         export ROWAN_CONFIG=$PWD/cluster/admin.toml
