@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "catalog/keyed_tasks.h"
-#include "catalog/snapshot_cut.h"
+#include "rpc/schema/volume_drain.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kShardOutageTimeout = 20s;
 // Another channel's publish may hold a volume for a moment, which the shard also reports as kBusy.
 constexpr Duration kMinBusyTimeout = 500ms;
+// A program may need a second file to finish its first, so a drain pauses. Each lasts twice as long as the previous.
+constexpr Duration kFirstDrainDuration = 2s;
+constexpr Duration kAbandonedFileSearchInterval = 1s;
 constexpr int kMaxHoldTimeoutFactor = 4;
 constexpr const char* kUnfinishedFileAdvice =
     "; `rowan volume unfinished VOLUME` lists such files: rewrite, remove or --accept each, or repeat the import";
@@ -64,27 +67,48 @@ Task<> PublishController::RunPublish(LogIndex key) {
   }
 }
 
+Task<Status> PublishController::DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, TimePoint start_time) {
+  Runtime& runtime = replica_.runtime();
+  Backoff backoff(runtime, 5ms, 200ms);
+  Duration drain_duration = kFirstDrainDuration;
+  TimePoint pause_time = runtime.Now() + drain_duration;
+  TimePoint search_time = runtime.Now();
+  const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
+  // A cancelled publish must not delay the channel's next one.
+  while (std::ranges::any_of(replica_.state().pending_publishes, is_this_attempt)) {
+    Status status = co_await cut.DrainVolumes();
+    if (status.ok()) status = co_await cut.HoldVolumes(++last_hold_id_);
+    if (!ShouldRetry(status, publish, runtime.Now() - start_time)) co_return status;
+    waiting_reasons_[publish.channel] = status.ToString();
+    if (status.code == ErrorCode::kBusy && runtime.Now() >= search_time) {
+      if (const auto description = co_await cut.FindAbandonedFile()) co_return Status{ErrorCode::kBusy, *description};
+      search_time = runtime.Now() + kAbandonedFileSearchInterval;
+    }
+    if (runtime.Now() < pause_time) {
+      co_await backoff.Wait();
+      continue;
+    }
+    co_await cut.EndDrains();
+    co_await runtime.Sleep(kDrainPause);
+    drain_duration *= 2;
+    pause_time = runtime.Now() + drain_duration;
+  }
+  co_return MakeError(ErrorCode::kInterrupted);
+}
+
 Task<CatalogCommand> PublishController::RunAttempt(PendingPublish publish, TimePoint start_time,
                                                    Duration hold_timeout) {
   Runtime& runtime = replica_.runtime();
   SnapshotCut cut(replica_.context(), publish, hold_timeout);
-  Backoff backoff(runtime, 5ms, 200ms);
-  Status status = co_await cut.HoldVolumes(++last_hold_id_);
-  while (ShouldRetry(status, publish, runtime.Now() - start_time)) {
-    waiting_reasons_[publish.channel] = status.ToString();
-    co_await backoff.Wait();
-    const auto is_this_attempt = [&](const auto& entry) { return entry.second.attempt == publish.attempt; };
-    // It was cancelled, and must not delay the channel's next publish.
-    if (std::ranges::none_of(replica_.state().pending_publishes, is_this_attempt)) {
-      co_return AbandonAttemptCommand{publish.attempt};
-    }
-    status = co_await cut.HoldVolumes(++last_hold_id_);
-  }
-  if (status.ok()) {
-    Result<std::vector<Version>> snapshots = co_await cut.TakeSnapshots();
-    if (snapshots.ok()) co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots)};
-    status = snapshots.status();
-    if (ShouldRetry(status, publish, runtime.Now() - start_time)) co_return AbandonAttemptCommand{publish.attempt};
+  const Status hold_status = co_await DrainAndHold(cut, publish, start_time);
+  Result<std::vector<Version>> snapshots;
+  if (hold_status.ok()) snapshots = co_await cut.TakeSnapshots();
+  co_await cut.EndDrains();
+  if (snapshots.ok()) co_return FinishAttemptCommand{publish.attempt, *std::move(snapshots)};
+  const Status status = hold_status.ok() ? snapshots.status() : hold_status;
+  if (hold_status.code == ErrorCode::kInterrupted ||
+      (hold_status.ok() && ShouldRetry(status, publish, runtime.Now() - start_time))) {
+    co_return AbandonAttemptCommand{publish.attempt};
   }
   // The failure is final, so its code must not invite a retry of the same request.
   const Status error =

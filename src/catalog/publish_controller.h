@@ -6,6 +6,7 @@
 #include <string>
 
 #include "catalog/catalog_replica.h"
+#include "catalog/snapshot_cut.h"
 
 namespace rowan {
 
@@ -24,6 +25,9 @@ class PublishController {
   Task<> RunPublish(LogIndex key);
   // Returns the command that ends the attempt.
   Task<CatalogCommand> RunAttempt(PendingPublish publish, TimePoint start_time, Duration hold_timeout);
+  // Repeats SnapshotCut::HoldVolumes while the volumes drain, and leaves them draining. kInterrupted if the publish was
+  // cancelled.
+  Task<Status> DrainAndHold(SnapshotCut& cut, const PendingPublish& publish, TimePoint start_time);
 
   CatalogReplica& replica_;
   // An attempt up to this index may have been started by an earlier leader, and is not continued.

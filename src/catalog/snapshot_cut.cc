@@ -4,6 +4,7 @@
 
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/volume_drain.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -32,34 +33,66 @@ Task<> SnapshotCut::ResumeVolume(const SnapshotSource& source) {
   std::ignore = co_await CallShard(source, ResumeVolumeRequest{source.volume.group, source.volume.id, hold_id_});
 }
 
+Task<Status> SnapshotCut::CallLiveVolumes(std::function<Task<Status>(const SnapshotSource&)> call,
+                                          SourceResults& results) {
+  if (refusing_source_ != nullptr) {
+    const Status status = co_await call(*refusing_source_);
+    results.emplace_back(refusing_source_, status);
+    ROWAN_CO_RETURN_IF_ERROR(status);
+  }
+  std::vector<const SnapshotSource*> sources;
+  std::vector<Task<Status>> calls;
+  for (const SnapshotSource& source : publish_.sources) {
+    if (!source.is_live() || &source == refusing_source_) continue;
+    sources.push_back(&source);
+    calls.push_back(call(source));
+  }
+  const std::vector<Status> statuses = co_await RunAll(std::move(calls));
+  for (size_t index = 0; index < sources.size(); ++index) results.emplace_back(sources[index], statuses[index]);
+  const auto failure = std::ranges::find_if_not(statuses, &Status::ok);
+  if (failure == statuses.end()) co_return Status();
+  refusing_source_ = sources[failure - statuses.begin()];
+  co_return *failure;
+}
+
 Task<Status> SnapshotCut::HoldVolumes(uint64_t hold_id) {
   hold_id_ = hold_id;
-  std::vector<const SnapshotSource*> sources;
-  std::vector<Status> results;
-  if (refusing_source_ != nullptr) {
-    sources.push_back(refusing_source_);
-    results.push_back(co_await HoldVolume(*refusing_source_));
-  }
-  if (results.empty() || results.front().ok()) {
-    std::vector<Task<Status>> holds;
-    for (const SnapshotSource& source : publish_.sources) {
-      if (!source.is_live() || &source == refusing_source_) continue;
-      sources.push_back(&source);
-      holds.push_back(HoldVolume(source));
-    }
-    std::ranges::move(co_await RunAll(std::move(holds)), std::back_inserter(results));
-  }
-
-  const auto failure = std::ranges::find_if_not(results, &Status::ok);
-  if (failure == results.end()) co_return Status();
-  refusing_source_ = sources[failure - results.begin()];
+  SourceResults results;
+  const Status status = co_await CallLiveVolumes(std::bind_front(&SnapshotCut::HoldVolume, this), results);
+  if (status.ok()) co_return status;
   TaskGroup resumptions;
-  for (size_t index = 0; index < sources.size(); ++index) {
-    const bool may_be_held = results[index].ok() || results[index].code == ErrorCode::kOutcomeUnknown;
-    if (may_be_held) resumptions.Spawn(ResumeVolume(*sources[index]));
+  for (const auto& [source, result] : results) {
+    if (result.ok() || result.code == ErrorCode::kOutcomeUnknown) resumptions.Spawn(ResumeVolume(*source));
   }
   co_await resumptions.Join();
-  co_return *failure;
+  co_return status;
+}
+
+Task<Status> SnapshotCut::DrainVolume(const SnapshotSource& source, Duration duration) {
+  const DrainVolumeRequest request{source.volume.group, source.volume.id, publish_.attempt, duration};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Duration delay, co_await CallShard(source, request));
+  if (duration == Duration::zero()) co_return Status();
+  drained_volumes_.insert(source.volume.id);
+  if (delay > Duration::zero()) co_await context_.runtime.Sleep(std::min(delay, duration));
+  co_return Status();
+}
+
+Task<Status> SnapshotCut::DrainVolumes() {
+  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion3)) co_return Status();
+  SourceResults results;
+  const Status status = co_await CallLiveVolumes(
+      [this](const SnapshotSource& source) { return DrainVolume(source, kMaxDrainRenewal); }, results);
+  if (!status.ok()) co_await EndDrains();
+  co_return status;
+}
+
+// If a call fails, that drain expires by itself.
+Task<> SnapshotCut::EndDrains() {
+  std::vector<Task<Status>> calls;
+  for (const SnapshotSource& source : publish_.sources) {
+    if (drained_volumes_.erase(source.volume.id) > 0) calls.push_back(DrainVolume(source, Duration::zero()));
+  }
+  co_await RunAll(std::move(calls));
 }
 
 template <typename TypedQuery>
@@ -75,6 +108,24 @@ Task<Result<typename TypedQuery::Answer>> SnapshotCut::RunQuery(const SnapshotSo
     }
   }
   co_return MakeError(ErrorCode::kCorrupt, "shard {} sent a malformed answer", source.volume.group);
+}
+
+Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
+  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) co_return std::nullopt;
+  for (const SnapshotSource& source : publish_.sources) {
+    if (!source.is_live()) continue;
+    ListUnfinishedQuery query{.omits_open_files = true};
+    do {
+      const Result<UnfinishedPage> page = co_await RunQuery(source, Version(), query);
+      if (!page.ok()) co_return std::nullopt;
+      if (!page->files.empty()) {
+        const UnfinishedFile& file = *std::ranges::max_element(page->files, {}, &UnfinishedFile::cause);
+        co_return fmt::format("volume {:?}: {}", source.volume.name, DescribeUnfinishedFile(file));
+      }
+      query.cursor = page->next_cursor;
+    } while (!query.cursor.empty());
+  }
+  co_return std::nullopt;
 }
 
 Task<Status> SnapshotCut::CheckSnapshotFinished(const SnapshotSource& source, Version snapshot) {

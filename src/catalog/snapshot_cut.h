@@ -4,6 +4,9 @@
 // snapshot is the volume's state at the instant when the last hold was acknowledged.
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +21,12 @@ class SnapshotCut {
  public:
   SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout);
 
+  // Begins or renews the drains of all live volumes (rpc/schema/volume_drain.h), and completes when they may be held.
+  // On an error it ends them.
+  Task<Status> DrainVolumes();
+  Task<> EndDrains();
+  // Describes a file of a live volume that waiting cannot finish, if it finds one.
+  Task<std::optional<std::string>> FindAbandonedFile();
   // Holds all live volumes, or on an error none of them. kBusy if one has an unfinished file or another hold. It
   // creates no snapshot, so the attempt may call it again; it then asks the volume that refused before any other.
   Task<Status> HoldVolumes(uint64_t hold_id);
@@ -26,8 +35,14 @@ class SnapshotCut {
   Task<Result<std::vector<Version>>> TakeSnapshots();
 
  private:
+  using SourceResults = std::vector<std::pair<const SnapshotSource*, Status>>;
+
+  // Runs `call` for the live volumes: first for the one that last refused, and only after its success for the others.
+  // Returns the first error, and appends each result to `results`.
+  Task<Status> CallLiveVolumes(std::function<Task<Status>(const SnapshotSource&)> call, SourceResults& results);
   template <typename Request>
   Task<Result<typename Request::Response>> CallShard(const SnapshotSource& source, Request request);
+  Task<Status> DrainVolume(const SnapshotSource& source, Duration duration);
   Task<Status> HoldVolume(const SnapshotSource& source);
   Task<> ResumeVolume(const SnapshotSource& source);
   template <typename TypedQuery>
@@ -40,6 +55,7 @@ class SnapshotCut {
   const PendingPublish& publish_;
   Duration hold_timeout_;
   uint64_t hold_id_ = 0;
+  std::set<VolumeId> drained_volumes_;
   const SnapshotSource* refusing_source_ = nullptr;
 };
 

@@ -75,7 +75,9 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
     pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= kSilenceTimeout);
   }
   const Duration io_timeout = pool_.options_.io_timeout;
-  if (io_timeout != Duration::zero() && GetElapsedTime() >= io_timeout) co_return false;
+  // A quorum has asked this client to wait, so the cluster has not failed.
+  if (error.code == ErrorCode::kVolumeHeld) timeout_start_time_ = pool_.runtime().Now();
+  if (io_timeout != Duration::zero() && pool_.runtime().Now() - timeout_start_time_ >= io_timeout) co_return false;
   if (failure_count_++ > 0) {
     co_await backoff_.Wait();
     co_await pool_.retry_budget_.WaitForRetry();

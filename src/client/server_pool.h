@@ -68,6 +68,7 @@ class ServerPool {
 
     ServerPool& pool_;
     TimePoint start_time_;
+    TimePoint timeout_start_time_ = start_time_;  // Of io_timeout.
     TransferPaths::Reservation path_;
     Address address_;
     size_t failure_count_ = 0;

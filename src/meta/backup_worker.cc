@@ -10,8 +10,14 @@ constexpr size_t kInodesPerYield = 256;
 
 }  // namespace
 
-BackupWorker::BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls)
-    : context_(context), shard_(shard), leases_(leases), recalls_(recalls), term_(shard.group().GetLeaderTerm()) {
+BackupWorker::BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls,
+                           CutCoordinator& cuts)
+    : context_(context),
+      shard_(shard),
+      leases_(leases),
+      recalls_(recalls),
+      cuts_(cuts),
+      term_(shard.group().GetLeaderTerm()) {
   tasks_.Spawn(Run());
 }
 
@@ -41,7 +47,11 @@ Task<> BackupWorker::ServeVolume(VolumeId volume) {
   Status status;
   while (status.ok() && HasWork(volume)) {
     const std::optional<volume::Revert> revert = shard_.state().backups().FindState(volume)->revert;
-    status = co_await (revert ? ProposeRevertStep(volume, revert->phase) : ProposeScheduledSnapshot(volume));
+    Task<Status> step = revert ? ProposeRevertStep(volume, revert->phase) : ProposeScheduledSnapshot(volume);
+    if (!revert || revert->phase == volume::RevertPhase::kRecallingLeases) {
+      step = cuts_.RunCut(volume, InodeId(), std::move(step));
+    }
+    status = co_await step;
   }
   if (!status.ok() && !IsRetryable(status.code)) {
     LogWarning("volume {}: a scheduled snapshot or a revert has failed: {}", volume, status);
@@ -51,8 +61,7 @@ Task<> BackupWorker::ServeVolume(VolumeId volume) {
 
 Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhase phase) {
   if (phase == volume::RevertPhase::kRecallingLeases) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, InodeId()));
-    // That omits the unlinked files, which the revert may bring back.
+    // The recall of a cut omits the unlinked files, which the revert may bring back.
     size_t count = 0;
     for (const InodeId inode : shard_.state().garbage().ListUnlinkedInodes(volume, SIZE_MAX)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, inode));
@@ -70,7 +79,6 @@ Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhas
 }
 
 Task<Status> BackupWorker::ProposeScheduledSnapshot(VolumeId volume) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, InodeId()));
   co_return (co_await shard_.ProposeInTerm(term_, TakeScheduledSnapshotCommand{volume})).status();
 }
 

@@ -3,14 +3,14 @@
 #pragma once
 
 #include "lease/lease_authority.h"
-#include "meta/recall_manager.h"
+#include "meta/cut_coordinator.h"
 
 namespace rowan {
 
 class BackupWorker {
  public:
   // Lives for one term.
-  BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls);
+  BackupWorker(NodeContext context, Shard& shard, LeaseAuthority& leases, RecallManager& recalls, CutCoordinator& cuts);
 
   // Looks for work now, instead of at the next tick.
   void Wake() { woken_.NotifyAll(); }
@@ -26,6 +26,7 @@ class BackupWorker {
   Shard& shard_;
   LeaseAuthority& leases_;
   RecallManager& recalls_;
+  CutCoordinator& cuts_;
   const Term term_;
   WaitQueue woken_;
   std::set<VolumeId> served_volumes_;

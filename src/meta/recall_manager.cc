@@ -77,8 +77,14 @@ Task<Result<std::vector<Result<RecallNotice>>>> RecallManager::HandleWatches(std
 
 Task<RecallState> RecallManager::HandleRecall(RecallRequest request, Duration timeout) {
   const TimePoint deadline = runtime_.Now() + timeout;
-  std::vector<InodeId> inodes{request.inode};
-  if (!request.inode) inodes = co_await ListOpenFiles(request.volume);
+  const Result<std::vector<InodeId>> inodes = co_await ListRecalledFiles(request.volume, request.inode);
+  // The query or mutation that the client now repeats reports the error.
+  if (!inodes.ok()) co_return RecallState::kEnded;
+  co_return co_await RecallFiles(request, *inodes, deadline);
+}
+
+Task<RecallState> RecallManager::RecallFiles(RecallRequest request, const std::vector<InodeId>& inodes,
+                                             TimePoint deadline) {
   if (!IsLeader()) co_return RecallState::kPending;
   std::vector<RecallResult> results;
   for (const InodeId inode : inodes) {
@@ -94,17 +100,25 @@ Task<RecallState> RecallManager::HandleRecall(RecallRequest request, Duration ti
 }
 
 Task<Status> RecallManager::RecallWriteLeases(VolumeId volume, InodeId inode) {
-  if (co_await HandleRecall({.volume = volume, .inode = inode}, 2 * kWriteLeaseDuration) == RecallState::kEnded) {
-    co_return Status();
-  }
+  const TimePoint deadline = runtime_.Now() + 2 * kWriteLeaseDuration;
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeSummary initial, shard_.state().queries().GetVolumeSummary(volume));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<InodeId> inodes, co_await ListRecalledFiles(volume, inode));
+  co_await RecallFiles({.volume = volume}, inodes, deadline);
+  // A recall also ends when a move freezes the volume, which may then return with its leases.
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeSummary current, shard_.state().queries().GetVolumeSummary(volume));
+  const auto is_leased = [&](InodeId file) {
+    return shard_.state().queries().FindLease(volume, file, LeaseKind::kWriteLease).has_value();
+  };
+  if (current.last_move_id == initial.last_move_id && std::ranges::none_of(inodes, is_leased)) co_return Status();
   co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
 }
 
-Task<std::vector<InodeId>> RecallManager::ListOpenFiles(VolumeId volume) {
+Task<Result<std::vector<InodeId>>> RecallManager::ListRecalledFiles(VolumeId volume, InodeId inode) {
+  if (inode) co_return std::vector{inode};
   std::vector<InodeId> inodes;
   for (ListUnfinishedQuery query;; co_await runtime_.Yield()) {
     const Result<Answer> answer = shard_.state().queries().AnswerQuery({.view = {volume}, .query = query}).answer;
-    if (!answer.ok()) co_return inodes;
+    ROWAN_CO_RETURN_IF_ERROR(answer);
     const auto& page = std::get<UnfinishedPage>(*answer);
     for (const UnfinishedFile& file : page.files) inodes.push_back(file.inode);
     if (page.next_cursor.empty()) co_return inodes;
@@ -165,6 +179,15 @@ Task<> RecallManager::RunRecall(HolderKey key, Recall recall, RecallResult resul
   }
   holders_[key].recalls.erase(recall);
   result.Set(RecallState::kEnded);
+}
+
+void RecallManager::RecordFlush(const Mutation& mutation) {
+  const Operation& operation = mutation.operation;
+  const auto* write = std::get_if<WriteData>(&operation);
+  const bool is_flush = (write != nullptr && write->buffered) || std::holds_alternative<CommitAttributes>(operation) ||
+                        std::holds_alternative<ReturnWriteLease>(operation);
+  const auto holder = is_flush ? holders_.find({mutation.volume, mutation.session}) : holders_.end();
+  if (holder != holders_.end()) holder->second.watch_time = runtime_.Now();
 }
 
 bool RecallManager::IsSilent(const HolderKey& key) {

@@ -22,10 +22,14 @@ class RecallManager {
   Task<Result<std::vector<Result<RecallNotice>>>> HandleWatches(std::vector<WatchRecallsRequest> watches);
   // Starts the recalls that `request` asks for, and waits up to `timeout` for them.
   Task<RecallState> HandleRecall(RecallRequest request, Duration timeout);
-  // kUnavailable if a holder takes too long. `inode` is as in RecallRequest.
+  // kUnavailable if a holder takes too long. `inode` is as in RecallRequest. New leases may begin meanwhile: see
+  // CutCoordinator.
   Task<Status> RecallWriteLeases(VolumeId volume, InodeId inode);
   // Starts to recall whatever has made `mutation` fail with kRecallNeeded.
   void StartRecallsFor(const Mutation& mutation);
+  // Call it when `mutation` has succeeded. A holder that is flushing is not silent, even if the payload delays its
+  // watches.
+  void RecordFlush(const Mutation& mutation);
   // Cancels the recalls. Call it when the term ends; handlers that are still running keep the object alive.
   void Stop();
 
@@ -33,7 +37,7 @@ class RecallManager {
   using HolderKey = std::pair<VolumeId, SessionId>;
   using RecallResult = Future<Result<RecallState>>;
   struct Holder {
-    TimePoint watch_time = TimePoint::min();  // When its last watch arrived.
+    TimePoint watch_time = TimePoint::min();  // When its last watch or buffered change arrived.
     // Each stays until its lease has ended, so that a notice covers a break that has been proposed but not applied.
     std::map<Recall, RecallResult> recalls;
     std::shared_ptr<WaitQueue> watch;  // Ends the wait of its last watch.
@@ -44,7 +48,10 @@ class RecallManager {
   // Returns nothing if there is no such lease.
   std::optional<RecallResult> StartRecall(const RecallRequest& request, SessionId requester = {});
   Task<> RunRecall(HolderKey key, Recall recall, RecallResult result);
-  Task<std::vector<InodeId>> ListOpenFiles(VolumeId volume);
+  // Returns `inode`, or for InodeId() the unfinished files.
+  Task<Result<std::vector<InodeId>>> ListRecalledFiles(VolumeId volume, InodeId inode);
+  // As HandleRecall, for each of `inodes`.
+  Task<RecallState> RecallFiles(RecallRequest request, const std::vector<InodeId>& inodes, TimePoint deadline);
   bool IsSilent(const HolderKey& key);
   void ForgetSilentHolders();
 

@@ -116,11 +116,6 @@ bool LeaseFinishedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId
   return std::ranges::any_of(grants, [](const auto& grant) { return grant.has_value(); });
 }
 
-// The task keeps `recalls` alive.
-Task<Status> RecallWriteLeases(std::shared_ptr<RecallManager> recalls, VolumeId volume, InodeId inode) {
-  co_return co_await recalls->RecallWriteLeases(volume, inode);
-}
-
 template <typename Request>
 bool EndsAllReadLeases(const Request& request) {
   if constexpr (std::is_same_v<Request, UpdateMirrorRequest>) {
@@ -181,6 +176,8 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
           context.runtime, options.leases,
           term == kFirstLeaderTerm ? kLeaseDuration : shard.group().GetPredecessorSilence())),
       recalls(std::make_shared<RecallManager>(context.runtime, shard, options)),
+      cuts(std::make_shared<CutCoordinator>(context.runtime, shard, recalls)),
+      drains(context.runtime, shard),
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
@@ -189,9 +186,10 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),
-      backup_worker(context, shard, *leases, *recalls) {}
+      backup_worker(context, shard, *leases, *recalls, *cuts) {}
 
 ShardService::Leadership::~Leadership() {
+  cuts->Stop();
   recalls->Stop();
   requested_collection.Set(MakeError(ErrorCode::kNotLeader));
 }
@@ -205,6 +203,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleRenew);
   server.Register(this, &ShardService::HandleWatchRecalls);
   server.Register(this, &ShardService::HandleRecall);
+  server.Register(this, &ShardService::HandleDrain);
   server.Register(this, &ShardService::HandleMove);
   server.Register(this, &ShardService::HandleProposal<ReceiveVolumeRequest, ReceiveVolumeCommand>);
   server.Register(this, &ShardService::HandleReadDifference);
@@ -264,6 +263,37 @@ Task<Result<typename Command::Response>> ShardService::ProposeChange(Command com
                                        shard_.ProposeInTerm(leadership_->term, std::move(command)));
 }
 
+template <typename Command>
+Task<Result<typename Command::Response>> ShardService::ProposeCut(Command command, InodeId inode) {
+  if (!shard_.state().queries().HasOutcome(command.request_id)) {
+    const std::shared_ptr<CutCoordinator> cuts = leadership_->cuts;
+    auto result = co_await cuts->RunCut(command.volume, inode, shard_.ProposeInTerm(leadership_->term, command));
+    // An earlier attempt may have applied meanwhile, and its outcome counts even if the volume has moved since.
+    if (result.ok() || !IsLeading() || !shard_.state().queries().HasOutcome(command.request_id)) co_return result;
+  }
+  co_return co_await shard_.Propose(std::move(command));
+}
+
+Task<Result<CommitResponse>> ShardService::ProposeCommit(Term term, CommitCommand command) {
+  if (!IsLeading() || leadership_->term != term) co_return shard_.group().MakeNotLeaderError();
+  std::vector<Mutation>& mutations = command.mutations;
+  std::vector<std::pair<size_t, Status>> refusals;
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    Status status = leadership_->drains.AdmitMutation(mutations[index]);
+    if (status.ok()) status = leadership_->cuts->AdmitMutation(mutations[index]);
+    if (!status.ok()) {
+      refusals.emplace_back(index, std::move(status));
+    } else if (!refusals.empty()) {
+      mutations[index - refusals.size()] = std::move(mutations[index]);
+    }
+  }
+  mutations.resize(mutations.size() - refusals.size());
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await shard_.Propose(std::move(command)));
+  auto& results = response.mutation_results;
+  for (auto& [index, status] : refusals) results.emplace(results.begin() + index, std::move(status));
+  co_return response;
+}
+
 template <typename Request, typename Command>
 Task<Result<typename Request::Response>> ShardService::HandleProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
@@ -288,11 +318,12 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
   if constexpr (std::is_same_v<Request, CreateSnapshotRequest>) {
     // A hold begins only when no file is open for writing.
     if (request.hold_id == 0 && !request.source_snapshot) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, InodeId()));
+      co_return co_await ProposeCut(ConvertFields<Command>(request), InodeId());
     }
   }
   if constexpr (std::is_same_v<Request, AcceptUnfinishedRequest>) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(leadership_->recalls, request.volume, request.inode));
+    // A later cut finds a lease only by the mark that this removes.
+    co_return co_await ProposeCut(ConvertFields<Command>(request), request.inode);
   }
   co_return co_await shard_.Propose(ConvertFields<Command>(std::move(request)));
 }
@@ -343,11 +374,13 @@ Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*pe
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(group));
   request.is_space_low = shard_.group().IsSpaceLow();
   const Duration batch_interval = leadership_->pacer.RecordBatch(context_.runtime.Now());
-  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response,
-                            co_await ProposeChange(ConvertFields<CommitCommand>(request), list_keys));
+  const std::shared_ptr<LeaseAuthority> leases = leadership_->leases;
+  Task<Result<CommitResponse>> proposal = ProposeCommit(leadership_->term, ConvertFields<CommitCommand>(request));
+  ROWAN_CO_ASSIGN_OR_RETURN(CommitResponse response, co_await leases->RunChange(list_keys, std::move(proposal)));
   if (CheckLeadership(group).ok()) {
     AddLeasedAnswers(shard_, *leadership_->leases, lease_return.holder, request, response);
     for (size_t index = 0; index < request.mutations.size(); ++index) {
+      if (response.mutation_results[index].ok()) leadership_->recalls->RecordFlush(request.mutations[index]);
       if (response.mutation_results[index].code() != ErrorCode::kRecallNeeded) continue;
       leadership_->recalls->StartRecallsFor(request.mutations[index]);
     }
@@ -407,6 +440,11 @@ Task<Result<RecallState>> ShardService::HandleRecall(const PeerIdentity& /*peer*
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
   co_return co_await recalls->HandleRecall(request.recall, kMaxRecallWait);
+}
+
+Task<Result<Duration>> ShardService::HandleDrain(const PeerIdentity& /*peer*/, DrainVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return leadership_->drains.HandleRequest(request);
 }
 
 Task<Result<bool>> ShardService::HandleMove(const PeerIdentity& /*peer*/, MoveShardVolumeRequest request) {

@@ -8,6 +8,7 @@
 #include "meta/recall_manager.h"
 #include "meta/recoder.h"
 #include "meta/space_reclaimer.h"
+#include "meta/volume_drains.h"
 #include "meta/volume_mover.h"
 
 namespace rowan {
@@ -28,9 +29,11 @@ class ShardService {
     ~Leadership();
 
     Term term;
-    // Handlers that are still running keep these two alive.
+    // Handlers that are still running keep these three alive.
     std::shared_ptr<LeaseAuthority> leases;
     std::shared_ptr<RecallManager> recalls;
+    std::shared_ptr<CutCoordinator> cuts;
+    VolumeDrains drains;
     BatchPacer pacer;
     ExpiryMonitor expiry_monitor;
     GarbageCollector garbage_collector;
@@ -52,6 +55,12 @@ class ShardService {
   // Proposes `request` once the leases on its keys have ended.
   template <typename Command>
   Task<Result<typename Command::Response>> ProposeChange(Command command, LeaseAuthority::KeyLister list_keys);
+  // Proposes `command` while `inode` has no write lease, as in CutCoordinator::RunCut.
+  template <typename Command>
+  Task<Result<typename Command::Response>> ProposeCut(Command command, InodeId inode);
+  // Proposes `command` without the mutations that a cut or a drain defers. The response has a result for each of them
+  // too.
+  Task<Result<CommitResponse>> ProposeCommit(Term term, CommitCommand command);
   template <typename Request, typename Command>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
   template <typename Request, typename Command>
@@ -66,6 +75,7 @@ class ShardService {
   Task<Result<std::vector<Result<RecallNotice>>>> HandleWatchRecalls(const PeerIdentity& peer,
                                                                      WatchShardRecallsRequest request);
   Task<Result<RecallState>> HandleRecall(const PeerIdentity& peer, RecallFromShardRequest request);
+  Task<Result<Duration>> HandleDrain(const PeerIdentity& peer, DrainVolumeRequest request);
   Task<Result<bool>> HandleMove(const PeerIdentity& peer, MoveShardVolumeRequest request);
   Task<Result<RenewResponse>> HandleRenew(const PeerIdentity& peer, RenewRequest request);
   Task<Result<DifferencePage>> HandleReadDifference(const PeerIdentity& peer, ReadDifferenceRequest request);

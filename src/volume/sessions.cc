@@ -29,6 +29,8 @@ Status RefuseAbandonedSequences(LiveVolume& volume, Cached<Session>& session, co
   return {};
 }
 
+}  // namespace
+
 Status CheckSequence(const Session& session, const Mutation& mutation) {
   if (mutation.sequence < session.lowest_unfinished_sequence) {
     return MakeError(ErrorCode::kConflict, "sequence {} of session {} is below the lowest unfinished sequence {}",
@@ -41,8 +43,6 @@ Status CheckSequence(const Session& session, const Mutation& mutation) {
   }
   return {};
 }
-
-}  // namespace
 
 std::map<SessionId, Version> ListSessions(LiveVolume& volume) {
   std::map<SessionId, Version> sessions;

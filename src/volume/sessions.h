@@ -48,6 +48,8 @@ std::map<SessionId, Version> ListSessions(LiveVolume& volume);
 // Ends the session `id`, if it exists. Its locks remain for its host to reclaim, unless the caller removes them.
 void EndSession(LiveVolume& volume, SessionId id);
 
+// Fails if the sequence of `mutation`, which has no result yet, is too old, or if `session` has too many results.
+Status CheckSequence(const Session& session, const Mutation& mutation);
 // Records which sequences `mutation` reports as finished or abandoned. Returns the result of an earlier attempt of
 // `mutation`, or null if it may apply now, or the error with which its sequence is refused.
 Result<const Result<RecordedResult>*> BeginSequence(LiveVolume& volume, Cached<Session>& session,

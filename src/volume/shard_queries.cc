@@ -142,4 +142,18 @@ std::optional<HeldLease> ShardQueries::FindLease(VolumeId id, InodeId inode, Lea
   return HeldLease{file.attributes.write_lease_holder, file.write_lease.epoch};
 }
 
+bool ShardQueries::MayExecute(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
+  return found.ok() && volume::MayExecute(**found, mutation);
+}
+
+DrainEffect ShardQueries::GetDrainEffect(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
+  return found.ok() ? volume::GetDrainEffect(**found, mutation) : DrainEffect::kNone;
+}
+
+bool ShardQueries::HasOutcome(RequestId id) { return shard_.header.requests.outcomes.contains(id); }
+
 }  // namespace rowan::volume

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rpc/schema/volume_space.h"
+#include "volume/cut_effects.h"
 #include "volume/shard_commands.h"
 
 namespace rowan {
@@ -64,6 +65,11 @@ class ShardQueries {
   // Returns true for an inode of a file volume that every writer has closed in good order.
   bool IsFinished(VolumeId id, InodeId inode);
   std::optional<HeldLease> FindLease(VolumeId id, InodeId inode, LeaseKind kind);
+  // These two are as in cut_effects.h.
+  bool MayExecute(const Mutation& mutation);
+  DrainEffect GetDrainEffect(const Mutation& mutation);
+  // Whether a command with `id` has applied, so that another only gets the recorded outcome.
+  bool HasOutcome(RequestId id);
 
  private:
   LiveShard& shard_;

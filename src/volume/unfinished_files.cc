@@ -188,6 +188,13 @@ Status CheckMayGetNewName(LiveVolume& volume, const Inode& file) {
                    file.name);
 }
 
+bool IsImporting(LiveVolume& volume, SessionId session) {
+  const Key prefix = volume.MakeKey(VolumeTable::kImports);
+  return std::ranges::any_of(
+      ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), kMarksPerPage),
+      [&](const StoredPair& row) { return DecodeStored<ImportMark>(volume.store(), row.value).session == session; });
+}
+
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
   if (volume.header.backup.visible_snapshot) {
     return std::get<UnfinishedPage>(*volume.GetVisibleReader().AnswerQuery(query));

@@ -30,6 +30,8 @@ void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& m
 
 // kIoError if `file` lacks writes that were acknowledged to its writer, which would now publish it under a new name.
 Status CheckMayGetNewName(LiveVolume& volume, const Inode& file);
+// Whether `session` has an unfinished import. Examines a bounded number of marks.
+bool IsImporting(LiveVolume& volume, SessionId session);
 // Examines a bounded number of marks.
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query);
 // kBusy, with a path and a host, if a file or import is unfinished.

@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kWorkersPerClient = 4;
 constexpr Duration kRecoveryTimeout = 3min;
 // Indexes into LoadedVolume::workloads, repeated by weight.
-const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1,
-                                          1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4};
+const std::vector<size_t> kWorkloadMix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1,
+                                          1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 4, 4, 5, 5, 5};
 
 Task<> RemoveTree(SimulatedClient& client, InodeId directory) {
   while (true) {
@@ -88,6 +88,7 @@ void ClusterLoad::AddVolume(size_t index) {
   volume.workloads.push_back(MakeAppendWorkload(context_));
   volume.workloads.push_back(MakeReplacedFileWorkload(context_));
   volume.workloads.push_back(MakeBufferedAppendWorkload(context_));
+  volume.workloads.push_back(MakeCutOrderWorkload(context_));
   SetUpWorkloads(volume, index);
 }
 

@@ -64,6 +64,8 @@ std::unique_ptr<Workload> MakeRangeWorkload(WorkloadContext& context);
 std::unique_ptr<Workload> MakeAppendWorkload(WorkloadContext& context);
 // Appends that are buffered under write leases, which every host must see unless a lease was broken (I18).
 std::unique_ptr<Workload> MakeBufferedAppendWorkload(WorkloadContext& context);
+// Buffered writes, each followed by another change. A snapshot or pin that has the change must have the write (I18).
+std::unique_ptr<Workload> MakeCutOrderWorkload(WorkloadContext& context);
 // Counters with one writer each, kept in data, attributes, sizes and names, checked for freshness and order.
 std::unique_ptr<Workload> MakeCounterWorkload(WorkloadContext& context, std::vector<std::string> writer_names);
 // Slow readers of a file that is replaced by rename.

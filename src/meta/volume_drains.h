@@ -1,0 +1,42 @@
+// A leader's drains of volumes (rpc/schema/volume_drain.h). They are soft state of one term, and decide only when a
+// mutation applies: the hold that follows checks for itself that no file is unfinished.
+#pragma once
+
+#include <map>
+
+#include "base/lru_cache.h"
+#include "meta/shard.h"
+#include "rpc/schema/volume_drain.h"
+
+namespace rowan {
+
+class VolumeDrains {
+ public:
+  VolumeDrains(Runtime& runtime, Shard& shard);
+
+  Result<Duration> HandleRequest(const DrainVolumeRequest& request);
+  // Call it for each mutation of a commit. After kVolumeHeld the commit must omit it, and its client repeats it.
+  Status AdmitMutation(const Mutation& mutation);
+
+ private:
+  // Of all publishes of one volume.
+  struct Drain {
+    TimePoint start_time;                     // Since when the volume has had no pause.
+    std::map<LogIndex, TimePoint> end_times;  // By attempt.
+  };
+
+  bool IsDraining(VolumeId volume) const;
+  bool ShouldDefer(const Mutation& mutation);
+  // How much longer files may be created, because a name was removed a moment ago.
+  Duration GetReplacementDelay(VolumeId volume);
+  void ForgetEndedDrains();
+
+  Runtime& runtime_;
+  Shard& shard_;
+  std::map<VolumeId, Drain> drains_;
+  LruCache<VolumeId, TimePoint> removal_times_;  // Of the last unlink or rename outside a drain.
+  // When each kRemovesOpenName was first deferred, by session and sequence.
+  LruCache<std::pair<SessionId, uint64_t>, TimePoint> deferral_times_;
+};
+
+}  // namespace rowan
