@@ -12,6 +12,8 @@ constexpr Duration kInitialRetransmissionDelay = 200ms;
 constexpr Duration kMaxRetransmissionDelay = 120s;
 constexpr size_t kMinWindowBytes = 128 * kKiB;
 constexpr size_t kMaxWindowBytes = 4 * kMiB;
+// One TLS record, which the receiver can only read as a whole.
+constexpr size_t kMaxPacedSegmentBytes = 16 * kKiB;
 constexpr double kFragmentationProbability = 0.1;
 
 std::string GetHostName(const Address& address) { return address.substr(0, address.rfind(':')); }
@@ -46,7 +48,7 @@ class SimulatedNetwork::Socket {
   }
 
   const PeerIdentity& peer_identity() const { return peer_->host_.identity_; }
-  bool HasUnacknowledgedData() const { return !outgoing_.empty() || !peer_->host_.CanReach(host_); }
+  bool HasUnacknowledgedData() const { return !unsent_.empty() || !outgoing_.empty() || !peer_->host_.CanReach(host_); }
 
   Task<Status> SendHandshake() {
     if (IsBroken()) co_return MakeResetError();
@@ -80,7 +82,8 @@ class SimulatedNetwork::Socket {
     for (size_t offset = 0; offset < data.size();) {
       while (unread_bytes_ == window_bytes_ && !IsBroken()) co_await host_.clock_.WaitForNotification(writable_);
       if (IsBroken()) co_return MakeResetError();
-      const size_t length = DrawFragmentSize(std::min(data.size() - offset, window_bytes_ - unread_bytes_));
+      size_t length = DrawFragmentSize(std::min(data.size() - offset, window_bytes_ - unread_bytes_));
+      if (HasLimitedBandwidth()) length = std::min(length, kMaxPacedSegmentBytes);
       unread_bytes_ += length;
       Transmit(SegmentKind::kData, length == data.size() ? std::exchange(data, {}) : data.Slice(offset, length));
       offset += length;
@@ -91,7 +94,7 @@ class SimulatedNetwork::Socket {
   void Close() {
     if (is_closed_) return;
     Abort();
-    host_.has_power_ ? Transmit(SegmentKind::kClose) : outgoing_.clear();
+    host_.has_power_ ? Transmit(SegmentKind::kClose) : DropSegments();
   }
 
  private:
@@ -126,8 +129,35 @@ class SimulatedNetwork::Socket {
                         [self = self_.lock()] { self->writable_.NotifyAll(); });
   }
 
+  bool HasLimitedBandwidth() const { return host_.link_.bits_per_second > 0 || peer_->host_.link_.bits_per_second > 0; }
+
+  void DropSegments() {
+    unsent_.clear();
+    outgoing_.clear();
+  }
+
   void Transmit(SegmentKind kind, BufferList data = {}) {
-    outgoing_.push_back({kind, scheduler_.now() + host_.DrawLatency(), std::move(data)});
+    if (unsent_.empty() && !HasLimitedBandwidth()) return Propagate(kind, std::move(data));
+    unsent_.push_back({.kind = kind, .data = std::move(data)});
+    if (unsent_.size() == 1) ScheduleDeparture();
+  }
+
+  // A socket reserves bandwidth for one segment at a time, so the sockets of a link take turns.
+  void ScheduleDeparture() {
+    const Duration time = host_.ReserveBandwidth(peer_->host_, unsent_.front().data.size());
+    scheduler_.Schedule(time, host_.identity_.name, [self = self_.lock()] { self->SendFirstSegment(); });
+  }
+
+  void SendFirstSegment() {
+    if (unsent_.empty()) return;
+    Propagate(unsent_.front().kind, std::move(unsent_.front().data));
+    unsent_.pop_front();
+    if (!unsent_.empty()) ScheduleDeparture();
+  }
+
+  void Propagate(SegmentKind kind, BufferList data) {
+    const Duration link_delay = (host_.link_.round_trip_time + peer_->host_.link_.round_trip_time) / 2;
+    outgoing_.push_back({kind, scheduler_.now() + link_delay + host_.DrawLatency(), std::move(data)});
     if (!is_delivery_scheduled_) ScheduleDelivery(outgoing_.front().arrival_time);
   }
 
@@ -149,7 +179,7 @@ class SimulatedNetwork::Socket {
 
   void ScheduleRetransmission() {
     if (retransmission_delay_ > kMaxRetransmissionDelay) {
-      outgoing_.clear();
+      DropSegments();
       return Abort();
     }
     ScheduleDelivery(scheduler_.now() + retransmission_delay_);
@@ -158,7 +188,7 @@ class SimulatedNetwork::Socket {
 
   void Receive(const Segment& segment) {
     if (is_closed_) {
-      if (segment.kind != SegmentKind::kClose && outgoing_.empty()) Transmit(SegmentKind::kClose);
+      if (segment.kind != SegmentKind::kClose && unsent_.empty() && outgoing_.empty()) Transmit(SegmentKind::kClose);
       return;
     }
     has_handshake_ |= segment.kind == SegmentKind::kHandshake;
@@ -184,6 +214,8 @@ class SimulatedNetwork::Socket {
   // Bounds `unread_bytes_`: what this end has written and the peer has not read.
   size_t window_bytes_;
   size_t unread_bytes_ = 0;
+  // Segments wait in `unsent_` for bandwidth, and then in `outgoing_` for their arrival.
+  std::list<Segment> unsent_;
   std::list<Segment> outgoing_;
   bool is_delivery_scheduled_ = false;
   Duration retransmission_delay_ = kInitialRetransmissionDelay;
@@ -251,6 +283,15 @@ bool SimulatedNetwork::CanReach(const SimulatedNetwork& destination) const {
   return destination.has_power_ && !fabric_.blocked_links.contains({this, &destination});
 }
 
+Duration SimulatedNetwork::ReserveBandwidth(SimulatedNetwork& destination, size_t byte_count) {
+  const auto reserve = [&, now = fabric_.scheduler.now()](const HostLink& link, Duration& end_time) {
+    if (link.bits_per_second == 0) return now;
+    end_time = std::max(end_time, now) + Duration(Duration(1s) * (8 * byte_count) / link.bits_per_second);
+    return end_time;
+  };
+  return std::max(reserve(link_, send_end_time_), reserve(destination.link_, destination.receive_end_time_));
+}
+
 Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address address) {
   has_power_ = true;
   co_await clock_.Delay(DrawLatency() + DrawLatency());
@@ -258,6 +299,8 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address addr
   const auto found = fabric_.hosts.find(misroute == fabric_.misroutes.end() ? GetHostName(address) : misroute->second);
   if (found == fabric_.hosts.end()) co_return MakeError(ErrorCode::kUnavailable, "unknown host in {:?}", address);
   SimulatedNetwork& server = *found->second;
+  const Duration link_delay = link_.round_trip_time + server.link_.round_trip_time;
+  if (link_delay > Duration::zero()) co_await clock_.Delay(link_delay);
   for (Duration elapsed{}; !CanReach(server) || !server.CanReach(*this); elapsed += kTransportConnectTimeout / 4) {
     if (elapsed >= kTransportConnectTimeout) co_return MakeError(ErrorCode::kUnavailable, "{} is unreachable", address);
     co_await clock_.Delay(kTransportConnectTimeout / 4);

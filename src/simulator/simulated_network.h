@@ -42,6 +42,7 @@ class SimulatedNetwork final : public Network {
   // Closes every socket and listener. Peers are told only if the host has power.
   void CloseAll();
   void SetPower(bool has_power) { has_power_ = has_power; }
+  void SetLink(HostLink link) { link_ = link; }
 
  private:
   class Socket;
@@ -50,11 +51,17 @@ class SimulatedNetwork final : public Network {
 
   bool CanReach(const SimulatedNetwork& destination) const;
   Duration DrawLatency() const { return fabric_.scheduler.DrawLatency(fabric_.max_latency); }
+  // Queues `byte_count` bytes for the links of this host and of `destination`. Returns when they have passed both.
+  Duration ReserveBandwidth(SimulatedNetwork& destination, size_t byte_count);
 
   NetworkFabric& fabric_;
   HostClock& clock_;
   PeerIdentity identity_;
   bool has_power_ = true;
+  HostLink link_;
+  // When each direction of the link has carried all that is reserved.
+  Duration send_end_time_{};
+  Duration receive_end_time_{};
   uint64_t last_socket_id_ = 0;
   std::map<uint64_t, Socket*> open_sockets_;
   // By port.

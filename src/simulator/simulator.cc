@@ -142,6 +142,8 @@ void Simulator::SetMisroute(const std::string& name, const std::string& target) 
 
 void Simulator::SetNetworkLatency(Duration max_latency) { state_->fabric.max_latency = max_latency; }
 
+void Simulator::SetHostLink(const std::string& name, HostLink link) { state_->fabric.hosts.at(name)->SetLink(link); }
+
 void Simulator::SetConnectionObserver(ConnectionObserver observer) {
   state_->fabric.observe_connection = std::move(observer);
 }

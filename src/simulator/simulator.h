@@ -55,6 +55,12 @@ using WriteObserver = std::function<void(const BufferList& data, bool is_from_cl
 // Called for each new connection. It may return an empty observer.
 using ConnectionObserver = std::function<WriteObserver(const std::string& server_name)>;
 
+// A host's link to the rest of the network. Its connections get equal shares of each direction.
+struct HostLink {
+  uint64_t bits_per_second = 0;  // 0 is unlimited.
+  Duration round_trip_time{};
+};
+
 class Simulator {
  public:
   explicit Simulator(uint64_t seed);
@@ -70,6 +76,8 @@ class Simulator {
   void SetMisroute(const std::string& name, const std::string& target);
   // Each transmission takes a random time up to `max_latency`; a connection stays in order.
   void SetNetworkLatency(Duration max_latency);
+  // Adds the limits of `link` to all that the host `name` sends and receives from now on.
+  void SetHostLink(const std::string& name, HostLink link);
   void SetConnectionObserver(ConnectionObserver observer);
 
   // The runtime of the test itself: an exact clock, and Role::kAdmin on the host "controller".

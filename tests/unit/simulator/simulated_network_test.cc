@@ -57,6 +57,17 @@ TEST_F(SimulatedNetworkTest, IdentifiesPeersAndRefusesUnusedAddresses) {
   EXPECT_FALSE(server_host_.runtime().network().Listen("server:1").ok());
 }
 
+TEST_F(SimulatedNetworkTest, HostLinkLimitsTheRateAndDelaysBothDirections) {
+  simulator_.SetHostLink("client", {.bits_per_second = 800'000, .round_trip_time = 200ms});
+  std::array<char, 100'000> bytes{};
+  for (const auto& [sender, receiver] : {std::pair(&*client_, &*server_), std::pair(&*server_, &*client_)}) {
+    const TimePoint start_time = simulator_.runtime().Now();
+    ASSERT_TRUE(Write(*sender, {bytes.data(), bytes.size()}).ok());
+    for (size_t size = 0; size < bytes.size();) size += *RunForOneSecond(receiver->Read(bytes));
+    EXPECT_NEAR(ConvertToSeconds(simulator_.runtime().Now() - start_time), 1.1, 0.01);
+  }
+}
+
 TEST_F(SimulatedNetworkTest, DeliversBytesInOrderBeforeTheClose) {
   std::string sent;
   for (int index = 0; index < 1000; ++index) {
