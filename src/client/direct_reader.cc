@@ -49,7 +49,7 @@ Task<> DirectReader::ReadFromStores(DirectReadPlan plan, ReadResponse response, 
     response.data = *std::move(data);
     result.Set(std::move(response));
   } else if (data.code() != ErrorCode::kNotFound) {
-    cooldown_.RecordFailure(runtime.Now());
+    cooldown_.RecordFailure(runtime.Now(), pool_.download_window().EstimateDrainTime());
   }
 }
 

@@ -11,7 +11,8 @@ class DirectReader {
   explicit DirectReader(ServerPool& pool) : pool_(pool) {}
 
   bool ShouldPlan(size_t length) const {
-    return pool_.MayUseDirectPath(length) && !cooldown_.IsActive(pool_.runtime().Now());
+    return pool_.MayUseDirectPath(length) && !cooldown_.IsActive(pool_.runtime().Now()) &&
+           !pool_.download_window().IsLinkSlow();
   }
   // False while gateways answer with the data instead of a plan.
   bool expects_plans() const { return expects_plans_; }

@@ -17,7 +17,8 @@ constexpr uint64_t kGroupRotationBytes = 256 * kMiB;
 }  // namespace
 
 std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
-  if (!pool_.MayUseDirectPath(data.size()) || cooldown_.IsActive(pool_.runtime().Now())) {
+  if (!pool_.MayUseDirectPath(data.size()) || cooldown_.IsActive(pool_.runtime().Now()) ||
+      pool_.upload_window().IsLinkSlow()) {
     return std::nullopt;
   }
   RenewReservations(data.size());
@@ -48,7 +49,7 @@ std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
 
 void DirectWriter::RecordFailure() {
   ++pool_.runtime().metrics().GetValue("client_direct_write_failures_total");
-  cooldown_.RecordFailure(pool_.runtime().Now());
+  cooldown_.RecordFailure(pool_.runtime().Now(), pool_.upload_window().EstimateDrainTime());
   reservations_.clear();
   connected_group_ = {};
 }

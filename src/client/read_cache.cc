@@ -16,6 +16,7 @@ constexpr size_t kBlockOverheadBytes = 256;
 
 ReadCache::ReadCache(size_t capacity_bytes, Fetcher fetcher)
     : fetcher_(std::move(fetcher)),
+      max_fetch_bytes_(kMaxFetchBytes),
       max_retained_file_bytes_(capacity_bytes / 2),
       blocks_(capacity_bytes),
       streams_(kMaxStreamCount) {}
@@ -32,7 +33,7 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
   const uint64_t read_ahead_end =
       read_ahead_bytes.value_or(0) == 0
           ? 0
-          : std::min(file.size, ((end_offset + *read_ahead_bytes - 1) / kMaxFetchBytes + 1) * kMaxFetchBytes);
+          : std::min(file.size, ((end_offset + *read_ahead_bytes - 1) / max_fetch_bytes_ + 1) * max_fetch_bytes_);
   std::vector<Block> blocks;
   std::shared_ptr<Fetch> fetch;
   uint64_t index = first_index;
@@ -43,6 +44,7 @@ Task<std::optional<BufferList>> ReadCache::Read(Attributes file, LeaseTicket tic
     blocks.push_back(StartBlock(file, ticket, index, fetch));
   }
   for (; index * kBlockBytes < read_ahead_end && fetches_.size() < kMaxReadAheadFetchCount; ++index) {
+    if (index * kBlockBytes % max_fetch_bytes_ == 0 && fetching_bytes_ >= window_bytes_) break;
     StartBlock(file, ticket, index, fetch);
   }
   if (read_ahead_bytes && file.size > max_retained_file_bytes_) {
@@ -68,7 +70,12 @@ std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uin
   stream->sequential_bytes = is_sequential ? stream->sequential_bytes + range.length : 0;
   // A single small read at the start is usually of a header.
   if (!is_sequential || (range.offset == 0 && range.length < kBlockBytes / 4)) return std::nullopt;
-  return std::min(4 * stream->sequential_bytes, kMaxReadAheadBytes);
+  return std::min({4 * stream->sequential_bytes, kMaxReadAheadBytes, window_bytes_});
+}
+
+void ReadCache::LimitReadAhead(uint64_t window_bytes, bool is_link_slow) {
+  window_bytes_ = window_bytes;
+  max_fetch_bytes_ = is_link_slow ? kBlockBytes : kMaxFetchBytes;
 }
 
 ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index,
@@ -76,18 +83,20 @@ ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket
   const BlockKey key{ticket.subject_serial, index};
   if (const Block* block = blocks_.Find(key)) return *block;
   const uint64_t offset = index * kBlockBytes;
-  if (fetch == nullptr || fetch->range.offset + fetch->range.length != offset || offset % kMaxFetchBytes == 0) {
+  if (fetch == nullptr || fetch->range.offset + fetch->range.length != offset || offset % max_fetch_bytes_ == 0) {
     fetch = std::make_shared<Fetch>(file.inode, ticket, ByteRange{offset});
     fetches_.Spawn(RunFetch(fetch));
   }
   const uint64_t length = std::min(kBlockBytes, file.size - offset);
   fetch->range.length += length;
+  fetching_bytes_ += length;
   return fetch->blocks.emplace_back(blocks_.Insert(key, {}, kBlockOverheadBytes + length));
 }
 
 Task<> ReadCache::RunFetch(std::shared_ptr<const Fetch> fetch) {
   const auto& [inode, ticket, range, blocks] = *fetch;
   const std::optional<BufferList> fetched = co_await fetcher_(inode, range, ticket);
+  fetching_bytes_ -= range.length;
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (!fetched || fetched->size() != range.length) {
       blocks_.Erase({ticket.subject_serial, range.offset / kBlockBytes + index});

@@ -22,6 +22,10 @@ class ReadCache {
 
   ReadCache(size_t capacity_bytes, Fetcher fetcher);
 
+  // Keeps the read-ahead of all streams together within about `window_bytes`. On a slow link, fetches are also short,
+  // because a read waits for the whole fetch of its block, and for those of other streams that began earlier.
+  void LimitReadAhead(uint64_t window_bytes, bool is_link_slow);
+
   // `file` was fresh, under `ticket`, when the read began. Nothing if the caller should read directly.
   Task<std::optional<BufferList>> Read(Attributes file, LeaseTicket ticket, ByteRange range);
   void Clear() { blocks_.Clear(); }
@@ -49,6 +53,9 @@ class ReadCache {
   Task<> RunFetch(std::shared_ptr<const Fetch> fetch);
 
   Fetcher fetcher_;
+  uint64_t max_fetch_bytes_;
+  uint64_t window_bytes_ = UINT64_MAX;
+  uint64_t fetching_bytes_ = 0;
   // A stream through a larger file drops the blocks behind it. They would displace everything else, and faulting in
   // fresh memory for them costs more than their transfer.
   const uint64_t max_retained_file_bytes_;

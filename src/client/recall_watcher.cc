@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kFirstAnswerTimeout = 100ms;
 constexpr Duration kRetryInterval = 200ms;
+// On a slow link, a watch can wait for seconds behind a large frame or for a retransmission.
+constexpr Duration kHeartbeatDelay = kMaxRecallWait + 500ms;
+constexpr Duration kHeartbeatInterval = 500ms;
 // A single `ls -l` from another host should cost a renderer little, and files that hosts keep sharing should stay
 // written through.
 constexpr Duration kMinSharingBackoff = 20ms;
@@ -62,6 +65,9 @@ Task<> RecallWatcher::RunWatches() {
   Runtime& runtime = pool_.runtime();
   std::vector<Recall> known_recalls;
   std::optional<ServerPool::Attempts> attempts(pool_);
+  heartbeat_time_ = runtime.Now() + kHeartbeatDelay;
+  TaskGroup heartbeats;
+  heartbeats.Spawn(SendHeartbeats());
   while (runtime.Now() < use_time_ + kIdleTimeout) {
     const SessionId session = get_session_();
     const LeaseExpiry renewal = LeaseExpiry::ReadClocks(pool_);
@@ -72,11 +78,26 @@ Task<> RecallWatcher::RunWatches() {
     const bool is_brief = !notice.ok() || notice->validity <= 2 * kMaxRecallWait + kRetryInterval;
     if (notice.ok()) {
       watched_session_ = session;
+      heartbeat_time_ = runtime.Now() + kHeartbeatDelay;
       expiry_ = renewal.Extend(notice->validity);
       ApplyNotice(*std::move(notice), known_recalls);
     }
     if (is_brief) co_await runtime.Sleep(kRetryInterval);
     attempts.emplace(pool_);
+  }
+}
+
+// Their answers are ignored. Without an answered watch the leases become invalid, and the client then returns them all.
+Task<> RecallWatcher::SendHeartbeats() {
+  Runtime& runtime = pool_.runtime();
+  const auto send_heartbeat = [this]() -> Task<> {
+    const WatchRecallsRequest request{volume_, get_session_()};
+    std::ignore = co_await pool_.rpc_client().Call(pool_.GetAlternativeAddress(), request, kWriteLeaseDuration);
+  };
+  for (TaskGroup calls;;) {
+    while (runtime.Now() < heartbeat_time_) co_await runtime.Sleep(heartbeat_time_ - runtime.Now());
+    heartbeat_time_ = runtime.Now() + kHeartbeatInterval;
+    if (pool_.rpc_client().IsCongested()) calls.Spawn(send_heartbeat());
   }
 }
 

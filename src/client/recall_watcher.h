@@ -36,6 +36,8 @@ class RecallWatcher {
   };
 
   Task<> RunWatches();
+  // While the answer to a watch is overdue, tells the leader over another connection that this holder is alive.
+  Task<> SendHeartbeats();
   void ApplyNotice(RecallNotice notice, std::vector<Recall>& known_recalls);
 
   ServerPool& pool_;
@@ -43,6 +45,7 @@ class RecallWatcher {
   std::function<SessionId()> get_session_;
   std::function<void(const RecallNotice&)> on_notice_;
   TimePoint use_time_;
+  TimePoint heartbeat_time_;
   TimePoint first_answer_deadline_;
   SessionId watched_session_;
   LeaseExpiry expiry_;

@@ -147,7 +147,7 @@ Task<> ReleaseContent::RunQueue() {
   // The read that caused the prefetch sends its own request first.
   co_await runtime_.Yield();
   while (!queue_.empty()) {
-    if (window_bytes_ >= GetWindowLimit(queue_.front().kind)) {
+    if (window_bytes_ >= std::min(GetWindowLimit(queue_.front().kind), sites_.download_window().GetCapacity() / 2)) {
       co_await queue_or_window_changed_.Wait();
       continue;
     }
@@ -184,8 +184,12 @@ Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::share
   Source& source = sources_[address];
   source.in_flight_bytes += range.length;
   const ReadRequest request{.view = file.reader->view(), .inode = file.content.inode, .range = range};
+  TransferWindow::Transfer transfer(sites_.download_window(), range.length);
+  transfer.Start();
+  const Duration timeout = kFetchTimeout + sites_.download_window().EstimateDrainTime();
   const Result<ReadResponse> response =
-      co_await sites_.rpc_client().Call(address, request, kFetchTimeout, kFetchSilenceTimeout);
+      co_await sites_.rpc_client().Call(address, request, timeout, kFetchSilenceTimeout);
+  if (response.ok()) transfer.Finish(response->data.size());
   source.in_flight_bytes -= range.length;
   window_bytes_ -= std::max(range.length, kMinRequestCostBytes);
   queue_or_window_changed_.NotifyAll();

@@ -89,7 +89,9 @@ Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
 }
 
 ServerPool::ServerPool(RpcClient& rpc_client, ServerPoolOptions options)
-    : rpc_client_(rpc_client), options_(std::move(options)), servers_(options_.servers) {}
+    : rpc_client_(rpc_client), options_(std::move(options)), servers_(options_.servers) {
+  rpc_client_.TolerateSlowLink();
+}
 
 Task<Status> ServerPool::Connect() {
   const std::string_view kind_name = GetKindName(options_.kind);
@@ -192,6 +194,15 @@ const Address& ServerPool::SelectAddress(size_t path_index) const {
   const size_t current_index = std::ranges::find(servers_, current_address_, &Endpoint::address) - servers_.begin();
   const Address& address = servers_[(current_index + server_offset) % servers_.size()].address;
   return IsAvoided(address) ? current_address_ : address;
+}
+
+Address ServerPool::GetAlternativeAddress() const {
+  for (const Endpoint& server : servers_) {
+    if (options_.allows_failover && server.address != current_address_ && !IsAvoided(server.address)) {
+      return server.address;
+    }
+  }
+  return AddRouteKey(current_address_, 0);
 }
 
 bool ServerPool::IsAvoided(const Address& address) const {

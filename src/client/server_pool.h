@@ -8,6 +8,7 @@
 #include "client/retained_memory.h"
 #include "client/store_links.h"
 #include "client/transfer_paths.h"
+#include "client/transfer_window.h"
 #include "rpc/retry_budget.h"
 #include "rpc/rpc_client.h"
 #include "rpc/schema/gateway.h"
@@ -42,7 +43,8 @@ class ServerPool {
   // The attempts of one operation: `do { ...Call(...) } while (co_await attempts.PrepareRetry(error));`.
   class Attempts {
    public:
-    // An attempt fails if its server sends nothing for this long, not even a reply to a ping.
+    // An attempt fails if its server sends nothing for this long, not even a reply to a ping. A slow link extends
+    // this and kAttemptTimeout (RpcClient::TolerateSlowLink).
     static constexpr Duration kSilenceTimeout = 700ms;
 
     // `spread_bytes` is 0, or the size of a read or write whose first attempt may use any of the TransferPaths. These
@@ -99,6 +101,8 @@ class ServerPool {
            !keeps_transfers_on_near_server_;
   }
   StoreLinks& store_links() { return store_links_; }
+  TransferWindow& upload_window() { return upload_window_; }
+  TransferWindow& download_window() { return download_window_; }
 
   // For a request that is safe to repeat: tries servers until the result is final or io_timeout passes.
   template <typename Request>
@@ -112,6 +116,8 @@ class ServerPool {
   Runtime& runtime() const { return rpc_client_.runtime(); }
   RpcClient& rpc_client() const { return rpc_client_; }
   const Address& current_address() const { return current_address_; }
+  // An address that shares no connection with current_address(): another server's, if this client may use one.
+  Address GetAlternativeAddress() const;
   // The nearest sites, among which background reads may be spread. Empty with a `preferred_server`, or without
   // failover.
   const std::vector<Address>& near_addresses() const { return near_addresses_; }
@@ -142,6 +148,8 @@ class ServerPool {
   ServerPoolOptions options_;
   TransferPaths transfer_paths_{rpc_client_};
   StoreLinks store_links_{rpc_client_};
+  TransferWindow upload_window_{rpc_client_};
+  TransferWindow download_window_{rpc_client_};
   bool keeps_transfers_on_near_server_ = false;
   std::vector<Endpoint> servers_;
   FeatureVersion feature_version_ = kFeatureVersion1;

@@ -136,6 +136,10 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
   const bool allows_failover = pool_.options().allows_failover;
   bool has_refreshed_generation = false;
   Status fence_error;
+  TransferWindow::Transfer transfer(pool_.upload_window(), request.data.size());
+  if (!transfer.TryStart()) co_await transfer.WaitAndStart();
+  if (spread_bytes > 0 && pool_.upload_window().IsLinkSlow()) spread_bytes = 0;
+  const size_t data_size = request.data.size();
   // Only the first attempt can use an upload.
   request.uploaded_range = direct_writer_.TryUpload(request.data);
   BufferList uploaded_data = request.uploaded_range ? std::exchange(request.data, {}) : BufferList();
@@ -155,8 +159,12 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (generation.ok()) {
       request.generation = *generation;
       Result<MutationResult> result = co_await SendAttempt(attempts, request);
-      if (result.ok()) co_return result;
+      if (result.ok()) {
+        transfer.Finish(data_size);
+        co_return result;
+      }
       error = result.status();
+      if (error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld) transfer.Release();
       if (request.uploaded_range && error.code == ErrorCode::kStaleEpoch) {
         direct_writer_.RecordFailure();
         continue;

@@ -10,6 +10,7 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMinCooldown = 250ms;
+constexpr Duration kMinSlowLinkCooldown = 8s;
 constexpr Duration kMaxCooldown = 64s;
 constexpr size_t kCoresPerThread = 4;
 constexpr size_t kMaxThreadCount = 4;
@@ -22,11 +23,12 @@ constexpr Duration kMinEvictionAge = 1s;
 
 }  // namespace
 
-void Cooldown::RecordFailure(TimePoint now) {
+void Cooldown::RecordFailure(TimePoint now, Duration drain_time) {
   if (IsActive(now)) {
     return;
   }
   duration_ = now < end_time_ + duration_ + 2 * kCallTimeout ? std::min(2 * duration_, kMaxCooldown) : kMinCooldown;
+  if (drain_time >= kCallTimeout / 2) duration_ = std::max(duration_, kMinSlowLinkCooldown);
   end_time_ = now + duration_;
 }
 
@@ -146,7 +148,8 @@ StoreLinks::Thread& StoreLinks::ChooseThread() {
   if (threads_.size() >= std::max<size_t>(thread_count, 1)) {
     return *threads_[last_link_id_ % threads_.size()];
   }
-  const RpcClientOptions& options = rpc_client_.options();
+  RpcClientOptions options = rpc_client_.options();
+  options.congestion_monitor = nullptr;  // A slow call has to fail, because the gateway can use other stores.
   Thread& thread = *threads_.emplace_back(new Thread{runtime_, nullptr, {runtime_, options}});
   if (thread_count > 0) {
     auto loop = LoopOwner<Connections>::Start(

@@ -25,7 +25,8 @@ struct DirectPathOptions {
 class Cooldown {
  public:
   bool IsActive(TimePoint now) const { return now < end_time_; }
-  void RecordFailure(TimePoint now);
+  // `drain_time` is as in TransferWindow. If it is long, the cause is probably the host's own link, which stays slow.
+  void RecordFailure(TimePoint now, Duration drain_time = {});
 
  private:
   Duration duration_{};

@@ -9,6 +9,12 @@
 #include "lease/lease_keys.h"
 
 namespace rowan {
+namespace {
+
+constexpr Duration kLeaseRenewalTimeout = 2s;
+constexpr Duration kLeaseCheckInterval = 20ms;
+
+}  // namespace
 
 struct ViewReader::LeasedState {
   LeasedState(ViewReader& reader, ServerPool& pool, uint64_t cache_bytes)
@@ -222,6 +228,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
   const auto file = leased_ ? leased_->FindAttributes(claim, view_.volume, {inode}) : std::nullopt;
   if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
     if (range.offset == 0) leased_->directories.RecordRead(inode);
+    leased_->blocks.LimitReadAhead(pool_.download_window().GetCapacity(), pool_.download_window().IsLinkSlow());
     if (std::optional<BufferList> data = co_await leased_->blocks.Read(file->first, file->second, range)) {
       ++leased_->hit_count;
       co_return *std::move(data);
@@ -238,12 +245,23 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
 Task<std::optional<BufferList>> ViewReader::ReadUnderLease(InodeId inode, ByteRange range, LeaseTicket ticket) {
   Result<ReadResponse> response =
       co_await ReadFromServer(inode, range, leased_->leases.BeginRead(), /*may_spread=*/true);
-  if (!response.ok() || !leased_->leases.CanAnswer(leased_->leases.BeginRead(), ticket)) co_return std::nullopt;
+  if (!response.ok()) co_return std::nullopt;
+  // Congestion delays renewals. Waiting for the next one costs less than fetching the bytes again.
+  ClientLeases& leases = leased_->leases;
+  for (Duration waited{}; !leases.CanAnswer(leases.BeginRead(), ticket); waited += kLeaseCheckInterval) {
+    if (waited >= kLeaseRenewalTimeout || !pool_.rpc_client().IsCongested() || !leases.Holds(ticket.keys.subject)) {
+      co_return std::nullopt;
+    }
+    co_await pool_.runtime().Sleep(kLeaseCheckInterval);
+  }
   co_return std::move(response->data);
 }
 
 Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange range, LeaseClaim claim,
                                                       bool may_spread) {
+  TransferWindow::Transfer transfer(pool_.download_window(), range.length);
+  if (!transfer.TryStart()) co_await transfer.WaitAndStart();
+  may_spread = may_spread && !pool_.download_window().IsLinkSlow();
   bool is_direct = direct_reader_.ShouldPlan(range.length);
   // A plan is short, and this host's own gateway has the lease on the map.
   may_spread &= !is_direct || !direct_reader_.expects_plans();
@@ -253,10 +271,14 @@ Task<Result<ReadResponse>> ViewReader::ReadFromServer(InodeId inode, ByteRange r
         co_await (std::exchange(is_direct, false) ? direct_reader_.Read(attempts, request) : attempts.Call(request));
     const Status error = response.ok() ? AcceptVersion(response->version, request.floor) : response.status();
     if (error.ok() && NeedsRecall(response->write_lease_holder)) {
+      transfer.Release();
       ROWAN_CO_RETURN_IF_ERROR(co_await RecallLease(LeaseKind::kWriteLease, inode));
       continue;
     }
-    if (error.ok()) co_return response;
+    if (error.ok()) {
+      transfer.Finish(response->data.size());
+      co_return response;
+    }
     if (!co_await attempts.PrepareRetry(error)) co_return error;
   }
 }

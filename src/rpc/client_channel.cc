@@ -25,6 +25,12 @@ constexpr Duration kIdentityErrorDuration = 10s;
 constexpr Duration kDrainCheckInterval = 100ms;
 // A handshake takes about as much CPU time as the transfer of this many bytes.
 constexpr size_t kBytesBeforeBulkConnection = kMiB;
+// TCP, TLS and the Hello.
+constexpr int kRoundTripsPerHandshake = 3;
+// Enough for a ping that TCP has to retransmit.
+constexpr int kRoundTripsPerSilenceTimeout = 8;
+// The same behind a full queue, where several retransmissions in a row may be lost.
+constexpr Duration kCongestedSilenceTimeout = 5s;
 
 Result<Buffer> ConvertToResult(Frame response) {
   if (response.header.error == ErrorCode::kOk) return std::move(response.body);
@@ -135,6 +141,28 @@ void ClientChannel::FailQueuedCalls(const Status& error) {
   queued_bytes_ = 0;
 }
 
+void ClientChannel::RecordProgress(SlowFrameDetector& detector, uint64_t call_id) {
+  if (!options_.congestion_monitor || call_id == 0) return;
+  const TimePoint now = runtime_.Now();
+  if (!detector.RecordProgress(call_id, now)) return;
+  slow_frame_progress_time_ = now;
+  options_.congestion_monitor->RecordSlowFrame(now);
+  CountBulkBytes(kBytesBeforeBulkConnection);  // Short calls must not wait behind the next such frame.
+}
+
+TimePoint ClientChannel::GetDeadline(const PendingCall& call) const {
+  if (call.silence_timeout_ == Duration::max() || slow_frame_progress_time_ <= call.start_time_) return call.deadline_;
+  return call.deadline_ + std::min(slow_frame_progress_time_ - call.start_time_, TimePoint::max() - call.deadline_);
+}
+
+Duration ClientChannel::GetMinSilenceTimeout() const {
+  if (!options_.congestion_monitor) return {};
+  if (context_.IsCongested()) return kCongestedSilenceTimeout;
+  // Both include time that the server has taken.
+  const Duration round_trip_time = std::min(round_trip_time_, handshake_duration_ / kRoundTripsPerHandshake);
+  return std::min(kRoundTripsPerSilenceTimeout * round_trip_time, kCongestedSilenceTimeout);
+}
+
 // The timer is left running when calls complete, so under steady load it fires once per timeout, not once per call.
 void ClientChannel::ArmDeadlineTimer(TimePoint deadline) {
   if (deadline >= deadline_timer_expiry_) return;
@@ -148,8 +176,9 @@ void ClientChannel::ExpireCalls() {
   const Duration min_delay = calls_by_id_.size() / kCallsPerScanDelay * kScanDelay;
   TimePoint next_deadline = TimePoint::max();
   const auto is_expired = [&](const PendingCall& call) {
-    if (call.deadline_ > now) next_deadline = std::min(next_deadline, call.deadline_);
-    return call.deadline_ <= now;
+    const TimePoint deadline = GetDeadline(call);
+    if (deadline > now) next_deadline = std::min(next_deadline, deadline);
+    return deadline <= now;
   };
   for (PendingCall* call : ListCalls(is_expired)) {
     if (call->link_ != nullptr && call->link_ == active_link_) {
@@ -178,11 +207,14 @@ Task<> ClientChannel::MaintainLink() {
   Duration reconnect_delay = RpcClientOptions::kReconnectDelay;
   while (true) {
     while (queued_bytes_ == 0) co_await request_queued_.Wait();
+    if (context_.IsCongested()) connect_timeout = std::max(connect_timeout, kCongestedSilenceTimeout);
+    const TimePoint connect_time = runtime_.Now();
     Result<NegotiatedConnection> primary = co_await RunWithTimeout(runtime_, connect_timeout, Connect());
     const Status status =
         primary.ok() ? CheckServer(primary->connection->peer(), primary->wire_version) : primary.status();
     has_certificate_error_ = status.code == ErrorCode::kPermissionDenied;
     if (status.ok()) {
+      handshake_duration_ = runtime_.Now() - connect_time;
       connect_timeout = RpcClientOptions::kConnectTimeout;
       reconnect_delay = RpcClientOptions::kReconnectDelay;
       ++runtime_.metrics().GetValue("rpc_connections_opened_total");
@@ -316,7 +348,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
       CountBulkBytes(request.body.size());
       header.call_id = call->id_;
       header.user_id = request.user_id;
-      header.time = server_clock_.ConvertDeadline(call->deadline_, call->start_time_);
+      header.time = server_clock_.ConvertDeadline(GetDeadline(*call), call->start_time_);
     }
     const bool uses_old_body = request.wire_version_1_body && link.wire_version() == kWireVersion1;
     link.Send(header, uses_old_body ? *request.wire_version_1_body : request.body);
@@ -327,7 +359,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (queue.capacity() > kMaxRetainedQueueCapacity) queue.shrink_to_fit();
 }
 
-Status ClientChannel::HandleFrame(Link& link, Lane /*lane*/, Frame frame) {
+Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
   if (&link == active_link_ && link.wire_version() > kWireVersion1) {
     unsampled_server_time_ = header.time;
@@ -351,13 +383,17 @@ Status ClientChannel::HandleFrame(Link& link, Lane /*lane*/, Frame frame) {
       if (&link == active_link_) reconnect_request_.Set({});
       return {};
     case FrameType::kPong:
+      RecordProgress(slow_request_detectors_[static_cast<size_t>(lane)], header.call_id);
       return {};
     default:
       return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(header.type));
   }
 }
 
-void ClientChannel::HandleInput(Lane /*lane*/, bool /*is_inside_frame*/) {
+void ClientChannel::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
+  if (is_inside_frame) {
+    RecordProgress(slow_response_detectors_[static_cast<size_t>(lane)], link.GetIncompleteCallId(lane));
+  }
   last_receive_time_ = runtime_.Now();
   has_unanswered_frames_ = has_unanswered_ping_ = false;
   if (unsampled_server_time_) server_clock_.AddSample(*unsampled_server_time_, last_receive_time_);
@@ -397,7 +433,8 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
     for (int ping_count = 1;; ++ping_count) {
       const Duration max_silence = RpcClientOptions::kPingInterval + ping_count * RpcClientOptions::kPingTimeout;
       if (co_await WaitForReceive(max_silence - RpcClientOptions::kPingTimeout, max_silence)) break;
-      if (ping_count == RpcClientOptions::kMaxPingCount || link.primary_connection().HasUnacknowledgedData()) {
+      if (ping_count == RpcClientOptions::kMaxPingCount ||
+          (max_silence >= GetMinSilenceTimeout() && link.primary_connection().HasUnacknowledgedData())) {
         co_return link.Fail(MakeError(ErrorCode::kUnavailable, "no answer to a ping for {:g} s",
                                       ConvertToSeconds(ping_count * RpcClientOptions::kPingTimeout)));
       }
@@ -422,11 +459,15 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
     co_await WaitUntil(runtime_, input_received_, runtime_.Now() + kSilenceCheckInterval);
     if (last_receive_time_ != receive_time) co_return true;
     silence += kSilenceCheckInterval;
+    const Duration min_timeout = GetMinSilenceTimeout();
+    if (silence < min_timeout) continue;
     const TimePoint now = runtime_.Now();
     const auto is_expired = [&](const PendingCall& call) {
       return std::min(silence, now - call.start_time_) >= call.silence_timeout_;
     };
-    for (PendingCall* call : ListCalls(is_expired)) ExpireCall(*call, "data", call->silence_timeout_);
+    for (PendingCall* call : ListCalls(is_expired)) {
+      ExpireCall(*call, "data", std::max(call->silence_timeout_, min_timeout));
+    }
   }
   co_return false;
 }

@@ -16,6 +16,7 @@
 #include "rpc/peer_directory.h"
 #include "rpc/rpc_client.h"
 #include "rpc/server_clock.h"
+#include "rpc/slow_link.h"
 
 namespace rowan {
 
@@ -23,6 +24,9 @@ namespace rowan {
 struct ClientContext {
   bool MayUseWireVersion1() const {
     return peers->feature_version == kFeatureVersion1 || options.max_wire_version == kWireVersion1;
+  }
+  bool IsCongested() const {
+    return options.congestion_monitor && options.congestion_monitor->IsCongested(runtime.Now());
   }
 
   Runtime& runtime;
@@ -70,6 +74,10 @@ class ClientChannel final : private Link::Owner {
   std::vector<PendingCall*> ListSentCalls(const Link& link) const;
   void CompleteCall(PendingCall& call, Result<Buffer> result);
   void FailQueuedCalls(const Status& error);
+  // These three implement RpcClient::TolerateSlowLink.
+  void RecordProgress(SlowFrameDetector& detector, uint64_t call_id);
+  TimePoint GetDeadline(const PendingCall& call) const;
+  Duration GetMinSilenceTimeout() const;
   void ArmDeadlineTimer(TimePoint deadline);
   void ExpireCalls();
   void ExpireCall(PendingCall& call, std::string_view awaited, Duration timeout);
@@ -88,7 +96,7 @@ class ClientChannel final : private Link::Owner {
   void CloseLink(LinkIterator link, const Status& cause);
 
   void PrepareWrite(Link& link, Lane lane) override;
-  void HandleInput(Lane lane, bool is_inside_frame) override;
+  void HandleInput(Link& link, Lane lane, bool is_inside_frame) override;
   Status HandleFrame(Link& link, Lane lane, Frame frame) override;
 
   Task<> MonitorLiveness(Link& link);
@@ -131,6 +139,12 @@ class ClientChannel final : private Link::Owner {
   size_t bulk_byte_count_ = 0;
   WaitQueue bulk_frame_counted_;
 
+  // By Lane.
+  std::array<SlowFrameDetector, kLaneCount> slow_request_detectors_;
+  std::array<SlowFrameDetector, kLaneCount> slow_response_detectors_;
+  TimePoint slow_frame_progress_time_ = TimePoint::min();
+
+  Duration handshake_duration_{};
   Duration round_trip_time_{};
   ServerClock server_clock_;
   // From the latest frame; see FrameHeader.

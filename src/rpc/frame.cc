@@ -61,6 +61,12 @@ void FrameParser::CommitRead(size_t size) {
   typical_read_size_ = (typical_read_size_ + size) / 2;
 }
 
+uint64_t FrameParser::GetIncompleteCallId() const {
+  FrameHeader header;
+  if (frame_size_ > 0) std::memcpy(&header, chunk_.data() + begin_, header_size_);
+  return header.call_id;
+}
+
 std::optional<Frame> FrameParser::ParseFrame() {
   FrameHeader header;
   if (end_ - begin_ < header_size_) return std::nullopt;

@@ -15,7 +15,7 @@ enum class FrameType : uint8_t {
   kMessage,  // A request that gets no response.
   kResponse,
   kPing,       // From the client.
-  kPong,       // It may also be unsolicited.
+  kPong,       // It may also be unsolicited. Its call id, unless 0, is that of a request that has partly arrived.
   kReconnect,  // Asks the client to send further requests over a new link. Since wire version 2.
   kCancel,     // Withdraws a request, unless the server has started it. Since wire version 2.
 };
@@ -65,6 +65,8 @@ class FrameParser {
   std::optional<Frame> ParseFrame();
   const Status& status() const { return status_; }
   bool has_unparsed_bytes() const { return begin_ < end_; }
+  // Of the frame whose body ParseFrame has found incomplete; 0 if there is none.
+  uint64_t GetIncompleteCallId() const;
 
  private:
   const size_t header_size_;

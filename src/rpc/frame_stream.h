@@ -27,6 +27,7 @@ class FrameStream {
   Task<Status> Receive();
   std::optional<Frame> ParseFrame() { return parser_.ParseFrame(); }
   bool has_unparsed_bytes() const { return parser_.has_unparsed_bytes(); }
+  uint64_t GetIncompleteCallId() const { return parser_.GetIncompleteCallId(); }
 
  private:
   Task<Status> WriteInSlices(BufferList data);

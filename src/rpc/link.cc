@@ -67,6 +67,8 @@ bool Link::HasIncompleteFrame() const {
   return primary_->frames.has_unparsed_bytes() || (bulk_ && bulk_->frames.has_unparsed_bytes());
 }
 
+uint64_t Link::GetIncompleteCallId(Lane lane) const { return GetStream(lane).frames.GetIncompleteCallId(); }
+
 Task<Status> Link::WriteFrames(Lane lane) {
   Stream& stream = GetStream(lane);
   while (true) {
@@ -92,7 +94,7 @@ Task<Status> Link::ReadFrames(Lane lane) {
       if (has_failed()) co_return {};
       ROWAN_CO_RETURN_IF_ERROR(owner_.HandleFrame(*this, lane, *std::move(frame)));
     }
-    owner_.HandleInput(lane, stream.frames.has_unparsed_bytes());
+    owner_.HandleInput(*this, lane, stream.frames.has_unparsed_bytes());
   }
 }
 

@@ -27,7 +27,7 @@ class Link {
     virtual void PrepareWrite(Link& /*link*/, Lane /*lane*/) {}
     virtual void HandleWriteCompletion() {}
     // Bytes have arrived, and the complete frames among them have been handled.
-    virtual void HandleInput(Lane lane, bool is_inside_frame) = 0;
+    virtual void HandleInput(Link& link, Lane lane, bool is_inside_frame) = 0;
     // While CanHandleFrame returns false, the connection is not read until WaitForCapacity has completed.
     virtual bool CanHandleFrame(const FrameHeader& /*header*/) const { return true; }
     virtual Task<> WaitForCapacity(Lane /*lane*/) { co_return; }
@@ -56,6 +56,8 @@ class Link {
   // Bytes that wait for the primary connection's write in progress.
   size_t GetPrimaryBacklog() const;
   bool HasIncompleteFrame() const;
+  // Of the frame that is arriving on the connection `lane`; 0 if there is none.
+  uint64_t GetIncompleteCallId(Lane lane) const;
   // Pings the bulk connection, and fails the link if that is neither answered nor acknowledged within `timeout`.
   void ProbeBulkConnection(Duration timeout);
 

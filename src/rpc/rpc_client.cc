@@ -87,6 +87,13 @@ void RpcClient::AbandonCalls(const Address& address) {
   if (channel != state_->channels_by_address.end()) channel->second->AbandonCalls();
 }
 
+void RpcClient::TolerateSlowLink() {
+  std::shared_ptr<CongestionMonitor>& monitor = state_->context.options.congestion_monitor;
+  if (monitor == nullptr) monitor = std::make_shared<CongestionMonitor>();
+}
+
+bool RpcClient::IsCongested() const { return state_->context.IsCongested(); }
+
 void RpcClient::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   state_->context.peers = std::move(peers);
   for (ClientChannel& channel : state_->channels) channel.RecheckIdentity();

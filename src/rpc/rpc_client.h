@@ -65,6 +65,13 @@ class RpcClient {
   // Fails the calls to `address` that have a silence timeout, as if it had passed.
   void AbandonCalls(const Address& address);
 
+  // For a host, which has no alternative to its own network link. The timeout of a call that has a silence timeout then
+  // restarts whenever a slow frame (rpc/slow_link.h) to or from its server makes progress. Silence timeouts grow with
+  // the round-trip time, and under congestion.
+  void TolerateSlowLink();
+  // As in CongestionMonitor. Always false without TolerateSlowLink.
+  bool IsCongested() const;
+
   // Applies to open links too (I16). Until the first call, any server of the cluster is accepted at any address.
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
   const PeerDirectory& peer_directory() const;

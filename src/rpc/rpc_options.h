@@ -3,12 +3,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/units.h"
 #include "rpc/handshake.h"
 
 namespace rowan {
+
+class CongestionMonitor;
 
 struct RpcClientOptions {
   // Includes the TLS handshake. It quadruples after a timeout, because a server that is busy with abandoned handshakes
@@ -31,6 +34,8 @@ struct RpcClientOptions {
   uint16_t max_wire_version = kWireVersion;
   // Names this host in `rowan top`.
   std::string host_name;
+  // Set by RpcClient::TolerateSlowLink. The clients that are created from that client's options share it.
+  std::shared_ptr<CongestionMonitor> congestion_monitor;
 };
 
 struct RpcServerOptions {

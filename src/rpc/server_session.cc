@@ -190,10 +190,16 @@ void ServerSession::HandleWriteCompletion() {
   if (!backlog_taken_.empty()) silence_ = {};
 }
 
-void ServerSession::HandleInput(Lane lane, bool is_inside_frame) {
+void ServerSession::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
   silence_ = {};
+  if (!is_inside_frame) return;
   // On a slow network, the client's ping waits behind its large frames.
-  if (is_inside_frame) SendHeartbeat(lane);
+  SendHeartbeat(lane);
+  if (peer().role == Role::kServer) return;
+  const TimePoint now = context_.runtime.Now();
+  if (slow_request_detectors_[static_cast<size_t>(lane)].RecordProgress(link.GetIncompleteCallId(lane), now)) {
+    min_deadline_ = now + kMaxAdmissionWait;
+  }
 }
 
 bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
@@ -265,7 +271,7 @@ Status ServerSession::AcceptRequest(Frame frame) {
                      peer().name, used_bytes_);
   }
   const TimePoint now = context_.runtime.Now();
-  const TimePoint deadline = DecodeDeadline(frame.header.time, now);
+  const TimePoint deadline = std::max(DecodeDeadline(frame.header.time, now), min_deadline_);
   if (deadline < now) return CountExpiredRequest(context_.runtime.metrics());
   ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));
   const size_t reply_size = method->get_reply_size ? std::min(method->get_reply_size(frame.body), kMaxMessageBytes)
@@ -336,7 +342,9 @@ void ServerSession::SendResponse(const FrameHeader& request, const Result<Buffer
 
 void ServerSession::SendPong(Lane lane) {
   last_pong_times_[static_cast<size_t>(lane)] = context_.runtime.Now();
-  link_->SendOn(lane, MakeHeader(FrameType::kPong));
+  FrameHeader header = MakeHeader(FrameType::kPong);
+  header.call_id = link_->GetIncompleteCallId(lane);
+  link_->SendOn(lane, header);
 }
 
 void ServerSession::SendHeartbeat(Lane lane) {

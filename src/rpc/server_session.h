@@ -10,6 +10,7 @@
 #include "rpc/link.h"
 #include "rpc/peer_directory.h"
 #include "rpc/rpc_server.h"
+#include "rpc/slow_link.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -115,7 +116,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
 
   void PrepareWrite(Link& link, Lane lane) override;
   void HandleWriteCompletion() override;
-  void HandleInput(Lane lane, bool is_inside_frame) override;
+  void HandleInput(Link& link, Lane lane, bool is_inside_frame) override;
   bool CanHandleFrame(const FrameHeader& header) const override;
   Task<> WaitForCapacity(Lane lane) override;
   Status HandleFrame(Link& link, Lane lane, Frame frame) override;
@@ -160,6 +161,9 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   Duration silence_{};
   // By Lane.
   std::array<TimePoint, kLaneCount> last_pong_times_{};
+  std::array<SlowFrameDetector, kLaneCount> slow_request_detectors_;
+  // A host restarts its timeouts while a slow frame makes progress, which outdates the deadlines that it has sent.
+  TimePoint min_deadline_ = TimePoint::min();
 
   std::unique_ptr<Link> link_;
   TaskGroup handlers_;
