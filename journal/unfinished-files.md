@@ -45,3 +45,28 @@ first 256 marks in one record, as it does the volume's usage. Creating files cos
 
 Refusing the rename only while the file is open is not enough. In `cmd > tmp && mv tmp good`, the error of the close at
 exit is dropped, and `mv` runs after RELEASE. So the shard refuses any new name for a file with that cause.
+
+## SMB clients
+
+When its client dies, `smbd` closes the files with `close` and exits with status 0. So 20 of 32 MiB were released. Samba
+itself distinguishes `NORMAL_CLOSE` from `SHUTDOWN_CLOSE`. The options, from the source of 4.17 and of October 2026:
+
+| Option | Result |
+|---|---|
+| `root postexec`, or the VFS `disconnect` hook | `close_cnum` runs both after it has closed the files, so a publish could fall in between. |
+| A VFS module | Its `close` hook does not get the close type. Distributions ship no headers for it, and its ABI changes with Samba's version. |
+| `log writeable files on exit` | Only a log line, and only when the process exits: not at a logoff or a reconnection. |
+| Interposing `close_file_smb` | Exact, but it is a private function, and it needs `LD_PRELOAD` in Samba's unit. Not tried. |
+| The credentials of the closing thread | Chosen. It needs nothing in `smbd`, and the mark precedes the RELEASE. |
+
+`smbd` runs a client's CLOSE under that client's token, whose groups always include the primary one. Before an exit, a
+logoff and a tree disconnect it calls `change_to_root_user`, which sets user 0 and no groups. That differs even from a client
+that is root.
+
+Three paths close files without that call:
+
+| Path | Sign |
+|---|---|
+| A client reconnects, and names its previous session | With multi-channel support and SMB 2.1, the new connection moves to the old process of that client GUID, which is still root from the session setup. So `smb-rowan.conf` requires both; with multi-channel support off, the file was not marked. |
+| A client reboots and connects to that process, and its old connection ends later | The process has lost a TCP socket since it first changed the file. That also marks a whole file that was open on another connection. |
+| `smbcontrol close-share` | None was found. |

@@ -42,8 +42,12 @@ bool IsBeingKilled(pid_t thread_id) {
 void WriterProcesses::AddWriter(pid_t thread_id) {
   if (std::exchange(last_thread_id, thread_id) == thread_id || process_ids.contains(thread_id)) return;
   // Signal 0 only tests whether the thread is the first of its process, which spares most writers a read of /proc.
-  if (tgkill(thread_id, thread_id, 0) == 0) return AddId(process_ids, thread_id);
-  if (const auto status = ReadProcessStatus(thread_id)) AddId(process_ids, status->process_id);
+  const pid_t process_id = tgkill(thread_id, thread_id, 0) == 0
+                               ? thread_id
+                               : ReadProcessStatus(thread_id).value_or(ProcessStatus{}).process_id;
+  if (process_id == 0 || process_ids.contains(process_id)) return;
+  AddId(process_ids, process_id);
+  samba.AddProcess(process_id);
 }
 
 void WriterProcesses::AddMapper(pid_t thread_id) {
@@ -52,7 +56,8 @@ void WriterProcesses::AddMapper(pid_t thread_id) {
   AddId(mapper_thread_ids, thread_id);
 }
 
-bool WriterProcesses::IsKilledWriter(pid_t thread_id) const {
+bool WriterProcesses::IsKilledWriter(pid_t thread_id) {
+  if (samba.RecordClose(thread_id)) return true;
   if (process_ids.empty() || !IsBeingKilled(thread_id)) return false;
   const auto status = ReadProcessStatus(thread_id);
   return status && process_ids.contains(status->process_id);

@@ -10,6 +10,8 @@ import time
 
 import pytest
 
+from harness import wait_until
+
 MIB = 1 << 20
 RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
 # Above the time for which an inode must be unchanged before it is leased.
@@ -63,3 +65,10 @@ def acquire_leases(read_function):
     for _ in range(3):
         read_function()
         time.sleep(0.05)
+
+
+def wait_for_causes(cluster, expected_causes, volume="assets"):
+    def get_causes():
+        return {entry["path"]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", volume)}
+
+    wait_until(lambda: get_causes() == expected_causes, f"the unfinished files are {expected_causes}")

@@ -3,11 +3,15 @@
 import fcntl
 import os
 import re
+import signal
 import subprocess
+
+import pytest
 
 from harness import wait_until
 from harness.samba import share_directory
-from mount_support import MIB, requires_root, try_lock
+from harness.smb_session import LOGOFF, TREE_DISCONNECT, SmbSession
+from mount_support import MIB, requires_root, try_lock, wait_for_causes
 
 pytestmark = requires_root
 
@@ -76,3 +80,41 @@ def test_current_leads_to_the_newest_release(cluster, fuse):
         assert client.read_file("current/assets/texture") == b"second"
         assert client.read_file("releases/1/assets/texture") == b"first"
         assert "NT_STATUS_MEDIA_WRITE_PROTECTED" in client.try_run("put download current/assets/new").stdout
+
+
+@pytest.mark.parametrize("user, options", [("root", ()), ("daemon", ("--write-back",))])
+def test_file_that_a_client_leaves_open_stays_unfinished(shots_cluster, user, options):
+    mount = shots_cluster.mount("shots", *options)
+    mount.path.chmod(0o777)
+    with share_directory(shots_cluster, mount.path, f"force user = {user}") as client:
+        server_id = int((client.directory / "smbd.pid").read_text())
+        other_sessions = []
+
+        def connect_again(previous_session_id=0):
+            other_sessions.append(other := SmbSession(client.port, client_guid, previous_session_id))
+            other.close_file(other.create_file("other"))
+
+        endings = {
+            "disconnection": lambda session: session.connection.close(),
+            "tree disconnect": lambda session: session.send_request(TREE_DISCONNECT),
+            "logoff": lambda session: session.send_request(LOGOFF),
+            "reconnection": lambda session: connect_again(session.session_id),
+            "reboot": lambda session: (connect_again(), session.connection.close()),
+            "replaced mount": lambda session: (mount.start(), session.connection.close()),
+            "server shutdown": lambda session: os.killpg(server_id, signal.SIGTERM)}
+        expected_causes = {}
+        for name, end_session in endings.items():
+            (mount.path / f"{name}.empty").write_text("old")
+            (mount.path / f"{name}.empty").chmod(0o666)
+            client_guid = os.urandom(16)
+            session = SmbSession(client.port, client_guid)
+            with session.connection:
+                session.create_file(f"{name}.empty")
+                session.write_file(session.create_file(f"{name}.partial"), b"half")
+                session.write_file(file_id := session.create_file(f"{name}.whole"), b"whole")
+                session.close_file(file_id)
+                end_session(session)
+                expected_causes |= {f"/{name}.empty": "writer-killed", f"/{name}.partial": "writer-killed"}
+                wait_for_causes(shots_cluster, expected_causes, "shots")
+            while other_sessions:
+                other_sessions.pop().connection.close()

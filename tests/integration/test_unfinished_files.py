@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from harness import wait_until
-from mount_support import MIB, expect_errno, requires_root, run, start_python
+from mount_support import MIB, expect_errno, requires_root, run, start_python, wait_for_causes
 
 # Each script overwrites the first half of "oldold", reports that, and waits with the file open.
 WRITER_SCRIPTS = {
@@ -39,13 +39,6 @@ descriptor = os.open(sys.argv[1], os.O_RDWR)
 print(flush=True); input()""", path)
     assert writer.stdout.readline()
     return writer
-
-
-def wait_for_causes(cluster, expected_causes, volume="assets"):
-    def get_causes():
-        return {entry["path"]: entry["cause"] for entry in cluster.run_json("volume", "unfinished", volume)}
-
-    wait_until(lambda: get_causes() == expected_causes, f"the unfinished files are {expected_causes}")
 
 
 def get_publish_error(cluster, *arguments):

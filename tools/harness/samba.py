@@ -19,6 +19,7 @@ PRIVATE_DIRECTORIES = ("private dir", "lock directory", "state directory", "cach
 class SambaClient:
     def __init__(self, directory: Path, port: int) -> None:
         self.directory = directory
+        self.port = port
         self.command = ["smbclient", "//127.0.0.1/share", "--port", str(port), f"--configfile={directory}/smb.conf",
                         "--user", "root%password", "--use-kerberos", "off", "--timeout", "120"]
 

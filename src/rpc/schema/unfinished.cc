@@ -10,7 +10,9 @@ std::string DescribeUnfinishedFile(const UnfinishedFile& file) {
     case UnfinishedCause::kSessionEnded:
       return fmt::format("host {:?} lost its session while {} {:?}", file.host_name, activity, file.path);
     case UnfinishedCause::kWriterKilled:
-      return fmt::format("a signal killed the process on host {:?} that was writing {:?}", file.host_name, file.path);
+      return fmt::format(
+          "a signal killed the process on host {:?} that was writing {:?}, or its SMB client disconnected",
+          file.host_name, file.path);
     case UnfinishedCause::kWriteFailed:
       return fmt::format("a write of host {:?} to {:?} failed", file.host_name, file.path);
     case UnfinishedCause::kWriteBackFailed:
