@@ -47,6 +47,9 @@ SAFEGUARDS = {
     "quorum-confirmation": [
         Edit("src/raft/group_runner.cc", "confirmed_round_ < round ||", "(confirmed_round_ < round && false) ||"),
     ],
+    "write-lease-suspension": [
+        Edit("src/meta/cut_coordinator.cc", "!suspended_volumes_.contains(mutation.volume)", "true"),
+    ],
     "term-poll": [
         Edit("src/gateway/term_poll.cc", "count(reports_, expected)",
              "count(reports_, expected.node, &TermReport::node)"),
