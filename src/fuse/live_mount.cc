@@ -34,6 +34,18 @@ void AdaptToKernel(VolumeTable& volumes, const KernelFeatures& features, unsigne
   }
 }
 
+// The kernel's root node cannot become another directory, so only a new mount can serve the source again.
+Task<Status> CheckMountedDirectory(VolumeTable::Volume& volume, const LiveMountOptions& options) {
+  const Result<Attributes> attributes =
+      co_await volume.attachment.client->reader().RunQuery(GetAttributesQuery{volume.state.mounted_directory});
+  if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
+    co_return MakeError(ErrorCode::kStale,
+                        "cannot mount {:?}: the directory that {:?} shows has been removed; unmount it first",
+                        options.source_name, options.mount_point);
+  }
+  co_return attributes.status();
+}
+
 FuseOptions MakeFuseOptions(const LiveMountOptions& options, unsigned capabilities) {
   return {.mount_point = options.mount_point,
           .source_name = options.source_name,
@@ -96,6 +108,9 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   RoutingFileSystem file_system(session, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();
   Status status = co_await volumes.Start();
+  if (status.ok() && supervisor.is_taking_over() && !options.directory_path.empty()) {
+    status = co_await CheckMountedDirectory(volumes.GetVolume(FUSE_ROOT_ID), options);
+  }
   if (status.ok()) {
     status =
         co_await session.Serve(file_system, [&] { AdaptToKernel(volumes, session.kernel_features(), page_limit); });

@@ -51,6 +51,7 @@ class MountSupervisor {
     }
     std::exchange(peer_, {}).Send({kCommit});
     options_.on_ready(server_.id);
+    has_served_ = true;
     const Status status = SuperviseServers();
     // After a failure the mount point gives ENOTCONN, so that jobs do not write to the directory below it.
     if (status.ok()) EndMount();
@@ -120,7 +121,8 @@ class MountSupervisor {
       listener_ = {};
       peer_ = {};
       signals_ = {};
-      SupervisorLink link(std::move(channel), std::move(resources_), crash_count_ > kMaxCrashCountWithReplay);
+      SupervisorLink link(std::move(channel), std::move(resources_), crash_count_ > kMaxCrashCountWithReplay,
+                          has_served_);
       const Status status = function(link);
       link.ReportResult(status);
       return status;
@@ -254,6 +256,7 @@ class MountSupervisor {
   Clock::time_point server_start_time_;
   int last_signal_number_ = 0;
   int crash_count_ = 0;
+  bool has_served_ = false;
   bool is_restart_planned_ = false;
   bool is_stopping_ = false;
 };

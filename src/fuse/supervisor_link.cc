@@ -9,12 +9,14 @@ namespace rowan {
 
 using enum ControlMessage::Type;
 
-SupervisorLink::SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests)
+SupervisorLink::SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests,
+                               bool is_restart)
     : channel_(std::move(channel)),
       resources_(std::move(resources)),
       memory_(resources_.record_file.get()),
       is_resuming_(resources_.mount.device.is_valid()),
-      fails_inherited_requests_(fails_inherited_requests) {}
+      fails_inherited_requests_(fails_inherited_requests),
+      is_restart_(is_restart) {}
 
 void SupervisorLink::ReportMount(KernelMount mount) {
   channel_.Send({kMounted, {.device_number = mount.device_number}}, {mount.device.get()});

@@ -17,7 +17,7 @@ struct MountResources {
 
 class SupervisorLink {
  public:
-  SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests);
+  SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests, bool is_restart);
 
   void ReportMount(KernelMount mount);
   void ReportReady();
@@ -33,6 +33,8 @@ class SupervisorLink {
   RetainedMemory& retained_memory() { return memory_; }
   // True in a successor until ReportReady. If it fails meanwhile, it must leave the mount and its session as they are.
   bool is_resuming() const { return is_resuming_; }
+  // True while a repeated mount command, and not the supervisor's own restart, resumes the mount.
+  bool is_taking_over() const { return is_resuming_ && !is_restart_; }
   // Set after repeated crashes, which one of the unanswered requests may cause.
   bool fails_inherited_requests() const { return fails_inherited_requests_; }
 
@@ -42,6 +44,7 @@ class SupervisorLink {
   RetainedMemory memory_;
   bool is_resuming_;
   const bool fails_inherited_requests_;
+  const bool is_restart_;
 };
 
 }  // namespace rowan

@@ -48,6 +48,19 @@ def test_removed_directory_is_not_replaced_by_its_namesake(shots_cluster, whole)
     assert raised.value.errno in (errno.ENOENT, errno.ESTALE) and os.listdir(whole / "empty") == []
 
 
+def test_repeated_mount_of_a_removed_directory_is_refused(shots_cluster, whole):
+    (whole / "shot").mkdir()
+    client = shots_cluster.mount("shots:/shot")
+    with open(client.path / "file", "wb", 0) as file:
+        (whole / "shot/file").rename(whole / "file")
+        (whole / "shot").rmdir()
+        (whole / "shot").mkdir()
+        with pytest.raises(CommandError, match="has been removed; unmount it first"):
+            client.start()
+        file.write(b"still served")
+    assert (whole / "file").read_bytes() == b"still served"
+
+
 def test_wrong_path_is_refused(shots_cluster, whole):
     (whole / "link").symlink_to("assets")
     for source, message in [("shots:/absent", '"/absent": not found'), ("shots@monday:/link", "not found"),
