@@ -95,10 +95,12 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
 
   Task<Result<std::vector<ReleaseNumber>>> ListReleases() override {
     ROWAN_CO_RETURN_IF_ERROR(co_await ReadChannel(/*requires_staged_release=*/false));
-    std::vector<ReleaseNumber> releases = state_.active_releases;
-    std::erase_if(releases,
-                  [&](ReleaseNumber number) { return !IsUsable(number) && !ContainsRelease(used_releases_, number); });
-    co_return releases;
+    co_return ListKnownReleases();
+  }
+
+  void SetChannelObserver(ChannelObserver observer) override {
+    observer_ = std::move(observer);
+    NotifyObserver();
   }
 
   void SetUsedReleaseLister(
@@ -132,6 +134,17 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     return ContainsRelease(state_.active_releases, number) && !ContainsRelease(state_.retiring_releases, number);
   }
 
+  std::vector<ReleaseNumber> ListKnownReleases() const {
+    std::vector<ReleaseNumber> releases = state_.active_releases;
+    std::erase_if(releases,
+                  [&](ReleaseNumber number) { return !IsUsable(number) && !ContainsRelease(used_releases_, number); });
+    return releases;
+  }
+
+  void NotifyObserver() const {
+    if (observer_ && state_.current) observer_(std::max(floor_, state_.current), ListKnownReleases());
+  }
+
   Task<> LoadFloor() {
     record_ = co_await floor_file_.Load<FloorRecord>();
     floor_ = record_.floors[floor_key_];
@@ -142,6 +155,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     record_.floors[floor_key_] = std::max(record_.floors[floor_key_], number);
     co_await floor_file_.Save(record_);
     floor_ = std::max(floor_, number);
+    NotifyObserver();
   }
 
   // Returns the current release, or ReleaseNumber() if the channel has none.
@@ -177,11 +191,12 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   }
 
   void ObserveState(ChannelState state) {
-    if (state.version <= state_.version) return;
+    if (state.version <= state_.version) return NotifyObserver();  // `used_releases_` may have changed.
     const bool has_new_retirement = !std::ranges::all_of(state.retiring_releases, [&](ReleaseNumber number) {
       return ContainsRelease(state_.retiring_releases, number);
     });
     state_ = std::move(state);
+    NotifyObserver();
     if (has_new_retirement) {
       is_report_due_ = true;
       report_due_.NotifyAll();
@@ -235,6 +250,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   ChannelState state_;                        // The newest seen.
   std::vector<ReleaseNumber> used_releases_;  // As of the last report.
   std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister_;
+  ChannelObserver observer_;
   bool is_report_due_ = false;
   WaitQueue report_due_;
 

@@ -41,6 +41,10 @@ class ReleaseClient {
   // report, with the releases that are waiting to be retired, so that the host can drop its idle references to them.
   virtual void SetUsedReleaseLister(
       std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>& retiring_releases)> lister) = 0;
+  // `observer` is called whenever a site has described the channel, so at least once for each report. `releases` is as
+  // the result of ListReleases.
+  using ChannelObserver = std::function<void(ReleaseNumber current, const std::vector<ReleaseNumber>& releases)>;
+  virtual void SetChannelObserver(ChannelObserver observer) = 0;
   // Releases that the lister still returns are kept until the session expires.
   virtual Task<Status> Close() = 0;
 };

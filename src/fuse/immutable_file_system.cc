@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/checksum.h"
+#include "fuse/virtual_directory.h"
 
 namespace rowan {
 namespace {
@@ -151,6 +152,13 @@ fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey
   fuse_entry_param entry = MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
   entry.entry_timeout = GetEntryTimeout(key);
   return entry;
+}
+
+bool ImmutableFileSystem::UpdateListing(fuse_ino_t directory, std::string_view listing) {
+  const auto found = nodes_.find(directory);
+  if (found == nodes_.end() || !RecordListing(found->second.attributes, listing, runtime().GetWallTime())) return false;
+  RetainNode(directory, found->second);
+  return true;
 }
 
 void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {

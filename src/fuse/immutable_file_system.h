@@ -62,6 +62,8 @@ class ImmutableFileSystem : public FileSystem {
   // Counts one lookup, which the caller must then send to the kernel.
   fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
                              const std::shared_ptr<ViewReader>& reader);
+  // RecordListing for a subclass's own directory. False if the kernel does not have that node.
+  bool UpdateListing(fuse_ino_t directory, std::string_view listing);
   DirectoryCache& directories() { return directories_; }
   static Status ReplyAbsent(fuse_req_t request);
   Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root = kRootInode);
@@ -73,6 +75,7 @@ class ImmutableFileSystem : public FileSystem {
   // A negative `lookup_count` adds lookups.
   virtual void Forget(fuse_ino_t node, int64_t lookup_count);
   virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  virtual Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
 
  private:
@@ -83,7 +86,6 @@ class ImmutableFileSystem : public FileSystem {
   static void RetainNode(fuse_ino_t id, Node& node);
   static bool IsAlreadyCounted(Node& node);
 
-  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   template <bool kHasAttributes>
   Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
 

@@ -39,6 +39,7 @@ ReleaseFileSystem::ReleaseFileSystem(FuseSession& session, ReleaseClient& client
 
 // Pinned jobs outlive the mount, and continue on its successor.
 ReleaseFileSystem::~ReleaseFileSystem() {
+  client_.SetChannelObserver(nullptr);
   client_.SetUsedReleaseLister([pinned_releases = pins_.ListPinnedReleases()](const auto&) { return pinned_releases; });
 }
 
@@ -53,6 +54,15 @@ Task<> ReleaseFileSystem::RestoreState() {
   co_await pins_.Load();
   for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
+  client_.SetChannelObserver(std::bind_front(&ReleaseFileSystem::UpdateDirectoryTimes, this));
+}
+
+void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases) {
+  release_listing_.clear();
+  for (const ReleaseNumber number : releases) release_listing_ += FormatLinkTarget(number);
+  const fuse_ino_t release_list = GetNodeId(MakeKey(NodeKind::kReleaseList));
+  if (UpdateListing(release_list, release_listing_)) session().InvalidateAttributes(release_list);
+  if (UpdateListing(FUSE_ROOT_ID, FormatLinkTarget(current))) session().InvalidateAttributes(FUSE_ROOT_ID);
 }
 
 fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
@@ -81,8 +91,9 @@ Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory,
   if (kind == NodeKind::kRelease) co_return co_await LookUpVolume(request, directory, number, std::move(name));
   if (name == kCurrentName) co_return co_await LookUpCurrent(request);
   if (name != kReleaseListName) co_return ReplyAbsent(request);
-  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kReleaseList),
-                                          MakeVirtualDirectoryAttributes(mount_time_), nullptr));
+  Attributes attributes = MakeVirtualDirectoryAttributes(mount_time_);
+  RecordListing(attributes, release_listing_, runtime().GetWallTime());
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kReleaseList), attributes, nullptr));
 }
 
 Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {

@@ -60,6 +60,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
 
   std::vector<ReleaseNumber> ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases);
+  void UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases);
   bool IsKnownToKernel(ReleaseNumber number) const;
   Task<> DropIdleEntries(ReleaseNumber number);
 
@@ -68,6 +69,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   ReleaseContent content_;
   std::optional<ReleasePrefetcher> prefetcher_;
   WallTime mount_time_;
+  std::string release_listing_;  // Of `releases`, as for RecordListing.
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;
   const uint32_t job_tag_;

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/checksum.h"
+#include "fuse/kernel_stack.h"
 #include "fuse/permissions.h"
 #include "fuse/virtual_directory.h"
 
@@ -18,6 +19,9 @@ constexpr uint64_t kTreeFlag = 2;
 constexpr int kFlagCount = 2;
 
 constexpr size_t kMaxConcurrentQueryCount = 64;
+
+// Of a release or a mirror.
+bool IsInternal(const SnapshotInfo& snapshot) { return snapshot.name.find('/') != std::string::npos; }
 
 // Two names may have one version, and a name may be deleted and taken again.
 Key MakeTreeKey(const Key& list_key, const SnapshotInfo& snapshot) {
@@ -79,7 +83,9 @@ Status SnapshotFileSystem::ReplyWithSnapshotList(fuse_req_t request, const Volum
                                                  fuse_ino_t directory_node) {
   const NodeKey key{volume.is_root_squashed ? kSquashFlag : 0, volume.id.value(), directory.value()};
   const Attributes attributes = MakeVirtualDirectoryAttributes(runtime().GetWallTime());
-  return ReplyWithUncachedName(request, AddLookup(directory_node, key, attributes, nullptr));
+  fuse_entry_param entry = AddLookup(directory_node, key, attributes, nullptr);
+  entry.attr_timeout = 0;
+  return ReplyWithUncachedName(request, entry);
 }
 
 auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeKey> {
@@ -133,6 +139,24 @@ Task<Status> SnapshotFileSystem::LookUpSnapshot(fuse_req_t request, fuse_ino_t l
   co_return ReplyWithUncachedName(request, AddLookup(list_node, key, attributes, reader));
 }
 
+Task<Status> SnapshotFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info file) {
+  const std::optional<NodeKey> list_key = FindListKey(id);
+  if (!list_key) {
+    co_return co_await ImmutableFileSystem::GetAttributes(request, id, file);
+  }
+  // A path walk needs no times, which saves it the list of all snapshots.
+  if (!(co_await FindStackOfDirectoryRequest(session().runtime(), fuse_req_ctx(request)->pid))
+           .Contains("fuse_permission")) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, *list_key, {}));
+    std::string listing;
+    for (const SnapshotInfo& snapshot : snapshots) {
+      if (!IsInternal(snapshot)) listing += fmt::format("{} {}/", snapshot.version, snapshot.name);
+    }
+    UpdateListing(id, listing);
+  }
+  co_return ReplyAttributes(request, FindNode(id)->attributes, id, 0);
+}
+
 Task<Status> SnapshotFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
   const std::optional<NodeKey> list_key = FindListKey(directory);
   return list_key ? ListSnapshots(*list_key, std::move(reply))
@@ -142,8 +166,7 @@ Task<Status> SnapshotFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRe
 Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply reply) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<SnapshotInfo> snapshots, co_await FetchSnapshots(pool_, list_key, {}));
   std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
-    const bool is_internal = snapshot.name.find('/') != std::string::npos;  // Of a release or a mirror.
-    return is_internal || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
+    return IsInternal(snapshot) || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
   });
   SortByNameCookie(snapshots);
   for (size_t index = 0; index < snapshots.size();) {

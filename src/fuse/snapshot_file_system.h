@@ -30,6 +30,7 @@ class SnapshotFileSystem final : public ImmutableFileSystem {
   double GetEntryTimeout(const NodeKey& key) const override;
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpSnapshot(fuse_req_t request, fuse_ino_t list_node, NodeKey list_key, std::string name);
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) override;
   Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
   Task<Status> ListSnapshots(NodeKey list_key, DirectoryReply reply);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);

@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/checksum.h"
 
 namespace rowan {
@@ -20,6 +23,13 @@ Attributes MakeVirtualRootAttributes(WallTime time) {
   Attributes attributes = MakeVirtualAttributes(S_IFDIR | 0505, time);
   attributes.group_id = UINT32_MAX - 1;
   return attributes;
+}
+
+bool RecordListing(Attributes& directory, std::string_view listing, WallTime now) {
+  const Version checksum(ComputeChecksum(listing));
+  if (std::exchange(directory.content_version, checksum) == checksum) return false;
+  directory.modification_time = directory.change_time = std::max(now, directory.change_time + Duration(1));
+  return true;
 }
 
 uint64_t ComputeNameCookie(std::string_view name) {

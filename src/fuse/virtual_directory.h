@@ -12,6 +12,10 @@ Attributes MakeVirtualAttributes(uint32_t mode, WallTime time, uint64_t size = 0
 // Everyone may list these, and nobody may change them.
 Attributes MakeVirtualDirectoryAttributes(WallTime time);
 Attributes MakeVirtualRootAttributes(WallTime time);
+// `listing` is any text that identifies the entries of `directory`. If it differs from that of the previous call, this
+// advances the directory's mtime and ctime and returns true. No server records when an entry has disappeared, so the
+// times are those at which this host has noticed the change.
+bool RecordListing(Attributes& directory, std::string_view listing, WallTime now);
 
 // As DirectoryEntry::cookie. A listing in this order repeats and skips nothing while other names come and go.
 uint64_t ComputeNameCookie(std::string_view name);

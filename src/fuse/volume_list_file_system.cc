@@ -8,12 +8,21 @@ namespace rowan {
 namespace {
 
 constexpr Duration kNameTimeout = 1s;
+// Path walks renew the root's attributes too, so they must ask the catalog rarely, and wait for it only briefly.
+constexpr Duration kRootAttributeTimeout = 30s;
+constexpr Duration kRefreshTimeout = 100ms;
 
 bool MeansAbsence(ErrorCode code) {
   return code == ErrorCode::kNotFound || code == ErrorCode::kStale || code == ErrorCode::kPermissionDenied;
 }
 
 }  // namespace
+
+VolumeListFileSystem::VolumeListFileSystem(FuseSession& session, ServerPool& pool, VolumeTable& volumes)
+    : FileSystem(session),
+      pool_(pool),
+      volumes_(volumes),
+      root_attributes_(MakeVirtualRootAttributes(runtime().GetWallTime())) {}
 
 fuse_lowlevel_ops VolumeListFileSystem::GetOperations() const {
   using Self = VolumeListFileSystem;
@@ -74,6 +83,10 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
   if (MeansAbsence(resolved.code()) && known_names_.erase(name) > 0) {
     resolved = co_await ResolveName(name);
   }
+  const bool is_listed = std::ranges::count(listed_volumes_, name, &VolumeInfo::name) > 0;
+  if (is_listed ? MeansAbsence(resolved.code()) : resolved.ok() && !known_names_.contains(name)) {
+    session().InvalidateAttributes(FUSE_ROOT_ID);  // Its times are outdated.
+  }
   if (MeansAbsence(resolved.code())) {
     co_return MakeError(ErrorCode::kNotFound);
   }
@@ -90,9 +103,36 @@ Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*direc
   co_return ReplyEntry(request, entry);
 }
 
+Task<Status> VolumeListFileSystem::FetchVolumes() {
+  const uint64_t sequence = ++started_listing_count_;
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await pool_.Call(ListGrantedVolumesRequest{}));
+  // A listing in progress must not continue with an answer that is older than its start.
+  if (sequence < listing_sequence_) {
+    co_return Status{};
+  }
+  listing_sequence_ = sequence;
+  listed_volumes_ = std::move(volumes);
+  SortByNameCookie(listed_volumes_);
+  std::string listing;
+  for (const VolumeInfo& volume : listed_volumes_) {
+    listing += fmt::format("{} {}/", volume.id, volume.name);
+  }
+  if (RecordListing(root_attributes_, listing, runtime().GetWallTime())) {
+    session().InvalidateAttributes(FUSE_ROOT_ID);
+  }
+  co_return Status{};
+}
+
+Task<> VolumeListFileSystem::RefreshRootTimes(Future<Status> result) { result.Set(co_await FetchVolumes()); }
+
 Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info) {
   if (node == FUSE_ROOT_ID) {
-    co_return ReplyAttributes(request, MakeVirtualRootAttributes(mount_time_), node, kUnlimitedCacheTimeout);
+    if (refreshes_.size() == 0) {
+      const Future<Status> result;
+      refreshes_.Spawn(RefreshRootTimes(result));
+      std::ignore = co_await RunWithTimeout(runtime(), kRefreshTimeout, result.Get());
+    }
+    co_return ReplyAttributes(request, root_attributes_, node, ConvertToSeconds(kRootAttributeTimeout));
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
   co_return ReplyAttributes(request, attributes, node, 0);
@@ -101,14 +141,7 @@ Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t 
 Task<Status> VolumeListFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
                                                  fuse_file_info) {
   if (offset == 0 || listed_volumes_.empty()) {
-    const uint64_t sequence = ++started_listing_count_;
-    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await pool_.Call(ListGrantedVolumesRequest{}));
-    // A listing in progress must not continue with an answer that is older than its start.
-    if (sequence > listing_sequence_) {
-      listing_sequence_ = sequence;
-      listed_volumes_ = std::move(volumes);
-      SortByNameCookie(listed_volumes_);
-    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await FetchVolumes());
   }
   DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
   reply.AddDotEntries(node, node);

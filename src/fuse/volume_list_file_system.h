@@ -11,8 +11,7 @@ namespace rowan {
 
 class VolumeListFileSystem final : public FileSystem {
  public:
-  VolumeListFileSystem(FuseSession& session, ServerPool& pool, VolumeTable& volumes)
-      : FileSystem(session), pool_(pool), volumes_(volumes), mount_time_(runtime().GetWallTime()) {}
+  VolumeListFileSystem(FuseSession& session, ServerPool& pool, VolumeTable& volumes);
 
   fuse_lowlevel_ops GetOperations() const override;
 
@@ -28,17 +27,20 @@ class VolumeListFileSystem final : public FileSystem {
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
   Task<Result<VolumeInfo>> FindVolume(std::string name);
   Task<Result<KnownName>> ResolveName(std::string name);
+  Task<Status> FetchVolumes();
+  Task<> RefreshRootTimes(Future<Status> result);
   Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
 
   ServerPool& pool_;
   VolumeTable& volumes_;
-  const WallTime mount_time_;
+  Attributes root_attributes_;
   absl::flat_hash_map<std::string, KnownName> known_names_;
-  // Fetched when a listing starts, and sorted by cookie.
+  // Fetched when a listing starts or the root's attributes have expired, and sorted by cookie.
   std::vector<VolumeInfo> listed_volumes_;
   uint64_t listing_sequence_ = 0;  // Of the fetch of `listed_volumes_`.
   uint64_t started_listing_count_ = 0;
+  TaskGroup refreshes_;
 };
 
 }  // namespace rowan

@@ -179,3 +179,16 @@ def test_failed_attachment_is_repeated_after_an_outage(cluster):
         os.listdir(client.path / "shots")
     cluster.start()
     wait_until(lambda: get_errno((client.path / "shots/file").touch) == 0, "the volume is attached")
+
+
+def test_modification_time_of_the_root_follows_its_volumes(cluster):
+    root = cluster.mount("--all").path
+    os.listdir(root)
+    initial_time = root.stat().st_mtime_ns
+    assert sorted(os.listdir(root)) == VOLUMES and root.stat().st_mtime_ns == initial_time
+    cluster.run("volume", "create", "plates")
+    assert (root / "plates").is_dir()
+    wait_until(lambda: root.stat().st_mtime_ns > initial_time, "the new volume has changed the mtime")
+    creation_time = root.stat().st_mtime_ns
+    cluster.run("volume", "delete", "plates")
+    assert sorted(os.listdir(root)) == VOLUMES and root.stat().st_mtime_ns > creation_time

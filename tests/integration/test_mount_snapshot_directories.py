@@ -140,3 +140,17 @@ def test_permissions_are_those_of_the_snapshot(shots_cluster):
     for call in ((snapshot / "private").read_text, (snapshot / "home/a").stat, lambda: os.listdir(snapshot / "home")):
         with expect_errno(errno.EACCES):
             call()
+
+
+def test_times_change_exactly_when_the_listing_does(shots_cluster):
+    path = shots_cluster.mount("shots").path / ".snapshots"
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        for command in ("create", "delete"):
+            previous = os.fstat(descriptor)
+            assert path.stat().st_mtime_ns == previous.st_mtime_ns
+            shots_cluster.run("snapshot", command, "shots", "monday")
+            current = os.fstat(descriptor)
+            assert current.st_mtime_ns > previous.st_mtime_ns and current.st_ctime_ns > previous.st_ctime_ns
+    finally:
+        os.close(descriptor)

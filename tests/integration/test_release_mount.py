@@ -320,3 +320,12 @@ def test_directory_larger_than_the_cached_page_is_complete(channel):
     assert all((channel.current / "tiles" / name).exists() for name in names[::100])
     assert not (channel.current / "tiles/absent").exists()
     assert sorted(os.listdir(channel.current / "tiles")) == names
+
+
+def test_publish_changes_the_modification_times_above_the_releases(channel):
+    initial_times = {path: path.stat().st_mtime_ns for path in (channel.root, channel.root / "releases")}
+    channel.list_releases()
+    assert {path: path.stat().st_mtime_ns for path in initial_times} == initial_times
+    channel.publish("two")
+    wait_until(lambda: all(path.stat().st_mtime_ns > initial_times[path] for path in initial_times),
+               "the publish has changed both mtimes")
