@@ -1,18 +1,17 @@
 #include "fuse/file_users.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
-#include <map>
 #include <memory>
 
 #include "fuse/process_status.h"
+#include "fuse/thread_progress.h"
 
 namespace rowan {
 namespace {
-
-constexpr Duration kPollInterval = 1ms;
-// Far more than a context switch and the few instructions that a thread has to pass.
-constexpr Duration kMinRunTime = std::chrono::microseconds(100);
 
 // The numeric entries of a directory below /proc, which may vanish at any time.
 std::vector<int> ListIds(const std::string& path) {
@@ -24,62 +23,52 @@ std::vector<int> ListIds(const std::string& path) {
   return ids;
 }
 
-// The thread's CPU time so far. Empty unless it is running or runnable.
-std::optional<Duration> ReadRunTime(pid_t thread_id) {
-  if (ReadProcessFile(thread_id, "status").find("\nState:\tR") == std::string::npos) return std::nullopt;
-  const std::vector<uint64_t> fields = ParseNumbers(ReadProcessFile(thread_id, "schedstat"), 10);
-  // A kernel whose scheduler statistics are off always reports 0, and the wait for a busy thread would never end.
-  return fields.empty() || fields.front() == 0 ? std::nullopt : std::optional(std::chrono::nanoseconds(fields.front()));
-}
-
-bool HasInodeOpen(pid_t thread_id, InodeId inode) {
-  return std::ranges::any_of(ListIds(fmt::format("/proc/{}/fdinfo", thread_id)), [&](int descriptor) {
+bool MayHaveInodeOpen(pid_t thread_id, InodeId inode) {
+  const std::string path = fmt::format("/proc/{}/fdinfo", thread_id);
+  const auto is_of_inode = [&](int descriptor) {
     const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
-    return ParseStatusField(text, "ino", 10) == std::vector{inode.value()};
-  });
+    // A file that is registered with an io_uring needs no descriptor.
+    return ParseStatusField(text, "ino", 10) == std::vector{inode.value()} ||
+           ParseStatusField(text, "UserFiles", 10) > std::vector<uint64_t>{0};
+  };
+  // The list may be another user's, or may have vanished with its thread during the search.
+  return std::ranges::any_of(ListIds(path), is_of_inode) || access(path.c_str(), R_OK) != 0;
 }
 
-// Reading the state of every thread of a busy machine would take about 100 ms.
-std::vector<pid_t> ListPossibleUsers(const std::set<pid_t>& opener_ids) {
-  std::vector<pid_t> all_ids = ListIds("/proc");
-  std::vector<pid_t> user_ids;
-  for (const pid_t thread_id : opener_ids) {
-    const std::optional<ProcessStatus> status = ReadProcessStatus(thread_id);
-    if (!status) return all_ids;
-    if (std::ranges::count(user_ids, status->process_id) == 0) user_ids.push_back(status->process_id);
-  }
-  std::multimap<pid_t, pid_t> children;
-  for (const pid_t process_id : all_ids) {
-    if (const auto status = ReadProcessStatus(process_id)) children.emplace(status->parent_id, process_id);
-  }
-  for (size_t index = 0; index < user_ids.size(); ++index) {
-    while (const auto child = children.extract(user_ids[index])) user_ids.push_back(child.mapped());
-  }
-  return user_ids;
+// The size of that directory is the number of descriptors from Linux 6.2 on.
+bool HasFewerDescriptors(pid_t thread_id, size_t count) {
+  struct stat status{};
+  return stat(fmt::format("/proc/{}/fd", thread_id).c_str(), &status) == 0 && std::cmp_less(status.st_size, count);
 }
 
-std::map<pid_t, Duration> ReadRunTimesOfUsers(InodeId inode, const std::set<pid_t>& opener_ids) {
-  std::map<pid_t, Duration> run_times;
-  for (const pid_t process_id : ListPossibleUsers(opener_ids)) {
-    std::map<pid_t, Duration> process_times;
-    for (const pid_t thread_id : ListIds(fmt::format("/proc/{}/task", process_id))) {
-      if (const auto run_time = ReadRunTime(thread_id)) process_times[thread_id] = *run_time;
+std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
+  std::vector<ThreadProgress> users;
+  for (const pid_t process_id : ListIds("/proc")) {
+    const std::vector<pid_t> thread_ids = ListIds(fmt::format("/proc/{}/task", process_id));
+    if (thread_ids.empty() || process_id == getpid()) continue;
+    // Each thread and each descriptor costs a read, so the shorter list is searched first.
+    const bool checks_descriptors_first = HasFewerDescriptors(thread_ids.back(), thread_ids.size());
+    if (checks_descriptors_first && !MayHaveInodeOpen(thread_ids.back(), inode)) continue;
+    std::vector<ThreadProgress> threads;
+    for (const pid_t thread_id : thread_ids) {
+      if (ThreadProgress thread(thread_id); thread.HasAdvanced() == false) threads.push_back(thread);
     }
-    if (!process_times.empty() && HasInodeOpen(process_times.begin()->first, inode)) run_times.merge(process_times);
+    if (!threads.empty() && (checks_descriptors_first || MayHaveInodeOpen(thread_ids.back(), inode))) {
+      users.insert(users.end(), threads.begin(), threads.end());
+    }
   }
-  return run_times;
+  return users;
 }
 
 }  // namespace
 
-Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode, std::set<pid_t> opener_ids) {
-  if (opener_ids.empty()) co_return;
-  const auto start_times = std::make_shared<std::map<pid_t, Duration>>();
-  co_await runtime.RunBlocking([=] { *start_times = ReadRunTimesOfUsers(inode, opener_ids); });
-  for (const auto& [thread_id, start_time] : *start_times) {
-    while (ReadRunTime(thread_id).value_or(Duration::max()) < start_time + kMinRunTime) {
-      co_await runtime.Sleep(kPollInterval);
-    }
+Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode) {
+  const auto users = std::make_shared<std::vector<ThreadProgress>>();
+  co_await runtime.RunBlocking([=] { *users = ListRunnableUsers(inode); });
+  while (true) {
+    std::erase_if(*users, [](ThreadProgress& thread) { return thread.HasAdvanced().value_or(true); });
+    if (users->empty()) co_return;
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
   }
 }
 

@@ -3,15 +3,14 @@
 // preempted there (journal/page-cache.md).
 #pragma once
 
-#include <set>
-
 #include "base/ids.h"
 #include "runtime/posix_runtime.h"
 
 namespace rowan {
 
-// Returns once each runnable thread of the processes that have `inode` open has run or slept. It searches the processes
-// of the threads `opener_ids` and their descendants, or all processes if one of those threads is gone.
-Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode, std::set<pid_t> opener_ids);
+// Returns once each runnable thread of the processes that have `inode` open has run or slept. It searches all
+// processes, because one that has received its descriptor through a socket can splice a cached page without any
+// request.
+Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode);
 
 }  // namespace rowan

@@ -51,6 +51,8 @@ class FuseSession {
   // The node of each request in progress.
   std::vector<uint64_t> ListNodesOfRequests() const;
 
+  // As in RequestDispatcher. For a handler that has not replied yet.
+  std::shared_ptr<const WatchedReply> WatchCurrentReply() { return dispatcher_->WatchCurrentReply(); }
   void ReplyWithData(fuse_req_t request, BufferList data);
   // Replies to OPEN, or to CREATE if `entry` is set, with a handle that bypasses the page cache.
   void ReplyWithDirectHandle(fuse_req_t request, uint64_t handle, bool keeps_pages, const fuse_entry_param* entry);

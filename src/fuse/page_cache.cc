@@ -13,12 +13,11 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxClosedFileCount = 16 * 1024;
-// Two replies that are further apart are taken not to race in the kernel.
-constexpr Duration kReplyRaceDuration = 1s;
 constexpr Duration kPollInterval = 500ms;
-// The time for the kernel to repeat a refused read, and to apply the reply to it.
+// The time for the kernel to repeat a refused read, and for a truncation by this host to end. A read that comes later
+// is refused again.
 constexpr Duration kReadRetryTimeout = 100ms;
-constexpr Duration kShrinkTimeout = 250ms;
+constexpr Duration kTruncationTimeout = 5s;
 // During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
 constexpr Duration kTruncationDropTimeout = 100ms;
 
@@ -26,9 +25,28 @@ bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
 }
 
+// Whether the thread that has sent a page read is certain not to get SIGBUS if that fails.
+Task<bool> ToleratesReadError(PosixRuntime& runtime, pid_t thread_id) {
+  // The call of a preempted thread is not visible.
+  for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;)
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  // A thread that waits for the page, and not for the reply, has sent a read-ahead.
+  co_return IsWaitingForPage(thread_id) || (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
+}
+
+bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
+
+// Of a write or a truncation by this host. Unlike one with attributes, no notification makes the kernel ignore it.
+bool IsLocalChange(const ReplyEffect& effect) { return effect.old_size > 0; }
+
+PendingReplies::Filter MakeZeroingFilter(uint64_t end_offset) {
+  return
+      [end_offset](const ReplyEffect& effect) { return effect.zeroed_offset < end_offset && !IsLocalChange(effect); };
+}
+
 }  // namespace
 
-struct PageCache::File {
+struct PageCache::File : KernelInode {
   template <typename Predicate>
   bool HasHandleWithFlags(Predicate predicate) const {
     return std::ranges::any_of(handle_flags, [&](const auto& entry) { return predicate(entry.second); });
@@ -42,17 +60,19 @@ struct PageCache::File {
     return HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
   }
   Task<> WaitForSplices(PosixRuntime& runtime) const {
-    std::set<pid_t> thread_ids;
-    for (const auto& [handle, thread_id] : opener_ids) thread_ids.insert(thread_id);
-    return WaitForPreemptedFileUsers(runtime, InodeId(node), std::move(thread_ids));
+    if (HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_WRONLY; })) {
+      co_await WaitForPreemptedFileUsers(runtime, InodeId(node));
+    }
+  }
+  // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
+  bool IsShrinking(TimePoint now) {
+    return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged, now);
   }
 
   InodeId inode;
   fuse_ino_t node = 0;
   std::map<uint64_t, int> handle_flags;
-  std::map<uint64_t, pid_t> opener_ids;  // By handle; 0 if unknown.
   std::optional<Attributes> attributes;
-  KernelSize size;
   uint64_t min_size = 0;   // Of the kernel's size, and of the data behind every cached page.
   uint64_t next_size = 0;  // While pages are dropped before a growth.
   bool was_readable = false;
@@ -67,18 +87,15 @@ struct PageCache::File {
   uint64_t retired_short_read_count = 0;
   // Held while the kernel is notified.
   Semaphore mutex{1};
-  // After a refused read: nothing may touch the kernel's attributes until this time.
-  TimePoint quiet_end_time = TimePoint::min();
-  std::vector<ByteRange> refused_ranges;  // Since the attributes were last touched.
-  uint64_t shrinking_handle = 0;          // Its RELEASE shows that the kernel has applied the short read.
-  WaitQueue quiet_end_changed;
+  TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
+  std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
 };
 
 PageCache::PageCache(FuseSession& session, NodeMap nodes, AttributeFetcher fetch_attributes)
     : session_(session),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
-      closed_file_sizes_(kMaxClosedFileCount) {}
+      closed_files_(kMaxClosedFileCount) {}
 
 PageCache::~PageCache() = default;
 
@@ -94,33 +111,34 @@ std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
 
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   const auto file = FindFile(inode);
-  return !file || (size >= file->min_size && (size <= file->size.bytes || file->size.may_be_larger));
+  return !file || (size >= file->min_size && size <= file->size.max_bytes);
 }
 
-std::shared_ptr<PageCache::File> PageCache::AddHandle(InodeId inode, uint64_t handle, int flags) {
-  std::shared_ptr<File>& file = open_files_[inode];
-  if (!file) file = std::make_shared<File>(inode, nodes_.GetNode(inode));
-  file->handle_flags[handle] = flags;
-  if ((flags & O_DIRECT) != 0) StartPolling();
+std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attributes) {
+  std::shared_ptr<File>& file = open_files_[attributes.inode];
+  if (file) return file;
+  file = std::make_shared<File>(FindOrAddClosedFile(attributes), attributes.inode, nodes_.GetNode(attributes.inode));
+  file->min_size = std::min(file->size.bytes, attributes.size);
+  file->page_version = attributes.content_version;
   return file;
 }
 
+void PageCache::AddHandle(File& file, uint64_t handle, int flags) {
+  file.handle_flags[handle] = flags;
+  if ((flags & O_DIRECT) != 0) StartPolling();
+}
+
 void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) {
-  const auto file = AddHandle(inode, handle, is_writable ? O_RDWR : O_RDONLY);
-  file->opener_ids[handle] = 0;
+  const auto file = FindOrAddFile({.inode = inode});
+  AddHandle(*file, handle, is_writable ? O_RDWR : O_RDONLY);
   file->size.may_be_smaller = file->was_readable = true;
-  file->page_end_offset = kMaxFileBytes;
+  file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
   file->started_read_count = file->finished_read_count = file->short_read_count = 1;
   StartPolling();
 }
 
 void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
   const auto file = FindFile(inode);
-  if (file && file->shrinking_handle == handle) {
-    file->quiet_end_time = TimePoint::min();
-    file->quiet_end_changed.NotifyAll();
-  }
-  if (file) file->opener_ids.erase(handle);
   if (!file || file->handle_flags.erase(handle) == 0 || !file->handle_flags.empty()) return;
   notification_waits_.Spawn(ForgetFile(file));
 }
@@ -129,66 +147,72 @@ void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
 Task<> PageCache::ForgetFile(std::shared_ptr<File> file) {
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   if (!file->handle_flags.empty() || FindFile(file->inode) != file) co_return;
-  file->size.reply_time = session_.runtime().Now();
-  closed_file_sizes_.Insert(file->inode, file->size);
+  file->has_had_other_size |= file->size.MayBeLarger() || file->size.may_be_smaller;
+  closed_files_.Insert(file->inode, KernelInode(*file));
   open_files_.erase(file->inode);
 }
 
-void PageCache::RecordSizeOfClosedFile(const Attributes& attributes) {
-  KernelSize* size = closed_file_sizes_.Find(attributes.inode);
-  if (size == nullptr) size = &closed_file_sizes_.Insert(attributes.inode, {});
-  const TimePoint now = session_.runtime().Now();
-  const bool is_racing = size->reply_time > now - kReplyRaceDuration;
-  *size = {.bytes = attributes.size,
-           .may_be_smaller = size->bytes < attributes.size || (is_racing && size->may_be_smaller),
-           .may_be_larger = size->bytes > attributes.size || (is_racing && size->may_be_larger),
-           .reply_time = now};
+PageCache::KernelInode& PageCache::FindOrAddClosedFile(const Attributes& attributes) {
+  KernelInode* const inode = closed_files_.Find(attributes.inode);
+  return inode != nullptr
+             ? *inode
+             : closed_files_.Insert(attributes.inode, {{.bytes = attributes.size, .may_be_smaller = true}});
+}
+
+void PageCache::WatchReply(KernelInode& inode, ReplyEffect effect) {
+  inode.replies.AddReply(session_.WatchCurrentReply(), effect, session_.runtime().Now());
+}
+
+void PageCache::WatchReplyWithSize(KernelInode& inode, uint64_t size) {
+  if (size % getpagesize() != 0) WatchReply(inode, {.zeroed_offset = size});
+}
+
+Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
+  KernelInode& inode = FindOrAddClosedFile(attributes);
+  if (inode.data_end_offset > attributes.size) {
+    // The file counts as open during the notification, so that other replies wait for it.
+    const auto file = FindOrAddFile(attributes);
+    const absl::Cleanup forget = [&] { notification_waits_.Spawn(ForgetFile(file)); };
+    co_return co_await Synchronize(file, attributes, Purpose::kReply);
+  }
+  inode.has_had_other_size |= inode.size.bytes != attributes.size;
+  inode.size.RecordOffer(attributes.size);
+  if (inode.has_had_other_size) WatchReplyWithSize(inode, attributes.size);
 }
 
 Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
   if (!S_ISREG(attributes.mode)) co_return;
   const auto file = FindFile(attributes.inode);
-  if (!file) {
-    RecordSizeOfClosedFile(attributes);
-  } else if (is_for_seek && file->size.may_be_larger) {
-    // Only the reply can lower the kernel's size, so no notification may make the kernel ignore it.
-    const Semaphore::Permit permit = co_await LockFile(*file);
-    file->size = {.bytes = attributes.size, .may_be_smaller = true, .may_be_larger = true};
-    file->min_size = std::min(file->min_size, attributes.size);
-  } else {
-    co_await Synchronize(file, attributes, /*drops_older_pages=*/false);
-  }
+  co_await (file ? Synchronize(file, attributes, is_for_seek ? Purpose::kSeekReply : Purpose::kReply)
+                 : PrepareReplyOfClosedFile(attributes));
 }
 
 Task<Status> PageCache::RefreshSize(InodeId inode) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(inode));
-  co_await PrepareReply(attributes);
+  if (const auto file = FindFile(inode)) co_await Synchronize(file, attributes, Purpose::kSizeRefresh);
   co_return Status{};
 }
 
 Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
   if (const auto file = FindFile(attributes.inode)) {
     const Semaphore::Permit permit = co_await LockFile(*file);
+    // After a close and another open, `permit` says nothing about the short reads in progress.
+    if (FindFile(file->inode) != file) co_return co_await PreparePartialReply(attributes);
     session_.InvalidateAttributes(nodes_.GetNode(attributes.inode));  // The kernel then ignores those of the reply.
     attributes.size = file->size.bytes;
   } else {
-    if (const KernelSize* size = closed_file_sizes_.Find(attributes.inode)) attributes.size = size->bytes;
-    RecordSizeOfClosedFile(attributes);
+    KernelInode& inode = FindOrAddClosedFile(attributes);
+    attributes.size = std::max(inode.size.bytes, inode.data_end_offset);
+    co_await PrepareReplyOfClosedFile(attributes);
   }
   co_return attributes;
 }
 
 Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id) {
-  const bool is_first_handle = !open_files_.contains(attributes.inode);
-  const auto file = AddHandle(attributes.inode, handle, flags);
-  if ((flags & O_ACCMODE) != O_WRONLY) file->opener_ids[handle] = thread_id;
-  if (is_first_handle) {
-    const KernelSize* size = closed_file_sizes_.Find(attributes.inode);
-    file->size = size != nullptr ? *size : KernelSize{.bytes = attributes.size, .may_be_smaller = true};
-    file->min_size = std::min(file->size.bytes, attributes.size);
-    file->page_version = attributes.content_version;
-  }
-  co_await Synchronize(file, attributes, /*drops_older_pages=*/true);
+  const auto file = FindOrAddFile(attributes);
+  AddHandle(*file, handle, flags);
+  file->replies.RecordRequest(thread_id);
+  co_await Synchronize(file, attributes, Purpose::kPageRefresh);
   file->was_readable |= (flags & O_ACCMODE) != O_WRONLY;
   // Pages may remain from before the first handle. A read shows that an open has dropped them.
   co_return file->started_read_count > 0;
@@ -196,55 +220,72 @@ Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int fl
 
 Task<Semaphore::Permit> PageCache::LockFile(File& file) {
   while (true) {
-    while (session_.runtime().Now() < file.quiet_end_time) {
-      co_await WaitUntil(session_.runtime(), file.quiet_end_changed, file.quiet_end_time);
-    }
+    while (file.IsShrinking(session_.runtime().Now())) co_await session_.runtime().Sleep(ThreadProgress::kPollInterval);
     Semaphore::Permit permit = co_await file.mutex.Acquire();
-    if (session_.runtime().Now() < file.quiet_end_time) continue;
+    if (file.IsShrinking(session_.runtime().Now())) continue;
+    file.refused_ranges.clear();
     co_return permit;
   }
 }
 
-Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, bool drops_older_pages) {
+Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose) {
+  const bool is_for_reply = purpose == Purpose::kReply || purpose == Purpose::kSeekReply;
   const bool has_new_permissions = file->attributes && !HasSamePermissions(*file->attributes, attributes);
   const auto is_outdated = [&] {
     return file->attributes && file->attributes->content_version > attributes.content_version;
   };
   if (!is_outdated()) file->attributes = attributes;
-  // The kernel checks permissions by this reply, so it must not be made to ignore it.
-  if (has_new_permissions && !drops_older_pages) co_return;
+  if (file->replies.HasCurrentReply()) co_return;  // RecordExactSize has run, and reads may be waiting for the reply.
 
   const Semaphore::Permit permit = co_await LockFile(*file);
-  if (FindFile(file->inode) != file) co_return co_await PrepareReply(attributes);  // It has been closed meanwhile.
-  // A newer reply has overtaken this one, or this host has truncated the file.
-  if (is_outdated() && file->attributes->size < attributes.size) {
-    co_return session_.InvalidateAttributes(nodes_.GetNode(file->inode));
+  if (FindFile(file->inode) != file) {  // It has been closed meanwhile.
+    if (is_for_reply) co_await PrepareReply(attributes);
+    co_return;
+  }
+  // No notification may make the kernel ignore a reply by which it checks permissions, or which lowers its size for a
+  // seek.
+  if ((is_for_reply && has_new_permissions) ||
+      (purpose == Purpose::kSeekReply && attributes.size < file->size.max_bytes)) {
+    file->size.RecordOffer(attributes.size);
+    file->size.may_be_smaller = true;
+    file->min_size = std::min(file->min_size, attributes.size);
+    co_return WatchReplyWithSize(*file, attributes.size);
+  }
+  // A newer reply has overtaken this one, or this host has truncated or written the file.
+  if ((is_outdated() && file->attributes->size < attributes.size) ||
+      (attributes.size < file->size.bytes && !co_await RecordSmallerSize(*file, attributes.size))) {
+    session_.InvalidateAttributes(file->node);
+    if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)
+      co_await DropPages(*file, {});
+    co_return;
   }
   const bool has_grown =
       attributes.size > file->size.bytes || (attributes.size == file->size.bytes && file->size.may_be_smaller);
-  if (attributes.size < file->size.bytes) co_await RecordSmallerSize(*file, attributes.size);
-  if (has_grown || (drops_older_pages && file->page_version < attributes.content_version)) {
+  if (has_grown || (file->size.MayBeLarger() && file->data_end_offset > attributes.size) ||
+      (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)) {
     co_await DropPages(*file, {}, attributes.size);
     file->page_version = std::max(file->page_version, attributes.content_version);
   }
-  if (has_grown) co_await RaiseSize(*file, attributes.size);
-}
-
-// Only a reply or a short read can lower the kernel's size, and it may ignore either.
-Task<> PageCache::RecordSmallerSize(File& file, uint64_t size) {
-  const uint64_t old_size = file.size.bytes;
-  const Result<Attributes> current = co_await fetch_attributes_(file.inode);
-  if (current.ok() && current->size < old_size) {
-    file.size = {.bytes = size, .may_be_larger = true};
-    file.min_size = std::min(file.min_size, size);
-  } else {
-    session_.InvalidateAttributes(nodes_.GetNode(file.inode));  // The reply precedes a write of this host.
+  if (has_grown) {
+    co_await RaiseSize(*file, attributes.size);
+  } else if (is_for_reply && file->size.MayBeLarger()) {
+    WatchReplyWithSize(*file, attributes.size);
   }
 }
 
+// Only a reply or a short read can lower the kernel's size, and it may ignore either. Returns false if `size` is
+// outdated.
+Task<bool> PageCache::RecordSmallerSize(File& file, uint64_t size) {
+  const uint64_t old_size = file.size.bytes;
+  const Result<Attributes> current = co_await fetch_attributes_(file.inode);
+  if (!current.ok() || current->size >= old_size) co_return false;
+  file.size.RecordOffer(size);
+  file.min_size = std::min(file.min_size, size);
+  co_return true;
+}
+
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
-  file.size.bytes = size;
-  file.size.extending_thread_id = 0;
+  file.size.RecordOffer(size);
   file.size.may_be_smaller = true;
   if (size > 0 && file.was_readable) co_await session_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
   if (size > 0 && !file.was_readable) session_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
@@ -258,9 +299,24 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
   const uint64_t short_read_count = file.short_read_count;
   file.next_size = next_size;
   const absl::Cleanup finish = [&] { file.next_size = 0; };
-  if (file.page_end_offset > range.offset) {
+  // The pages from before the first handle matter only to a smaller size, because the first open drops them.
+  if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
     co_await session_.InvalidateContent(nodes_.GetNode(file.inode), range);
-    if (range.length == 0 && read_count == file.started_read_count) file.page_end_offset = range.offset;
+    if (range.length == 0 && read_count == file.started_read_count) {
+      file.page_end_offset = std::min(file.page_end_offset, range.offset);
+      file.data_end_offset = std::min(file.data_end_offset, range.offset);
+    }
+  }
+  // A thread that has lowered the size may have yet to zero the rest of its page, whichever page that is by then.
+  // The read of the page that it waits for may not have arrived yet.
+  const TimePoint read_deadline = session_.runtime().Now() + kReadRetryTimeout;
+  const auto may_zero_page = [&](TimePoint now) {
+    const bool may_be_reading = file.started_read_count > file.finished_read_count || now < read_deadline;
+    return file.replies.HasReply(MakeZeroingFilter(next_size),
+                                 may_be_reading ? ReplyStage::kApplied : ReplyStage::kWaitingForPage, now);
+  };
+  while (may_zero_page(session_.runtime().Now())) {
+    co_await session_.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
     co_await file.WaitForSplices(session_.runtime());
@@ -272,6 +328,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   const ByteRange range = part.range;
   const auto file = FindFile(part.inode);
   if (!file) co_return co_await read;
+  file->replies.RecordRequest(part.thread_id);
   ++file->started_read_count;
   const absl::Cleanup finish = [&] { ++file->finished_read_count; };
   file->page_end_offset = std::max(file->page_end_offset, range.offset + range.length);
@@ -279,51 +336,57 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   const uint64_t next_size = file->next_size;
   ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
   const uint64_t end_offset = range.offset + data.size();
+  if (!data.empty()) {
+    file->data_end_offset = std::max(file->data_end_offset, end_offset);
+    // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
+    co_await file->replies.WaitForSizeChanges(session_.runtime(), MakeZeroingFilter(end_offset));
+  }
   if (data.size() == range.length) co_return data;
   ++file->short_read_count;
   file->min_size = std::min(file->min_size, end_offset);
-  file->size.may_be_larger |= end_offset < next_size;
-  if (!co_await MayAcceptShortRead(*file, part, end_offset)) co_return MakeError(ErrorCode::kInterrupted);
+  if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
   co_return data;
 }
 
 // After another host's truncation, the kernel's size exceeds `end_offset`. A short read lowers it only if the
 // attributes have stayed untouched since the kernel sent that read, which is certain only for one that it has had to
-// repeat.
-Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset) {
+// repeat. `next_size` is that of `file` when the read began.
+Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size) {
   const ByteRange range = read.range;
   PosixRuntime& runtime = session_.runtime();
-  // Another short read touches the attributes when its reader wakes up.
-  while (file.shrinking_handle != 0 && runtime.Now() < file.quiet_end_time) {
-    co_await WaitUntil(runtime, file.quiet_end_changed, file.quiet_end_time);
+  const auto may_exceed_end = [&] { return std::max(file.size.max_bytes, next_size) > end_offset; };
+  const auto is_repetition = [&] {
+    return std::ranges::any_of(file.refused_ranges,
+                               [&](ByteRange refused) { return range.offset - refused.offset < refused.length; });
+  };
+  // The kernel repeats a failed read-ahead page by page, but a page fault whose own read fails raises SIGBUS, which is
+  // right only for a page without data.
+  const bool is_partial_page = end_offset > range.offset && std::cmp_less_equal(range.length, getpagesize());
+  const bool may_be_fault =
+      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(runtime, read.thread_id);
+  const auto may_interfere = [&](const ReplyEffect& effect) {
+    return effect.old_size > end_offset || IsShortRead(effect) || (IsLocalChange(effect) && may_exceed_end());
+  };
+  if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout)) {
+    co_return is_partial_page && !co_await ToleratesReadError(runtime, read.thread_id);
   }
-  const auto is_untouched = [&] { return runtime.Now() < file.quiet_end_time && !file.refused_ranges.empty(); };
-  if (is_untouched() && std::ranges::any_of(file.refused_ranges, [&](ByteRange refused) {
-        return range.offset - refused.offset < refused.length;
-      })) {
-    file.quiet_end_time = runtime.Now() + kShrinkTimeout;
-    file.shrinking_handle = read.handle;
+  if (!may_exceed_end()) co_return true;
+  if (is_repetition() || may_be_fault) {
+    file.size = {.bytes = end_offset,
+                 .max_bytes = is_repetition() ? end_offset : std::max(file.size.max_bytes, next_size),
+                 .may_be_smaller = true};
+    file.retry_deadline = TimePoint::min();
     file.refused_ranges.clear();
-    file.size = {.bytes = end_offset, .may_be_smaller = true};
+    WatchReply(file, {.is_short_read = true});
     co_return true;
   }
-  if (end_offset >= file.size.bytes && !file.size.may_be_larger) co_return true;
-  // The kernel repeats a failed read-ahead page by page, but a page fault whose own read fails raises SIGBUS.
-  const bool is_read_ahead = range.length > static_cast<uint64_t>(getpagesize());
-  if (!is_read_ahead && (co_await FindSystemCall(runtime, read.thread_id)).kind != CallKind::kSplice) {
-    file.size = {.bytes = end_offset, .may_be_smaller = true, .may_be_larger = true};
-    co_return true;
+  // The kernel then ignores the replies that are on their way.
+  if (file.refused_ranges.empty()) session_.InvalidateAttributes(file.node);
+  // It also ignores every short read until a truncation has ended.
+  if (file.mutex.available() > 0 && !file.replies.HasReply(IsLocalChange, ReplyStage::kApplied, runtime.Now())) {
+    file.refused_ranges.push_back(range);
   }
-
-  if (file.shrinking_handle != 0 && runtime.Now() < file.quiet_end_time) co_return false;
-  if (!is_untouched()) {
-    file.shrinking_handle = 0;
-    session_.InvalidateAttributes(
-        nodes_.GetNode(file.inode));  // The kernel now ignores the replies that are on their way.
-    file.refused_ranges.clear();
-  }
-  if (file.mutex.available() > 0) file.refused_ranges.push_back(range);
-  file.quiet_end_time = std::max(file.quiet_end_time, runtime.Now() + kReadRetryTimeout);
+  file.retry_deadline = runtime.Now() + kReadRetryTimeout;
   co_return false;
 }
 
@@ -355,12 +418,14 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thr
   const auto file = FindFile(inode);
   if (!file) co_return;
   const Semaphore::Permit permit = co_await LockFile(*file);
-  if (end_offset <= file->min_size) co_return;
-  co_await DropPages(*file, {.offset = file->min_size}, end_offset);
-  file->min_size = end_offset;
+  if (end_offset > file->min_size) {
+    co_await DropPages(*file, {.offset = file->min_size}, end_offset);
+    file->min_size = end_offset;
+  }
+  // The writer touches the attributes when it wakes up.
+  if (thread_id != 0 && file->started_read_count > 0) WatchReply(*file, {.old_size = end_offset});
   if (end_offset <= file->size.bytes) co_return;
-  file->size.bytes = end_offset;
-  file->size.may_be_smaller = true;  // Until the writer wakes up.
+  file->size.RecordOffer(end_offset);
   file->size.extending_thread_id = thread_id;
 }
 
@@ -373,26 +438,38 @@ void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
 
 Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
   const auto file = FindFile(inode);
-  if (!file || size <= file->min_size || file->page_end_offset <= file->min_size) co_return;
-  const Result<Attributes> current = co_await fetch_attributes_(inode);
-  if (current.ok() && current->size <= file->min_size) co_return;
-  TaskGroup drop;
-  drop.Spawn(session_.InvalidateContent(nodes_.GetNode(inode), {.offset = file->min_size}));
-  co_await JoinWithTimeout(session_.runtime(), drop, kTruncationDropTimeout);
-  co_await file->WaitForSplices(session_.runtime());
+  if (!file) co_return;
+  if (size > file->min_size && file->page_end_offset > file->min_size) {
+    const Result<Attributes> current = co_await fetch_attributes_(inode);
+    if (!current.ok() || current->size > file->min_size) {
+      TaskGroup drop;
+      drop.Spawn(session_.InvalidateContent(nodes_.GetNode(inode), {.offset = file->min_size}));
+      co_await JoinWithTimeout(session_.runtime(), drop, kTruncationDropTimeout);
+      co_await file->WaitForSplices(session_.runtime());
+    }
+  }
+  file->refused_ranges.clear();
+  WatchReply(*file, {.zeroed_offset = size, .old_size = kMaxFileBytes});
 }
 
 void PageCache::RecordExactSize(const Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) return;
   const auto file = FindFile(attributes.inode);
-  if (!file) {
-    closed_file_sizes_.Insert(attributes.inode, {.bytes = attributes.size});
-    return;
+  KernelInode& inode = file ? *file : FindOrAddClosedFile(attributes);
+  if (inode.size.max_bytes > attributes.size) {
+    WatchReply(inode, {.old_size = inode.size.max_bytes});
+    WatchReplyWithSize(inode, attributes.size);
   }
-  file->attributes = attributes;
+  inode.data_end_offset = std::min(inode.data_end_offset, attributes.size);
   // A notification that is under way may still raise it.
-  file->size = {.bytes = attributes.size, .may_be_larger = file->mutex.available() == 0};
+  const bool may_be_raised = file && file->mutex.available() == 0;
+  inode.size = {.bytes = attributes.size,
+                .max_bytes = std::max(attributes.size, may_be_raised ? inode.size.max_bytes : 0)};
+  if (!file) return;
+  file->attributes = attributes;
   file->min_size = attributes.size;
+  file->retry_deadline = TimePoint::min();
+  file->refused_ranges.clear();
 }
 
 void PageCache::StartPolling() {
@@ -410,7 +487,8 @@ Task<> PageCache::PollFiles() {
     for (const auto& file : files) {
       const Result<Attributes> attributes = co_await fetch_attributes_(file->inode);
       if (attributes.ok() && FindFile(file->inode) == file) {
-        co_await Synchronize(file, *attributes, file->NeedsPagePolling());
+        co_await Synchronize(file, *attributes,
+                             file->NeedsPagePolling() ? Purpose::kPageRefresh : Purpose::kSizeRefresh);
       }
     }
     has_polled_files = !open_files_.empty();

@@ -5,6 +5,9 @@
 // its file size. So that size may pass the end of a page's data only after the page is gone. The kernel itself takes
 // the two steps in the wrong order when a reply shows a larger size. This class takes them first, in the right order,
 // which also makes the kernel ignore that reply's attributes (journal/page-cache.md).
+//
+// A reply with a smaller size makes the kernel zero the rest of the last page, which a pipe or a socket may still
+// reference. So such a page is dropped first, too.
 #pragma once
 
 #include <map>
@@ -15,6 +18,7 @@
 #include "fuse/call_layout.h"
 #include "fuse/fuse_session.h"
 #include "fuse/node_map.h"
+#include "fuse/pending_replies.h"
 
 namespace rowan {
 
@@ -50,7 +54,7 @@ class PageCache {
   // For a request that shows that the thread's last write has returned. The kernel then needs no notification of its
   // size.
   void RecordWriterReturn(InodeId inode, pid_t thread_id);
-  // Call it before a truncation to `size`.
+  // Call it before a truncation to `size`. Short reads then wait for the reply.
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
   void RecordExactSize(const Attributes& attributes);
@@ -64,26 +68,45 @@ class PageCache {
   struct File;
   // The kernel ignores a reply that another has overtaken, so after a change it may have an earlier size.
   struct KernelSize {
+    bool MayBeLarger() const { return max_bytes > bytes; }
+    // For a size that the kernel may or may not take.
+    void RecordOffer(uint64_t size) {
+      *this = {.bytes = size, .max_bytes = std::max(max_bytes, size), .may_be_smaller = may_be_smaller || bytes < size};
+    }
+
     uint64_t bytes = 0;
+    uint64_t max_bytes = bytes;
     bool may_be_smaller = false;
-    bool may_be_larger = false;
-    TimePoint reply_time = TimePoint::min();
     // The thread whose write raises the size to `bytes`. It waits for such a write even if that is asynchronous.
     pid_t extending_thread_id = 0;
   };
+  // What the kernel keeps of a file, whether it is open or not.
+  struct KernelInode {
+    KernelSize size;
+    // No cached page has data from here on.
+    uint64_t data_end_offset = 0;
+    bool has_had_other_size = false;
+    PendingReplies replies;
+  };
+  enum class Purpose : uint8_t { kReply, kSeekReply, kSizeRefresh, kPageRefresh };
 
   std::shared_ptr<File> FindFile(InodeId inode) const;
-  std::shared_ptr<File> AddHandle(InodeId inode, uint64_t handle, int flags);
+  std::shared_ptr<File> FindOrAddFile(const Attributes& attributes);
+  void AddHandle(File& file, uint64_t handle, int flags);
   Task<> ForgetFile(std::shared_ptr<File> file);
-  void RecordSizeOfClosedFile(const Attributes& attributes);
-  // With `drops_older_pages`, pages go whenever the content has changed, and otherwise only if the size has.
-  Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, bool drops_older_pages);
+  KernelInode& FindOrAddClosedFile(const Attributes& attributes);
+  Task<> PrepareReplyOfClosedFile(Attributes attributes);
+  // These two are for the reply to the current request.
+  void WatchReply(KernelInode& inode, ReplyEffect effect);
+  void WatchReplyWithSize(KernelInode& inode, uint64_t size);
+  // For kPageRefresh, pages go whenever the content has changed, and otherwise only if the size has.
+  Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose);
   Task<Semaphore::Permit> LockFile(File& file);
   // These three require LockFile.
-  Task<> RecordSmallerSize(File& file, uint64_t size);
+  Task<bool> RecordSmallerSize(File& file, uint64_t size);
   Task<> RaiseSize(File& file, uint64_t size);
   Task<> DropPages(File& file, ByteRange range, uint64_t next_size = 0);
-  Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset);
+  Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   void StartPolling();
   Task<> PollFiles();
 
@@ -91,7 +114,7 @@ class PageCache {
   const NodeMap nodes_;
   AttributeFetcher fetch_attributes_;
   std::map<InodeId, std::shared_ptr<File>> open_files_;
-  LruCache<InodeId, KernelSize> closed_file_sizes_;
+  LruCache<InodeId, KernelInode> closed_files_;
   TaskGroup notification_waits_;
   TaskGroup polling_;
 };

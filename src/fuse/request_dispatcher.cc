@@ -160,11 +160,19 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
   if (request.empty()) return;  // The repeated INIT.
   MutationJournal* const journal = file_system_.FindMutationJournal(request.mapped()->header.nodeid);
   const bool has_mutations = journal != nullptr && journal->HasEntries(id);
-  if (!is_immediate && !has_mutations) {
+  const auto watched_reply = watched_replies_.extract(id);
+  if (!is_immediate && !has_mutations && watched_reply.empty()) {
     return threads_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
   }
   threads_.WriteReply(*request.mapped(), parts);
   if (has_mutations) journal->FinishRequest(id);
+  if (!watched_reply.empty()) watched_reply.mapped()->is_written = true;
+}
+
+std::shared_ptr<const WatchedReply> RequestDispatcher::WatchCurrentReply() {
+  std::shared_ptr<WatchedReply>& reply = watched_replies_[current_task_context];
+  if (!reply) reply = std::make_shared<WatchedReply>(static_cast<pid_t>(GetCurrentRequest().pid));
+  return reply;
 }
 
 }  // namespace rowan

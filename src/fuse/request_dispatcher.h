@@ -14,6 +14,11 @@ namespace rowan {
 
 class FileSystem;
 
+struct WatchedReply {
+  pid_t thread_id = 0;      // Of the request.
+  bool is_written = false;  // Whether the kernel has the reply.
+};
+
 class RequestDispatcher final : private DeviceThreads::Handler {
  public:
   RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, fuse_session& session, FileSystem& file_system);
@@ -27,6 +32,9 @@ class RequestDispatcher final : private DeviceThreads::Handler {
 
   // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
+
+  // Makes the reply to the current request immediate, and reports it in the result.
+  std::shared_ptr<const WatchedReply> WatchCurrentReply();
 
   // libfuse must have released the request.
   void DispatchCurrentRequestAgain() { DispatchAgain(*requests_.at(current_task_context)); }
@@ -59,6 +67,7 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   KernelFeatures kernel_features_;
   Future<Status> disconnection_;
   absl::flat_hash_map<uint64_t, RequestSlot*> requests_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<WatchedReply>> watched_replies_;  // Of some of `requests_`.
   RequestSlots slots_;
   DeviceThreads threads_;
 };

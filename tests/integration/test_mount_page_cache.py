@@ -1,10 +1,13 @@
 """Calls that use the kernel's cached pages or size of a live file return only bytes that the file has had."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
+import socket
 import subprocess
+import sys
 
 import pytest
 
@@ -62,8 +65,8 @@ int main() {
 """
 
 
-def count_wrong_copies(path, method, write_function):
-    copiers = [start_python(COPIER_SCRIPT, path, method) for _ in range(2)]
+def count_wrong_copies(path, method, write_function, copier_count=2):
+    copiers = [start_python(COPIER_SCRIPT, path, method) for _ in range(copier_count)]
     for copier in copiers:
         assert copier.stdout.readline() == "ready\n"
     write_function()
@@ -75,6 +78,18 @@ def count_wrong_copies(path, method, write_function):
 def read_with_sendfile(file):
     with open(os.memfd_create("copy"), "rb", 0) as output:
         return os.pread(output.fileno(), os.sendfile(output.fileno(), file.fileno(), 0, MIB), 0)
+
+
+@contextlib.contextmanager
+def open_in_other_process(path):
+    """Receives the descriptor through a socket, from an opener that stays alive."""
+    script = "import os, socket, sys; peer = socket.socket(fileno=0); " \
+             "socket.send_fds(peer, [b'x'], [os.open(sys.argv[1], os.O_RDONLY)]); peer.recv(1)"
+    receiver, sender = socket.socketpair()
+    with sender:
+        opener = subprocess.Popen([sys.executable, "-c", script, path], stdin=sender)
+    with opener, receiver, open(socket.recv_fds(receiver, 1, 1)[1][0]) as file:
+        yield file
 
 
 def append_bytes(path, data):
@@ -99,13 +114,14 @@ def test_copies_of_a_growing_file_have_no_zeros(mounts, writer_index):
         assert wrong_count == 0, method
 
 
-def test_preempted_splices_return_no_zeros(mounts, tmp_path):
+@pytest.mark.parametrize("open_file", [open, open_in_other_process], ids=["inherited", "received"])
+def test_preempted_splices_return_no_zeros(mounts, tmp_path, open_file):
     """Only a kernel with full preemption interrupts a splice where it matters (journal/page-cache.md)."""
     run("gcc", "-o", tmp_path / "tail", "-xc", "-", input=TAIL_SOURCE, text=True)
     command = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0))), tmp_path / "tail"]
     with open(mounts[1] / "log", "ab", 0) as log:
         log.write(b"first line\n")
-        with open(mounts[0] / "log", "rb") as file:
+        with open_file(mounts[0] / "log") as file:
             readers = [subprocess.Popen(command, stdin=file) for _ in range(3)]
             for line in [b"line\n"] * 150 + [b"!"]:
                 log.write(line)
@@ -113,13 +129,38 @@ def test_preempted_splices_return_no_zeros(mounts, tmp_path):
     assert [reader.wait() for reader in readers] == [0, 0, 0]
 
 
-def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts):
+@pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
+def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copier_count, rewrite_count):
+    """With many copiers, a lookup can span the last close of the file and its next open."""
     def rewrite_file():
-        for index in range(300):
+        for index in range(rewrite_count):
             (mounts[1] / "file").write_bytes(b"x" * (1 + index * 997 % 20000))
 
     (mounts[1] / "file").write_bytes(b"x")
-    assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file) == 0
+    assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file, copier_count) == 0
+
+
+@pytest.mark.parametrize("is_closed", [False, True], ids=["open", "closed"])
+def test_smaller_size_does_not_zero_a_page_in_a_pipe(mounts, is_closed):
+    (mounts[1] / "file").write_bytes(b"x" * 3000)
+    pipe_output, pipe_input = os.pipe()
+    with open(mounts[0] / "file", "rb", 0) as file, open(pipe_output, "rb", 0) as pipe, open(pipe_input, "wb"):
+        assert os.splice(file.fileno(), pipe_input, PAGE) == 3000
+        if is_closed:
+            file.close()
+        (mounts[1] / "file").write_bytes(b"y" * 100)
+        assert [(mounts[0] / "file").stat().st_size for _ in range(2)] == [100, 100]
+        assert pipe.read(PAGE) == b"x" * 3000
+
+
+def test_copies_of_a_file_that_this_host_truncates_have_no_zeros(mounts):
+    with open(mounts[0] / "file", "wb", 0) as file:
+        def rewrite_file():
+            for index in range(300):
+                file.truncate(0)
+                os.pwrite(file.fileno(), b"x" * (1 + index * 997 % 20000), 0)
+
+        assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file) == 0
 
 
 def test_extension_does_not_expose_the_padding_of_a_cached_page(mounts):
