@@ -36,7 +36,7 @@ inline constexpr size_t kFieldCount = internal::CountFields<T>();
 template <typename T, typename Visitor>
 [[gnu::always_inline]] inline auto VisitFields(T& value, Visitor visitor) {
   constexpr size_t kCount = kFieldCount<std::remove_const_t<T>>;
-  static_assert(kCount <= 24, "add lines for more fields below");
+  static_assert(kCount <= 32, "add lines for more fields below");
 #define ROWAN_INTERNAL_VISIT(count, ...) \
   if constexpr (kCount == (count)) {     \
     auto& [__VA_ARGS__] = value;         \
@@ -67,6 +67,16 @@ template <typename T, typename Visitor>
   ROWAN_INTERNAL_VISIT(22, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v)
   ROWAN_INTERNAL_VISIT(23, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w)
   ROWAN_INTERNAL_VISIT(24, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x)
+  ROWAN_INTERNAL_VISIT(25, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y)
+  ROWAN_INTERNAL_VISIT(26, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z)
+  ROWAN_INTERNAL_VISIT(27, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa)
+  ROWAN_INTERNAL_VISIT(28, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa, ab)
+  ROWAN_INTERNAL_VISIT(29, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa, ab, ac)
+  ROWAN_INTERNAL_VISIT(30, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa, ab, ac, ad)
+  ROWAN_INTERNAL_VISIT(31, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa, ab, ac, ad,
+                       ae)
+  ROWAN_INTERNAL_VISIT(32, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z, aa, ab, ac, ad,
+                       ae, af)
 #undef ROWAN_INTERNAL_VISIT
 }
 

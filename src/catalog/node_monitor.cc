@@ -12,6 +12,11 @@ constexpr size_t kMaxProblemsPerNode = 16;
 // Checking on every heartbeat instead would take time quadratic in the node count.
 constexpr Duration kPropagationCheckInterval = 20ms;
 
+// The stores are nearly full below either bound. Hosts must be able to save their buffers, and what they write until
+// the next heartbeats have passed the news on.
+constexpr uint64_t kMinAvailableBytes = 2 * kGiB;
+constexpr uint64_t kMinAvailablePercent = 2;
+
 }  // namespace
 
 void NodeMonitor::Reset() {
@@ -41,6 +46,7 @@ Task<Result<HeartbeatResponse>> NodeMonitor::HandleHeartbeat(const PeerIdentity&
   if (has_first_capacity) UpdateAvailableBytes();
 
   HeartbeatResponse response{.available_bytes = available_bytes_, .commit_point = replica_.group().GetCommitPoint()};
+  response.are_stores_nearly_full = are_stores_nearly_full_;
   if (nodes.at(node).kind == NodeKind::kGateway) response.gateway_loads = gateway_loads_;
   if (const NodeKind kind = nodes.at(node).kind; kind == NodeKind::kGateway || kind == NodeKind::kSite) {
     response.rate_usages = rate_usages_.ExchangeUsage(node, std::move(request.rate_usages), replica_.runtime().Now());
@@ -111,19 +117,28 @@ Task<> NodeMonitor::WaitForTopologyPropagation() {
 
 uint64_t NodeMonitor::UpdateAvailableBytes() {
   std::map<std::string, uint64_t> free_bytes_by_domain;
+  std::map<std::string, uint64_t> capacity_bytes_by_domain;
   bool is_complete = true;
   for (const auto& [id, node] : replica_.state().topology.nodes) {
     if (node.kind != NodeKind::kStore || node.state != NodeState::kActive) continue;
     is_complete &= !node.is_live || FindHeartbeat(id) != nullptr;
     if (const NodeHeartbeat* heartbeat = FindRecentHeartbeat(id)) {
       const NodeReport& report = heartbeat->report;
+      capacity_bytes_by_domain[node.failure_domain] += report.capacity_bytes;
       free_bytes_by_domain[node.failure_domain] +=
           report.capacity_bytes - std::min(report.used_bytes, report.capacity_bytes);
     }
   }
-  const uint64_t available_bytes =
-      ComputeAvailableBytes(free_bytes_by_domain, GetCurrentDataFragmentCount(replica_.state().topology));
-  if (is_complete) available_bytes_ = available_bytes;
+  const auto data_fragment_count = GetCurrentDataFragmentCount(replica_.state().topology);
+  const uint64_t available_bytes = ComputeAvailableBytes(free_bytes_by_domain, data_fragment_count);
+  if (is_complete) {
+    available_bytes_ = available_bytes;
+    // It is 0 while the stores of a starting cluster open their logs.
+    const uint64_t capacity_bytes = ComputeAvailableBytes(capacity_bytes_by_domain, data_fragment_count);
+    are_stores_nearly_full_ =
+        capacity_bytes > 0 &&
+        available_bytes < std::max(kMinAvailableBytes, capacity_bytes / 100 * kMinAvailablePercent);
+  }
   return available_bytes;
 }
 

@@ -54,6 +54,7 @@ class NodeMonitor {
   GatewayLoads gateway_loads_;
   RateUsageTable rate_usages_;
   std::optional<uint64_t> available_bytes_;
+  bool are_stores_nearly_full_ = false;
   std::map<GroupId, CommitPoint> shard_commit_points_;
   WaitQueue group_status_received_;
 };

@@ -6,6 +6,7 @@
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/quota_command.h"
 #include "cli/volume_space.h"
 #include "monitor/space_json.h"
 #include "rpc/schema/catalog_admin.h"
@@ -80,8 +81,6 @@ struct ListArguments {
     command.AddFlag("--deleted", lists_deleted, "List the deleted volumes that can still be restored, and no others");
   }
 };
-
-std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
 
 // The columns SIZE, USED, QUOTA and SNAPSHOTS.
 std::vector<std::string> FormatSpace(const std::optional<VolumeSpace>& space) {
@@ -343,6 +342,7 @@ void AddVolumeCommands(Command& root) {
   group.AddCommand("list", "List the volumes, with their space and quotas", RunList);
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
   AddUsageCommand(group);
+  AddQuotaCommand(group);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
   group.AddCommand("set", "Change how a volume's data is protected, while it serves", RunSet);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);

@@ -1,10 +1,9 @@
 #include "cli/volume_space.h"
 
-#include <pwd.h>
-
 #include <nlohmann/json.hpp>
 
 #include "cli/output.h"
+#include "cli/user_names.h"
 #include "rpc/schema/catalog_admin.h"
 
 namespace rowan {
@@ -54,12 +53,6 @@ Status AddUserUsage(AdminSession& session, const VolumeInfo& volume, std::map<ui
   return {};
 }
 
-// The number, if this machine does not know the user.
-std::string GetUserName(uint32_t user_id) {
-  const passwd* entry = getpwuid(user_id);
-  return entry != nullptr ? entry->pw_name : std::to_string(user_id);
-}
-
 Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*session, arguments.names));
@@ -97,6 +90,8 @@ std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const s
   }
   return spaces;
 }
+
+std::string FormatQuota(uint64_t quota_bytes) { return quota_bytes > 0 ? FormatSize(quota_bytes) : "unlimited"; }
 
 void AddUsageCommand(Command& volume_group) {
   volume_group.AddCommand("usage", "Show the space and inodes of each user, largest first", RunUsage);

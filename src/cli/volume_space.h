@@ -12,6 +12,9 @@ namespace rowan {
 // Asks all `shards` concurrently. It omits the volumes of a shard that does not answer within a few seconds.
 std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const std::set<GroupId>& shards);
 
+// A `quota_bytes` of 0 is unlimited.
+std::string FormatQuota(uint64_t quota_bytes);
+
 void AddUsageCommand(Command& volume_group);
 
 }  // namespace rowan

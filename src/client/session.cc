@@ -79,6 +79,7 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
                                      .privilege = options.privilege,
                                      .requests_write_lease = options.requests_write_lease},
                         .data = std::move(data)};
+  request.mutation.accepts_allowance = options.requests_write_lease && pool_.feature_version() >= kFeatureVersion3;
   reader_.PrepareMutation(request);
   // Only the gateway that granted the leases can take them back.
   const size_t spread_bytes = request.lease_return.keys.empty() ? options.spread_bytes : 0;

@@ -109,12 +109,15 @@ bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, si
   // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.
   const bool is_condition_met = !write.expected_extents_checksum ||
                                 (offset >= size && write.expected_extents_checksum == ComputeExtentsChecksum({}));
-  return is_condition_met && offset <= kMaxFileBytes - length;
+  return is_condition_met && offset <= kMaxFileBytes - length && file.lease->buffer.allowance().CoversWrite(length);
 }
 
 bool WriteBackCache::CanBufferAttributes(const File& file, const SetAttributes& change) const {
   if (!CanBuffer(file) || change.size || change.closes_file) return false;
   if (is_root_squashed_ && (change.user_id || change.group_id)) return false;
+  // Only the shard knows whether the new owner has room for the file.
+  const bool changes_owner = change.user_id && change.user_id != file.lease->buffer.attributes().user_id;
+  if (changes_owner && file.lease->buffer.allowance().is_limited()) return false;
   // A change of the mode also changes an ACL.
   return !change.mode || ((*change.mode & kPrivilegeBits) == 0 && !file.lease->buffer.attributes().has_xattrs);
 }
@@ -137,6 +140,8 @@ Task<Result<MutationResult>> WriteBackCache::Mutate(Operation operation, BufferL
 Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buffer data) {
   const FileReference file(*this, write.inode);
   const bool is_first_write = !std::exchange(file->was_written, true);
+  // The results of the buffered writes raise the allowance.
+  if (file->lease && !file->lease->buffer.allowance().CoversWrite(data.size())) co_await FlushFile(*file);
   const bool is_repeated = backend_.mutation_journal().HasInheritedMutation();
   if (!is_repeated && CanBufferWrite(*file, write, data.size())) {
     co_await WaitForMemory(*file);
@@ -322,6 +327,7 @@ void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult
   }
   file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
   file->lease->is_link_count_known = are_links_known;
+  file->lease->buffer.allowance().UpdateLimit(result.allowance);
   if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && !create->is_anonymous) {
     names_.Insert({create->directory, create->name}, inode);
     if (are_links_known) file->lease->name.emplace(create->directory, create->name);

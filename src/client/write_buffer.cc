@@ -59,7 +59,9 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
     }
     piece = &AddPiece();
   }
+  const size_t previous_size = piece->size;
   StoreBytes(*piece, range.offset, std::move(data));
+  allowance_.AddPayload(piece->size - previous_size);
   piece->clears_privilege_bits |= write.clears_privilege_bits;
   piece->change.modification_time = attributes_.modification_time = RecordChange(*piece, time);
   attributes_.size = std::max(attributes_.size, end_offset);
@@ -156,6 +158,7 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
   if (result.ok() && result->attributes) {
     attributes_.content_version = std::max(attributes_.content_version, result->attributes->content_version);
   }
+  if (result.ok()) allowance_.UpdateLimit(result->allowance);
   // A piece may only have been queued, until every earlier one has been answered without an error too.
   for (; error_.ok() && committed_index_ < send_index_ && GetPiece(committed_index_).is_answered; ++committed_index_) {
     const size_t capacity = GetPiece(committed_index_).storage.size();

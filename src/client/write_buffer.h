@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "base/buffer.h"
+#include "client/buffer_allowance.h"
 #include "rpc/schema/mutation.h"
 #include "runtime/task.h"
 
@@ -58,6 +59,7 @@ class WriteBuffer {
 
   // With all changes that have been added. Their content_version is that of the last commit.
   const Attributes& attributes() const { return attributes_; }
+  BufferAllowance& allowance() { return allowance_; }
   Version epoch() const { return epoch_; }
   uint64_t change_count() const { return change_count_; }
   const Status& error() const { return error_; }
@@ -89,6 +91,7 @@ class WriteBuffer {
   const Version epoch_;
   WriteMemory& memory_;
   Committer commit_;
+  BufferAllowance allowance_;
   // At and above this offset, the file has no data but that of `pieces_`.
   uint64_t unbuffered_size_;
   uint64_t change_count_ = 0;

@@ -35,6 +35,7 @@ struct ReplicatedState {
   // Until when the topology counts as recent: the catalog reports a grant as done after waiting this long for a node.
   TimePoint topology_expiry_time;
   uint64_t available_bytes = 0;
+  bool are_stores_nearly_full = false;
   GatewayLoads gateway_loads;
   std::shared_ptr<ClientThrottle> client_throttle = std::make_shared<ClientThrottle>();
 };
@@ -246,6 +247,7 @@ Task<Status> ClusterView::State::SendHeartbeat() {
 
 Status ClusterView::State::ApplyHeartbeatResponse(const HeartbeatResponse& response, TimePoint send_time) {
   available_bytes = response.available_bytes.value_or(available_bytes);
+  if (response.available_bytes) are_stores_nearly_full = response.are_stores_nearly_full;
   gateway_loads = response.gateway_loads;
   const LogIndex previous_version = topology.version;
   const Status status = ApplyTopologyUpdate(response);
@@ -379,6 +381,8 @@ LoadMeter& ClusterView::load_meter() { return state_->load_meter; }
 ClientThrottle& ClusterView::client_throttle() { return *state_->client_throttle; }
 const GatewayLoads& ClusterView::gateway_loads() const { return state_->gateway_loads; }
 uint64_t ClusterView::GetAvailableBytes() const { return state_->available_bytes; }
+
+bool ClusterView::AreStoresNearlyFull() const { return state_->are_stores_nearly_full; }
 GroupClient& ClusterView::GetGroupClient(GroupId group) { return state_->GetGroupClient(group); }
 
 Task<LoadReport> ClusterView::CollectLoad() { return state_->CollectLoad(); }

@@ -77,6 +77,8 @@ class ClusterView {
   ClientThrottle& client_throttle();
   // Logical bytes that the stores can still take, as of the last heartbeat.
   uint64_t GetAvailableBytes() const;
+  // Whether that is too little to count on for buffered writes.
+  bool AreStoresNearlyFull() const;
   // As of the last heartbeat; empty except on a gateway.
   const GatewayLoads& gateway_loads() const;
 

@@ -25,6 +25,9 @@ WritePipeline::WritePipeline(NodeContext context, PayloadClient& payload, Attach
 Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, MutateRequest request) {
   const VolumeId volume = request.mutation.volume;
   leases_.HandleReturn(request.lease_return);
+  // Space on the stores cannot be reserved, so hosts stop buffering before it runs out.
+  const bool is_nearly_full = context_.cluster.AreStoresNearlyFull();
+  if (is_nearly_full) request.mutation.requests_write_lease = false;
   // It keeps the object from being collected until the commit has an outcome (I13).
   PackedData packed;
   if (auto* write = std::get_if<WriteData>(&request.mutation.operation)) {
@@ -34,6 +37,7 @@ Task<Result<MutationResult>> WritePipeline::Apply(const PeerIdentity& peer, Muta
   Result<MutationResult> result = co_await attachment_.Commit(request.generation, std::move(request.mutation));
   if (result.code() == ErrorCode::kVolumeMoved) context_.cluster.ForgetVolume(volume);
   ROWAN_CO_RETURN_IF_ERROR(result);
+  if (is_nearly_full) result->allowance = WriteAllowance{.limit_bytes = 0};
   for (auto& [query, response] : result->leased_answers) {
     response.lease = leases_.DelegateLease(request.claim, leases_.Accept(response.lease));
   }

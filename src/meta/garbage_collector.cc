@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/log.h"
+#include "lease/lease_keys.h"
 
 namespace rowan {
 namespace {
@@ -15,9 +16,14 @@ constexpr Duration kWatermarkPollInterval = 100ms;
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(Runtime& runtime, Shard& shard, ExpiryMonitor& expiry_monitor,
-                                   PayloadClient& payload, ShardOptions options)
-    : runtime_(runtime), shard_(shard), expiry_monitor_(expiry_monitor), payload_(payload), options_(options) {
+GarbageCollector::GarbageCollector(Runtime& runtime, Shard& shard, LeaseAuthority& leases,
+                                   ExpiryMonitor& expiry_monitor, PayloadClient& payload, ShardOptions options)
+    : runtime_(runtime),
+      shard_(shard),
+      leases_(leases),
+      expiry_monitor_(expiry_monitor),
+      payload_(payload),
+      options_(options) {
   tasks_.Spawn(Run());
 }
 
@@ -42,7 +48,7 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
     if (shard_.state().garbage().HasReclaimableRecords()) {
       const auto touch_records = [](ShardState& state) { return state.garbage().TouchReclaimableRecords(); };
       ROWAN_CO_RETURN_IF_ERROR(co_await shard_.RunScan(touch_records));
-      ROWAN_CO_RETURN_IF_ERROR(co_await shard_.Propose(ReclaimRecords{}));
+      ROWAN_CO_RETURN_IF_ERROR(co_await ProposeReclamation());
       report.has_more_work = true;
     }
     // Tested before the deletion, during which a watermark may arrive.
@@ -51,6 +57,17 @@ Task<Result<GarbageReport>> GarbageCollector::Collect(Duration grace_period, boo
     is_waiting = waits_for_watermarks && has_recent_objects && !report.has_more_work;
   } while ((report.has_more_work || is_waiting) && runtime_.Now() < deadline);
   co_return report;
+}
+
+Task<Status> GarbageCollector::ProposeReclamation() {
+  const auto list_keys = [this] {
+    std::vector<LeaseKey> keys;
+    for (const auto& [volume, inode] : shard_.state().queries().ListFilesWithEstimatedAllocation()) {
+      keys.push_back(GetContentKey(volume, inode));
+    }
+    return keys;
+  };
+  co_return (co_await leases_.RunChange(list_keys, shard_.ProposeInTerm(term_, ReclaimRecords{}))).status();
 }
 
 Task<Status> GarbageCollector::FreeInodes(VolumeId volume) {

@@ -3,6 +3,7 @@
 // later leader, so it is safe to stop at any point.
 #pragma once
 
+#include "lease/lease_authority.h"
 #include "meta/expiry_monitor.h"
 #include "store_client/payload_client.h"
 
@@ -10,8 +11,8 @@ namespace rowan {
 
 class GarbageCollector {
  public:
-  GarbageCollector(Runtime& runtime, Shard& shard, ExpiryMonitor& expiry_monitor, PayloadClient& payload,
-                   ShardOptions options);
+  GarbageCollector(Runtime& runtime, Shard& shard, LeaseAuthority& leases, ExpiryMonitor& expiry_monitor,
+                   PayloadClient& payload, ShardOptions options);
 
   // One bounded round. With `waits_for_watermarks`, it also deletes objects that were written within the last second.
   Task<Result<GarbageReport>> Collect(Duration grace_period, bool waits_for_watermarks = false);
@@ -20,13 +21,16 @@ class GarbageCollector {
  private:
   Task<> Run();
   Task<Status> FreeInodes(VolumeId volume);
+  Task<Status> ProposeReclamation();
   Task<Status> DeleteDeadObjects(Duration grace_period, GarbageReport& report);
 
   Runtime& runtime_;
   Shard& shard_;
+  LeaseAuthority& leases_;
   ExpiryMonitor& expiry_monitor_;
   PayloadClient& payload_;
   ShardOptions options_;
+  const Term term_ = shard_.group().GetLeaderTerm();
   // The last command per volume, which is not worth repeating.
   std::map<VolumeId, std::pair<Version, std::vector<InodeId>>> last_proposals_;
   // The previous leader may have been deleting until this one began.

@@ -130,6 +130,10 @@ void RecallManager::StartRecallsFor(const Mutation& mutation) {
   if (const auto* set = std::get_if<SetLock>(&mutation.operation)) {
     StartRecall({mutation.volume, LeaseKind::kLockDelegation, set->inode}, mutation.session);
   }
+  // The sender's own allowances are recalled too.
+  for (const InodeId inode : shard_.state().queries().ListBlockingAllowances(mutation, runtime_.GetWallTime())) {
+    StartRecall({mutation.volume, LeaseKind::kWriteLease, inode});
+  }
   for (const OperationTarget& target : GetProperties(mutation.operation).targets) {
     const Result<Answer> answer =
         shard_.state().queries().AnswerQuery({.view = {mutation.volume}, .query = MakeTargetQuery(target)}).answer;

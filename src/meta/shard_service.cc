@@ -180,7 +180,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       drains(context.runtime, shard),
       pacer(options.max_batch_rate),
       expiry_monitor(context.runtime, shard, options),
-      garbage_collector(context.runtime, shard, expiry_monitor, payload, options),
+      garbage_collector(context.runtime, shard, *leases, expiry_monitor, payload, options),
       rewriter(context, shard.group().id(), payload),
       compactor(context, shard, rewriter, options),
       recoder(context, shard, rewriter, options),
@@ -216,7 +216,8 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleProposal<SetFenceRequest, SetFenceCommand>);
   server.Register(this, &ShardService::HandleProposal<CreateShardVolumeRequest, CreateShardVolumeCommand>);
   server.Register(this, &ShardService::HandleProposal<DeleteShardVolumeRequest, DeleteShardVolumeCommand>);
-  server.Register(this, &ShardService::HandleProposal<ResizeShardVolumeRequest, ResizeShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleQuotaChange<ResizeShardVolumeRequest, ResizeShardVolumeCommand>);
+  server.Register(this, &ShardService::HandleQuotaChange<SetUserQuotaRequest, SetUserQuotaCommand>);
   server.Register(this, &ShardService::HandleProposal<HoldVolumeRequest, HoldVolumeCommand>);
   server.Register(this, &ShardService::HandleProposal<ResumeVolumeRequest, ResumeVolumeCommand>);
   server.Register(this, &ShardService::HandleProposal<CreateSnapshotRequest, CreateSnapshotCommand>);
@@ -233,6 +234,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleBackupQuery<ReadMirrorPageRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ListVolumeSpaceRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
+  server.Register(this, &ShardService::HandleSpaceQuery<ListUserQuotasRequest>);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -344,6 +346,21 @@ Task<Result<typename Request::Response>> ShardService::HandleBackupProposal(cons
     leadership_->backup_worker.Wake();
   }
   co_return response;
+}
+
+template <typename Request, typename Command>
+Task<Result<Empty>> ShardService::HandleQuotaChange(const PeerIdentity& peer, Request request) {
+  if (std::is_same_v<Request, SetUserQuotaRequest> &&
+      !context_.cluster.topology().HasFeatureVersion(kFeatureVersion3)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the shard's leader has not reached feature version 3");
+  }
+  ROWAN_CO_RETURN_IF_ERROR((co_await HandleProposal<Request, Command>(peer, request)));
+  // Hosts may be buffering under the previous quota. One that is slow to answer gets no further allowance either.
+  if (request.quota_bytes != 0 && IsLeading()) {
+    const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
+    std::ignore = co_await recalls->RecallWriteLeases(request.volume, InodeId());
+  }
+  co_return Empty();
 }
 
 template <typename Request>

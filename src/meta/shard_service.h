@@ -67,6 +67,8 @@ class ShardService {
   Task<Result<typename Request::Response>> HandleBackupProposal(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleBackupQuery(const PeerIdentity& peer, Request request);
+  template <typename Request, typename Command>
+  Task<Result<Empty>> HandleQuotaChange(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);

@@ -109,7 +109,7 @@ Status ResizeFile(const OperationContext& context, Inode& file, const SetAttribu
     return MakeError(ErrorCode::kNotPermitted, "block volume has the fixed size {}, not {}", file.attributes.size,
                      size);
   }
-  ExtentEditor editor(context.volume, file);
+  ExtentEditor editor(context.volume, file, context.feature_version);
   ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
   editor.Resize(size);
   file.attributes.modification_time = context.time;
@@ -145,7 +145,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetAttribu
       StoreXattr(context.volume, inode->value, kAccessAclName, acl->Encode());
     }
   }
-  attributes.user_id = operation.user_id.value_or(attributes.user_id);
+  if (operation.user_id) context.volume.SetOwner(inode->value, *operation.user_id);
   attributes.group_id = operation.group_id.value_or(attributes.group_id);
   attributes.access_time =
       operation.sets_access_time_to_now ? context.time : operation.access_time.value_or(attributes.access_time);

@@ -4,6 +4,7 @@
 #include "rpc/schema/extents_checksum.h"
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
+#include "volume/quotas.h"
 #include "volume/unfinished_files.h"
 #include "volume/write_leases.h"
 
@@ -33,24 +34,12 @@ Status ValidateTargetRange(const LiveVolume& volume, const Inode& file, const By
                    range.length, file.attributes.size);
 }
 
-// Checks that `range` may be replaced with `mapped_bytes` of data. An overwrite needs no quota.
-Status CheckQuota(LiveVolume& volume, const Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
-  const Usage& usage = volume.header.usage;
-  if (usage.quota_bytes == 0 || usage.used_bytes + mapped_bytes <= usage.quota_bytes) return {};
-  const uint64_t replaced_bytes = SumLengths(volume.GetReader().ListExtents(file, range));
-  if (mapped_bytes <= replaced_bytes || usage.used_bytes + (mapped_bytes - replaced_bytes) <= usage.quota_bytes) {
-    return {};
-  }
-  return MakeError(ErrorCode::kQuotaExceeded, "volume uses {} bytes, and {} more would exceed its quota of {}",
-                   usage.used_bytes, mapped_bytes - replaced_bytes, usage.quota_bytes);
-}
-
 OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& file, const ByteRange& range,
                              std::span<const Extent> extents, uint32_t object_size, bool clears_privilege_bits,
                              const std::optional<FileTimes>& final_times = {}) {
   if (range.length == 0) return MakeResult(file, range);
   ROWAN_RETURN_IF_ERROR(ValidateTargetRange(context.volume, file.value, range));
-  ROWAN_RETURN_IF_ERROR(CheckQuota(context.volume, file.value, range, SumLengths(extents)));
+  ROWAN_RETURN_IF_ERROR(AdmitWrite(context, file.value, range, SumLengths(extents)));
   ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
   file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
   if (clears_privilege_bits) ClearPrivilegeBits(file->attributes);
@@ -131,7 +120,7 @@ OperationResult ApplyOperation(const OperationContext& context, const AllocateRa
   const uint64_t size = std::max(attributes.size, operation.extends_size ? range.offset + range.length : 0);
   if (!operation.punches_hole && size == attributes.size) return MakeResult(*file);
   if (operation.punches_hole) {
-    ExtentEditor editor(context.volume, file->value);
+    ExtentEditor editor(context.volume, file->value, context.feature_version);
     ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
     editor.PunchHole(range);
   }

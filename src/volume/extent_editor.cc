@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kMaxPointReadChunks = 8;
 constexpr size_t kDeletionBatchSize = 32;
 constexpr size_t kMaxRemovals = 64;
+constexpr size_t kMaxMeasuredChunks = 1024;
 
 uint64_t CountChunks(uint64_t size) { return (size + kChunkBytes - 1) / kChunkBytes; }
 
@@ -50,15 +51,53 @@ void ExtentEditor::AdvanceRemoval() {
 void ExtentEditor::UnmapRange(uint64_t begin, uint64_t end) {
   if (begin >= end || file_.mapped_bytes == 0) return;
   if (end - begin <= kMaxPointReadChunks * kChunkBytes) return ReplaceRange({begin, end - begin}, {});
+  std::set<InodeId>& estimated_files = volume_.header.files_with_estimated_allocation;
+  const uint64_t size = file_.attributes.size;
+  // A removal from before feature version 3 has counted nothing, and its file is not in `estimated_files`.
+  const bool is_exact = file_.removals.empty() || (file_.removed_bytes > 0 && !estimated_files.contains(file_.id()));
+  const bool is_dense = is_exact && file_.mapped_bytes - file_.removed_bytes == size;
   ChunkRemoval removal{CountChunks(begin), end / kChunkBytes, volume_.header.version};
   ReplaceRange({begin, removal.first_index * kChunkBytes - begin}, {});
   ReplaceRange({removal.end_index * kChunkBytes, end % kChunkBytes}, {});
   if (DeleteChunks(removal)) return;
+  if (feature_version_ >= kFeatureVersion3) {
+    if (is_dense) {
+      file_.removed_bytes = file_.mapped_bytes - (size - (std::min(end, size) - begin));
+    } else if (!CountRemovedBytes(removal) || !is_exact) {
+      estimated_files.insert(file_.id());
+    }
+  }
   if (file_.removals.empty()) {
     volume_.QueueRemovals(file_.id());
   }
   // Deleting the first chunks has already advanced the versions that invalidate cached ranges.
   file_.removals.push_back(removal);
+}
+
+bool ExtentEditor::CountRemovedBytes(const ChunkRemoval& removal) {
+  const auto [min_before, max_before] = MeasureChunks(0, removal.first_index);
+  const auto [min_after, max_after] = MeasureChunks(removal.end_index, CountChunks(file_.attributes.size));
+  const uint64_t min_removed_bytes = file_.mapped_bytes - std::min(file_.mapped_bytes, max_before + max_after);
+  if (min_before == max_before && min_after == max_after) {
+    file_.removed_bytes = min_removed_bytes;
+    return true;
+  }
+  const auto [min_inside, max_inside] = MeasureChunks(removal.first_index, removal.end_index);
+  file_.removed_bytes = std::max(file_.removed_bytes + min_inside, min_removed_bytes);
+  return min_inside == max_inside;
+}
+
+std::pair<uint64_t, uint64_t> ExtentEditor::MeasureChunks(uint64_t first_index, uint64_t end_index) {
+  if (first_index >= end_index) return {0, 0};
+  uint64_t byte_count = 0;
+  const auto add_chunk = [&](const RecordKey& key, const Chunk& chunk) {
+    if (file_.IsChunkRemoved(key.index, chunk)) return;
+    for (const ChunkExtent& extent : chunk.extents) byte_count += extent.length;
+  };
+  const std::optional<RecordKey> next_key =
+      volume_.map.VisitLiveRecords<Chunk>({RecordKind::kChunk, file_.id(), first_index},
+                                          {RecordKind::kChunk, file_.id(), end_index}, kMaxMeasuredChunks, add_chunk);
+  return {byte_count, byte_count + (next_key ? (end_index - next_key->index) * kChunkBytes : 0)};
 }
 
 bool ExtentEditor::DeleteChunks(ChunkRemoval& removal) {
@@ -88,6 +127,7 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
   chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
     map.objects().RemoveReference(extent.GetSource(map.volume()));
     file_.mapped_bytes -= extent.length;
+    if (is_removed) file_.removed_bytes -= std::min<uint64_t>(file_.removed_bytes, extent.length);
     ++work_count_;
   });
   const uint64_t chunk_offset = index * kChunkBytes;

@@ -10,7 +10,9 @@ namespace rowan::volume {
 
 class ExtentEditor {
  public:
-  ExtentEditor(LiveVolume& volume, Inode& file) : volume_(volume), file_(file) {}
+  // From `feature_version` 3 on, the chunks of a ChunkRemoval stop counting as allocated when it begins.
+  ExtentEditor(LiveVolume& volume, Inode& file, FeatureVersion feature_version = kFeatureVersion1)
+      : volume_(volume), file_(file), feature_version_(feature_version) {}
 
   // Replaces the mapping of `range` with `extents`, which are sorted and lie within it. The work is proportional to the
   // length. `object_size` is that of an object which has no reference yet.
@@ -29,6 +31,11 @@ class ExtentEditor {
 
  private:
   void UnmapRange(uint64_t begin, uint64_t end);
+  // Adds the readable bytes under `removal`, which is not yet in the inode, to its `removed_bytes`. Returns false if it
+  // may have added too few, because the file has holes and too many chunks both inside and outside of `removal`.
+  bool CountRemovedBytes(const ChunkRemoval& removal);
+  // Returns a lower and an upper bound of the readable bytes in the chunks [first_index, end_index).
+  std::pair<uint64_t, uint64_t> MeasureChunks(uint64_t first_index, uint64_t end_index);
   // Deletes the first stored chunks that `removal` covers, and advances it. Returns false if more may remain.
   bool DeleteChunks(ChunkRemoval& removal);
   // `begin` and `end` are relative to the chunk. `extents` may extend beyond it, and are already referenced.
@@ -36,6 +43,7 @@ class ExtentEditor {
 
   LiveVolume& volume_;
   Inode& file_;
+  FeatureVersion feature_version_;
   size_t work_count_ = 0;
 };
 

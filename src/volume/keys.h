@@ -28,6 +28,8 @@ enum class Table : char {
 };
 
 enum class VolumeTable : char {
+  kAllowances = 'a',        // User id of the owner, inode.
+  kUserAccounts = 'b',      // User id.
   kCreations = 'c',         // Creation stamp, RecordKey.
   kReplacements = 'd',      // End stamp, RecordKey.
   kForwards = 'f',          // As kObjects.

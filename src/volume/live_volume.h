@@ -5,6 +5,7 @@
 
 #include "volume/backup_state.h"
 #include "volume/map_reader.h"
+#include "volume/quota_state.h"
 #include "volume/shard_queries.h"
 
 namespace rowan::volume {
@@ -51,6 +52,9 @@ struct VolumeHeader {
   static constexpr size_t kBaseFieldCount = 22;
   BackupState backup;
   uint64_t uncharged_bytes = 0;  // The sum of Inode::uncharged_bytes, which `usage` excludes.
+  QuotaState quotas;
+  // The files in kRemovalQueue whose Inode::removed_bytes may be too low, so that reclamation changes their attributes.
+  std::set<InodeId> files_with_estimated_allocation;
 };
 
 struct LiveVolume {
@@ -85,19 +89,33 @@ struct LiveVolume {
     if (!inode.exists() || inode->is_freed) return MakeStaleInodeError(id);
     return &inode;
   }
-  // Also updates its allocated bytes and the volume's usage. Chunks that await removal still count, up to the size.
+  // Also updates its allocated bytes and the volume's usage. Releases the allowance of a lease that has ended.
   void SaveInode(Cached<Inode>& inode) {
-    const uint64_t allocated_bytes = std::min(inode->mapped_bytes, inode->attributes.size);
-    header.usage.used_bytes += allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes);
+    const uint64_t allocated_bytes = std::min(inode->mapped_bytes - inode->removed_bytes, inode->attributes.size);
+    AddUsedBytes(inode.value, allocated_bytes - std::exchange(inode->attributes.allocated_bytes, allocated_bytes));
     SetUnchargedBytes(inode.value, IsLinked(&inode.value) ? 0 : std::min(inode->uncharged_bytes, allocated_bytes));
+    if (inode->has_allowance) ReleaseEndedAllowance(inode.value);
     map.Save(inode);
   }
   // The caller must then save `inode`.
   void SetUnchargedBytes(Inode& inode, uint64_t byte_count) {
     const uint64_t difference = byte_count - std::exchange(inode.uncharged_bytes, byte_count);
     header.uncharged_bytes += difference;
-    header.usage.used_bytes -= difference;
+    AddUsedBytes(inode, -difference);
   }
+  // Adds `difference`, modulo 2^64, to the usage of the volume and of the owner of `inode`.
+  void AddUsedBytes(const Inode& inode, uint64_t difference);
+  // The only way to change the owner of an inode that may have data. The caller must then save `inode`.
+  void SetOwner(Inode& inode, uint32_t user_id);
+  // The record may be absent. A caller that changes it must call SaveUserAccount.
+  Cached<UserAccount>& LoadUserAccount(uint32_t user_id) {
+    return map.cache().Load<UserAccount>(MakeKey(VolumeTable::kUserAccounts, user_id));
+  }
+  void SaveUserAccount(Cached<UserAccount>& account);
+  std::optional<Allowance> FindAllowance(const Inode& file);
+  // Also updates the reserved bytes of the volume and of the owner. The caller must then save `file`.
+  void SetAllowance(Inode& file, const std::optional<Allowance>& allowance);
+  void ReleaseEndedAllowance(Inode& file);
   // Call it when the inode `id` gets a ChunkRemoval, and had none.
   void QueueRemovals(InodeId id) {
     store().Put(MakeKey(VolumeTable::kRemovalQueue, header.removal_queue_end++), EncodeToString(id));

@@ -43,6 +43,8 @@ struct Inode {
 
   InodeId id() const { return attributes.inode; }
   bool IsDirectory() const { return S_ISDIR(attributes.mode); }
+  // The bytes that count towards the quotas.
+  uint64_t GetChargedBytes() const { return attributes.allocated_bytes - uncharged_bytes; }
   bool IsChunkRemoved(uint64_t index, const Chunk& chunk) const {
     for (const ChunkRemoval& removal : removals) {
       if (removal.Covers(index, chunk)) return true;
@@ -70,8 +72,10 @@ struct Inode {
   static constexpr size_t kBaseFieldCount = 11;
   WriteLease write_lease;
   Version anonymous_version;  // Of its creation, while an anonymous file has never had a link.
-  // The part of the allocated bytes that stopped counting towards the quota when the last link was removed.
+  // The part of the allocated bytes that stopped counting towards the quotas at the last unlink, or at a later close.
   uint64_t uncharged_bytes = 0;
+  uint64_t removed_bytes = 0;  // The part of `mapped_bytes` that is known to be under `removals`.
+  bool has_allowance = false;  // Whether the file has a row in kAllowances.
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

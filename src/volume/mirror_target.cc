@@ -14,7 +14,8 @@ constexpr size_t kMaxCursorBytes = 256;
 
 // Creates an empty file if the inode `id` has no link, because its data may arrive before its attributes. An unlinked
 // inode returns if the source has been reverted; all of its data then follows.
-Cached<Inode>& LoadOrCreateInode(LiveVolume& volume, InodeId id) {
+Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
+  LiveVolume& volume = context.volume;
   VolumeHeader& header = volume.header;
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
   Attributes& attributes = inode->attributes;
@@ -30,19 +31,21 @@ Cached<Inode>& LoadOrCreateInode(LiveVolume& volume, InodeId id) {
       RemoveUnlinkedInode(volume, attributes.content_version);
     }
     attributes.link_count = 1;
-    ExtentEditor(volume, inode.value).Resize(0);
+    ExtentEditor(volume, inode.value, context.feature_version).Resize(0);
   }
   attributes.content_version = ++header.version;
   return inode;
 }
 
-void ApplyInode(LiveVolume& volume, const MirroredInode& source) {
+void ApplyInode(const OperationContext& context, const MirroredInode& source) {
+  LiveVolume& volume = context.volume;
   const InodeId id = source.attributes.inode;
   if (source.attributes.link_count == 0) {
-    return UnlinkStagedInode(volume, id);
+    return UnlinkStagedInode(context, id);
   }
-  Cached<Inode>& inode = LoadOrCreateInode(volume, id);
-  ExtentEditor(volume, inode.value).Resize(source.attributes.size);
+  Cached<Inode>& inode = LoadOrCreateInode(context, id);
+  ExtentEditor(volume, inode.value, context.feature_version).Resize(source.attributes.size);
+  volume.SetOwner(inode.value, source.attributes.user_id);
   const Attributes previous = std::exchange(inode->attributes, source.attributes);
   inode->attributes.allocated_bytes = previous.allocated_bytes;
   inode->attributes.content_version = previous.content_version;
@@ -85,21 +88,22 @@ Status ValidateChanges(const MirrorChanges& changes) {
   return {};
 }
 
-Status ApplyChanges(LiveVolume& volume, MirrorRound& round, const ApplyMirrorChanges& step) {
+Status ApplyChanges(const OperationContext& context, MirrorRound& round, const ApplyMirrorChanges& step) {
+  LiveVolume& volume = context.volume;
   if (step.page_number <= round.last_page_number) {
     return {};
   }
   ROWAN_RETURN_IF_ERROR(ValidateChanges(step.changes));
   round.last_page_number = step.page_number;
   for (const MirroredInode& inode : step.changes.inodes) {
-    ApplyInode(volume, inode);
+    ApplyInode(context, inode);
   }
   for (const MirroredEntry& entry : step.changes.entries) {
     ApplyEntry(volume, entry);
   }
   for (const FileRange& hole : step.changes.holes) {
-    Cached<Inode>& file = LoadOrCreateInode(volume, hole.inode);
-    ExtentEditor(volume, file.value).PunchHole(hole.range);
+    Cached<Inode>& file = LoadOrCreateInode(context, hole.inode);
+    ExtentEditor(volume, file.value, context.feature_version).PunchHole(hole.range);
     volume.SaveInode(file);
   }
   return {};
@@ -175,7 +179,7 @@ Result<std::vector<std::string>> ApplyMirrorStep(const OperationContext& context
   } else if (!mirror->round || epoch != mirror->epoch) {
     return MakeSupersededError(*mirror, epoch);
   } else if (const auto* changes = std::get_if<ApplyMirrorChanges>(&step)) {
-    ROWAN_RETURN_IF_ERROR(ApplyChanges(context.volume, *mirror->round, *changes));
+    ROWAN_RETURN_IF_ERROR(ApplyChanges(context, *mirror->round, *changes));
   } else if (const auto* checkpoint = std::get_if<SaveMirrorCursor>(&step)) {
     ROWAN_RETURN_IF_ERROR(SaveCursor(*mirror->round, checkpoint->cursor));
   } else {
@@ -189,12 +193,13 @@ MirrorRound* FindMirrorRound(LiveVolume& volume, SessionId session) {
   return mirror && mirror->round && mirror->round->session == session ? &*mirror->round : nullptr;
 }
 
-OperationResult ApplyMirrorWrite(LiveVolume& volume, MirrorRound& round, const WriteData& write) {
+OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& round, const WriteData& write) {
+  LiveVolume& volume = context.volume;
   const Extent extent{write.offset, write.payload.range};
   const ByteRange range{write.offset, extent.source.length};
   ROWAN_RETURN_IF_ERROR(ValidatePayload(volume, write.payload));
   ROWAN_RETURN_IF_ERROR(ValidateRange(range));
-  Cached<Inode>& file = LoadOrCreateInode(volume, write.inode);
+  Cached<Inode>& file = LoadOrCreateInode(context, write.inode);
   ExtentEditor(volume, file.value).ReplaceRange(range, {&extent, 1}, write.payload.object_size);
   file->attributes.size = std::max(file->attributes.size, extent.GetEndOffset());
   volume.SaveInode(file);

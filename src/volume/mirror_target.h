@@ -13,7 +13,7 @@ Result<std::vector<std::string>> ApplyMirrorStep(const OperationContext& context
 // Returns the round whose data `session` brings, or null.
 MirrorRound* FindMirrorRound(LiveVolume& volume, SessionId session);
 // Neither the quota nor the size of a block volume limits it: the source has enforced both.
-OperationResult ApplyMirrorWrite(LiveVolume& volume, MirrorRound& round, const WriteData& write);
+OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& round, const WriteData& write);
 Status PromoteMirror(const OperationContext& context);
 
 std::vector<std::string> LoadRecoveryCommands(LiveVolume& volume);

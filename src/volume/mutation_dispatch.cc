@@ -1,6 +1,7 @@
 #include "volume/mutation_dispatch.h"
 
 #include "volume/mirror_target.h"
+#include "volume/quotas.h"
 #include "volume/sessions.h"
 #include "volume/squash_policy.h"
 #include "volume/staged_changes.h"
@@ -42,10 +43,11 @@ OperationResult ExecuteOperation(const OperationContext& context, const Operatio
   if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows) {
     return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
   }
+  ROWAN_RETURN_IF_ERROR(CheckChargeTransfer(context, operation));
   Version& version = context.volume.header.version;
   ++version;
   MirrorRound* const round = FindRoundOfWrite(context, operation);
-  OperationResult result = round != nullptr ? ApplyMirrorWrite(context.volume, *round, std::get<WriteData>(operation))
+  OperationResult result = round != nullptr ? ApplyMirrorWrite(context, *round, std::get<WriteData>(operation))
                                             : ApplyUnlessLeased(context, operation);
   if (result.ok()) {
     result->version = context.volume.GetVisibleVersion();
@@ -123,7 +125,10 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
     ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
   }
   OperationResult result = ExecuteWithPrivilege(context, mutation);
-  if (result.ok() && mutation.requests_write_lease) GrantWriteLease(context, *result);
+  if (result.ok() && mutation.requests_write_lease && HasRoomForWriteLease(context, mutation, *result)) {
+    GrantWriteLease(context, *result);
+  }
+  if (result.ok()) GrantAllowance(context, mutation, *result);
   RecordResult(volume, session, mutation.sequence, result);
   return result;
 }

@@ -25,6 +25,7 @@ struct OperationContext {
   WallTime time;
   bool is_space_low = false;                          // As in CommitCommand.
   FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
+  bool is_buffered = false;                           // Whether the operation is a BufferedChange.
 };
 
 using OperationResult = Result<MutationResult>;

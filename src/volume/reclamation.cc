@@ -1,6 +1,7 @@
 #include "volume/reclamation.h"
 
 #include "volume/extent_editor.h"
+#include "volume/user_quotas.h"
 #include "volume/write_leases.h"
 
 namespace rowan::volume {
@@ -12,7 +13,8 @@ constexpr size_t kSweepBatchSize = 64;
 void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
   if (inode->is_freed && inode->removals.empty()) {
     volume.SetUnchargedBytes(inode.value, 0);
-    volume.header.usage.used_bytes -= inode->attributes.allocated_bytes;
+    volume.AddUsedBytes(inode.value, -inode->attributes.allocated_bytes);
+    volume.SetAllowance(inode.value, std::nullopt);
     volume.map.Delete(inode);
   } else {
     volume.SaveInode(inode);
@@ -77,6 +79,7 @@ size_t AdvanceRemovalQueue(LiveVolume& volume) {
   if (inode->removals.empty()) {
     volume.store().Delete(key);
     ++volume.header.removal_queue_begin;
+    volume.header.files_with_estimated_allocation.erase(id);
   }
   return 1 + editor.work_count();
 }
@@ -142,12 +145,13 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
 }
 
 bool HasReclaimableRecords(LiveVolume& volume) {
-  return HasReclaimableLiveRecords(volume.header) || volume.map.history().HasSweeps();
+  return HasReclaimableLiveRecords(volume.header) || volume.header.quotas.IsCounting() ||
+         volume.map.history().HasSweeps();
 }
 
 size_t ReclaimBatch(LiveVolume& volume) {
   if (!HasReclaimableLiveRecords(volume.header)) {
-    return volume.map.SweepHistory();
+    return volume.header.quotas.IsCounting() ? CountNextInodes(volume) : volume.map.SweepHistory();
   }
   return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume) : AdvanceInodeSweep(volume);
 }
@@ -167,6 +171,9 @@ size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
       }
       work_count += TouchFile(volume, DecodeStored<InodeId>(volume.store(), value), budget - work_count);
     }
+  }
+  if (header.quotas.IsCounting() && work_count < budget) {
+    work_count += CountNextInodes(volume, /*is_dry_run=*/true);
   }
   if (volume.map.history().HasSweeps() && work_count < budget) {
     const auto touch_record = [&](const RecordKey& key, std::string_view payload) {

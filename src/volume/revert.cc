@@ -60,6 +60,10 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   if (inode->removals.empty() && !restored.removals.empty()) {
     volume.QueueRemovals(restored.id());
   }
+  if (!restored.removals.empty() && context.feature_version >= kFeatureVersion3) {
+    header.files_with_estimated_allocation.insert(restored.id());
+  }
+  volume.SetOwner(inode.value, restored.attributes.user_id);
   const std::optional<UnfinishedFile> mark = FindSnapshotMark(volume.map, target, restored);
   // These fields describe the live volume's other tables and totals.
   restored.writers = std::move(inode->writers);
@@ -67,6 +71,7 @@ void RestoreInode(const OperationContext& context, Version target, Inode restore
   restored.attributes.write_lease_holder = SessionId();
   restored.attributes.allocated_bytes = inode->attributes.allocated_bytes;
   restored.uncharged_bytes = inode->uncharged_bytes;
+  restored.has_allowance = inode->has_allowance;
   inode.value = std::move(restored);
   ReplaceMarks(volume, inode.value, mark);
   volume.SaveInode(inode);
@@ -78,7 +83,7 @@ void RestoreRecord(const OperationContext& context, Version target, DecodedChang
   const RecordKey& key = change.key;
   const bool is_linked = IsLinked(volume.map.Find<Inode>(target, key.inode));
   if (auto* inode = std::get_if<Inode>(&change.record)) {
-    return is_linked ? RestoreInode(context, target, std::move(*inode)) : UnlinkStagedInode(volume, key.inode);
+    return is_linked ? RestoreInode(context, target, std::move(*inode)) : UnlinkStagedInode(context, key.inode);
   }
   if (!is_linked && key.kind != RecordKind::kEntry) {
     return;

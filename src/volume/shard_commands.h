@@ -76,6 +76,16 @@ struct ResizeShardVolumeCommand {
   RequestId request_id;
 };
 
+struct SetUserQuotaCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::optional<uint32_t> user_id;
+  std::optional<uint64_t> quota_bytes;
+  RequestId request_id;
+};
+
 struct HoldVolumeCommand {
   using Format = LogEntryFormat;
   using Response = Empty;
@@ -237,7 +247,7 @@ using ShardOperation =
                  ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
                  PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
-                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand>;
+                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

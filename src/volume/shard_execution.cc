@@ -9,6 +9,7 @@
 #include "volume/snapshots.h"
 #include "volume/staged_changes.h"
 #include "volume/unfinished_files.h"
+#include "volume/user_quotas.h"
 #include "volume/write_leases.h"
 
 namespace rowan::volume {
@@ -35,6 +36,7 @@ class CommandExecutor {
   Result<Empty> Execute(const CreateShardVolumeCommand& command);
   Empty Execute(const DeleteShardVolumeCommand& command);
   Result<Empty> Execute(const ResizeShardVolumeCommand& command);
+  Result<Empty> Execute(const SetUserQuotaCommand& command);
   Result<Empty> Execute(const HoldVolumeCommand& command);
   Result<Empty> Execute(const ResumeVolumeCommand& command);
   Result<SnapshotInfo> Execute(const CreateSnapshotCommand& command);
@@ -116,7 +118,10 @@ OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const
   const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
                                 ? SessionId(shard_.group.value() << kShardCounterBits) + ++shard_.header.session_counter
                                 : mutation.session;
-  return ApplyMutation({*volume, session, time_, command.is_space_low, feature_version_}, mutation, admission);
+  const bool is_buffered =
+      write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(mutation.operation);
+  return ApplyMutation({*volume, session, time_, command.is_space_low, feature_version_, is_buffered}, mutation,
+                       admission);
 }
 
 Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generation generation) {
@@ -171,6 +176,11 @@ Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
   shard_.store.Put(Key(Table::kDeletedVolumes, id), {});
   if (shard_.StopServing(id)) shard_.BeginRecordDeletion(id);
   return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const SetUserQuotaCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(SetUserQuota(*volume, command));
 }
 
 Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "rpc/schema/user_quota.h"
 #include "rpc/schema/volume_space.h"
 #include "volume/cut_effects.h"
 #include "volume/shard_commands.h"
@@ -51,6 +52,11 @@ class ShardQueries {
   // In space_queries.cc.
   Result<std::map<VolumeId, VolumeSpace>> MeasureSpace(const ListVolumeSpaceRequest& request);
   Result<UserUsagePage> MeasureSpace(const ScanUserUsageRequest& request);
+  Result<UserQuotaPage> MeasureSpace(const ListUserQuotasRequest& request);
+  // As in quotas.h.
+  std::vector<InodeId> ListBlockingAllowances(const Mutation& mutation, WallTime time);
+  // Returns the files whose allocated bytes a ReclaimRecords command may change.
+  std::vector<std::pair<VolumeId, InodeId>> ListFilesWithEstimatedAllocation();
 
   const std::map<NodeId, Generation>& GetAttachments();
   const std::set<NodeId>& GetFencedNodes();

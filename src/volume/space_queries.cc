@@ -1,6 +1,8 @@
-// The answers to the requests of rpc/schema/volume_space.h.
+// The queries about space and quotas.
 #include "volume/live_shard.h"
+#include "volume/quotas.h"
 #include "volume/shard_queries.h"
+#include "volume/user_quotas.h"
 
 namespace rowan::volume {
 namespace {
@@ -55,6 +57,25 @@ Result<UserUsagePage> ShardQueries::MeasureSpace(const ScanUserUsageRequest& req
     }
   }
   return result;
+}
+
+Result<UserQuotaPage> ShardQueries::MeasureSpace(const ListUserQuotasRequest& request) {
+  shard_.cache.Trim();
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  return ListUserQuotas(*volume, request.first_user_id, shard_.options.page_record_count);
+}
+
+std::vector<InodeId> ShardQueries::ListBlockingAllowances(const Mutation& mutation, WallTime time) {
+  const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
+  return found.ok() ? volume::ListBlockingAllowances(**found, mutation.operation, time) : std::vector<InodeId>();
+}
+
+std::vector<std::pair<VolumeId, InodeId>> ShardQueries::ListFilesWithEstimatedAllocation() {
+  std::vector<std::pair<VolumeId, InodeId>> files;
+  for (const auto& [id, volume] : shard_.volumes) {
+    for (const InodeId inode : volume.header.files_with_estimated_allocation) files.emplace_back(id, inode);
+  }
+  return files;
 }
 
 }  // namespace rowan::volume

@@ -1,5 +1,6 @@
 #include "volume/staged_changes.h"
 
+#include "volume/quotas.h"
 #include "volume/reclamation.h"
 #include "volume/snapshots.h"
 #include "volume/unfinished_files.h"
@@ -23,7 +24,8 @@ Status CheckNotStaging(const VolumeHeader& header) {
   return header.backup.visible_snapshot ? MakeError(ErrorCode::kVolumeHeld, "the volume is being reverted") : Status();
 }
 
-void UnlinkStagedInode(LiveVolume& volume, InodeId id) {
+void UnlinkStagedInode(const OperationContext& context, InodeId id) {
+  LiveVolume& volume = context.volume;
   Cached<Inode>& inode = volume.map.Load<Inode>(id);
   if (inode->attributes.link_count == 0) {
     return;
@@ -34,6 +36,7 @@ void UnlinkStagedInode(LiveVolume& volume, InodeId id) {
   ClearAllMarks(volume, inode.value);
   AddUnlinkedInode(volume, id);
   volume.SaveInode(inode);
+  UnchargeIfUnlinked(context, inode);
 }
 
 }  // namespace rowan::volume

@@ -16,6 +16,6 @@ void PublishStagedChanges(LiveVolume& volume);
 Status CheckNotStaging(const VolumeHeader& header);
 
 // Drops all links of the inode `id`, if it has any. Hosts that have it open can go on using it (I14).
-void UnlinkStagedInode(LiveVolume& volume, InodeId id);
+void UnlinkStagedInode(const OperationContext& context, InodeId id);
 
 }  // namespace rowan::volume

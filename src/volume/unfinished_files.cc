@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "volume/quotas.h"
 #include "volume/sessions.h"
 #include "volume/write_leases.h"
 
@@ -241,6 +242,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   const bool has_lease = file->value.attributes.write_lease_holder == context.session;
   if (has_lease) EndWriteLease(context.volume, file->value);
   if (had_mark || lacks_writes || has_lease) context.volume.SaveInode(*file);
+  UnchargeIfUnlinked(context, *file);
   return MakeResult(*file);
 }
 

@@ -55,6 +55,27 @@ class VolumeMap {
     return record->exists() ? &record->value : nullptr;
   }
 
+  // Calls `visit(key, record)` for up to `max_count` live records of [begin, end), without caching them. Returns the
+  // key of the next one, if there is any.
+  template <typename T>
+  std::optional<RecordKey> VisitLiveRecords(const RecordKey& begin, const RecordKey& end, size_t max_count,
+                                            auto visit) {
+    std::optional<RecordKey> next_key;
+    const auto make_key = [&](const RecordKey& key) { return MakeVolumeKey(volume(), VolumeTable::kLive, key); };
+    store().Scan(make_key(begin), make_key(end), [&](std::string_view stored_key, std::string_view value) {
+      const RecordKey key = KeyReader::SkipVolumePrefix(stored_key).ReadRecordKey();
+      if (max_count-- == 0) {
+        next_key = key;
+      } else if (const T* cached = cache_.Peek<T>(make_key(key))) {
+        visit(key, *cached);
+      } else {
+        visit(key, DecodeStored<T>(store(), SplitStamp(store(), value).payload));
+      }
+      return !next_key;
+    });
+    return next_key;
+  }
+
   // Call it before changing `record`, and pass the result to Save or Delete, to spare them a read of the store.
   std::optional<std::string> CopyIfCovered(const CacheEntry& record) const {
     return history_.IsCovered(record.stamp) ? std::optional(record.EncodeStamped()) : std::nullopt;

@@ -171,6 +171,16 @@ def test_recovered_pattern_gives_no_more_rights_than_at_the_source(source, targe
     assert commands == [f"rowan access grant {grant}" for grant in grants]
 
 
+def test_recovery_commands_restore_user_quotas(source, target):
+    import_file(source, "assets:scene", b"first")
+    source.run("volume", "quota", "assets", "--default-user", "1M")
+    source.run("volume", "quota", "assets", "--user", 5001, 0)
+    run_mirror(source, target)
+    for command in target.run_json("volume", "promote", "assets")["recovery_commands"]:
+        target.run(*shlex.split(command)[1:])
+    assert target.run_json("volume", "quota", "assets") == source.run_json("volume", "quota", "assets")
+
+
 def test_runbook_for_a_lost_cluster(source, target, fuse):
     """The steps of "A whole cluster is lost" in docs/backup.md."""
     source.run("volume", "create", "shots")

@@ -122,18 +122,28 @@ def test_file_that_exceeded_the_quota_is_not_released(assets_cluster):
 
 
 @pytest.mark.parametrize("is_closed_first", [False, True], ids=["open", "closed"])
-def test_file_whose_buffered_writes_failed_does_not_replace_a_good_one(assets_cluster, is_closed_first):
-    root = assets_cluster.mount("assets", "--write-back").path
-    good_content = b"g" * (4 * MIB - 4096)
+def test_file_whose_buffered_writes_failed_does_not_replace_a_good_one(shots_cluster, is_closed_first):
+    writer = shots_cluster.mount("shots", "--write-back", "--gateway", "gateway-0", "--no-failover")
+    other = shots_cluster.mount("shots", "--gateway", "gateway-1")
+    root = writer.path
+    good_content = b"g" * 4096
     (root / "good").write_bytes(good_content)
     file = open(root / "temporary", "wb", buffering=0)
     file.write(b"header")
     os.fsync(file)
+    # The buffered write fails because another host changes the file while the writer is silent.
+    os.kill(shots_cluster.get_pid("gateway-0"), signal.SIGSTOP)
     file.write(bytes(8192))
+    os.kill(writer.get_pid(), signal.SIGSTOP)
+    try:
+        os.truncate(other.path / "temporary", 1)
+    finally:
+        os.kill(writer.get_pid(), signal.SIGCONT)
+        os.kill(shots_cluster.get_pid("gateway-0"), signal.SIGCONT)
     if is_closed_first:
-        with expect_errno(errno.EDQUOT):
+        with expect_errno(errno.EIO):
             file.close()
-        wait_for_causes(assets_cluster, {"/temporary": "write-back-failed"})
+        wait_for_causes(shots_cluster, {"/temporary": "write-back-failed"}, "shots")
     with pytest.raises(OSError):
         os.rename(root / "temporary", root / "good")
     with pytest.raises(OSError):

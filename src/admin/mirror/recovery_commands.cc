@@ -88,4 +88,16 @@ std::vector<std::string> ListRecoveryCommands(const VolumeInfo& volume, const st
   return commands;
 }
 
+void AddUserQuotaCommands(const VolumeInfo& volume, const UserQuotaPage& page, std::vector<std::string>& commands) {
+  for (const auto& [user_id, quota] : page.users) {
+    if (!quota.is_default) {
+      commands.push_back(fmt::format("rowan volume quota {} --user {} {}", volume.name, user_id, quota.quota_bytes));
+    }
+  }
+  // The default comes after the settings that override it.
+  if (!page.next_user_id && page.default_quota_bytes > 0) {
+    commands.push_back(fmt::format("rowan volume quota {} --default-user {}", volume.name, page.default_quota_bytes));
+  }
+}
+
 }  // namespace rowan

@@ -1,9 +1,10 @@
-// What a mirror keeps of its source's catalog: the command lines that recreate a volume's grants and channels. They are
-// not run automatically, because a name in a grant may mean another client in the second cluster.
+// What a mirror keeps of its source's catalog: the command lines that recreate a volume's grants, channels and user
+// quotas. They are not run automatically, because a name in a grant may mean another client in the second cluster.
 #pragma once
 
 #include "rpc/schema/release_admin.h"
 #include "rpc/schema/topology.h"
+#include "rpc/schema/user_quota.h"
 
 namespace rowan {
 
@@ -12,5 +13,6 @@ std::string MakeMirroredReleaseName(std::string_view channel, Version version);
 
 std::vector<std::string> ListRecoveryCommands(const VolumeInfo& volume, const std::vector<Grant>& grants,
                                               const std::vector<ChannelOverview>& channels);
+void AddUserQuotaCommands(const VolumeInfo& volume, const UserQuotaPage& page, std::vector<std::string>& commands);
 
 }  // namespace rowan

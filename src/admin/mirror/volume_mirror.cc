@@ -55,6 +55,12 @@ class MirrorUpdate {
     }
     ROWAN_CO_ASSIGN_OR_RETURN(const auto channels, co_await link_.CallSource(ListChannelsRequest()));
     recovery_commands_ = ListRecoveryCommands(source_, topology.grants, channels);
+    for (std::optional<uint32_t> user_id = 0; user_id && topology.HasFeatureVersion(kFeatureVersion3);) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const UserQuotaPage page,
+                                co_await link_.CallSource(ListUserQuotasRequest{source_.group, source_.id, *user_id}));
+      AddUserQuotaCommands(source_, page, recovery_commands_);
+      user_id = page.next_user_id;
+    }
     co_return Status();
   }
 

@@ -42,7 +42,8 @@ struct HeartbeatResponse {
   std::map<GroupId, CommitPoint> shard_commit_points;
 
   static constexpr size_t kBaseFieldCount = 6;
-  RateUsages rate_usages;  // For a gateway or site: the sums over all others.
+  RateUsages rate_usages;               // For a gateway or site: the sums over all others.
+  bool are_stores_nearly_full = false;  // Valid if `available_bytes` is set.
 };
 
 struct HeartbeatRequest {

@@ -359,6 +359,7 @@ struct Mutation {
   static constexpr size_t kBaseFieldCount = 11;
   bool requests_write_lease = false;   // On the open file that the operation creates or changes.
   bool accepts_partial_files = false;  // As in LookupQuery, for the requested leases.
+  bool accepts_allowance = false;      // Without it, a volume that has a quota grants no write lease.
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;
@@ -389,7 +390,8 @@ struct MutationResult {
   Version lease_epoch;  // Set if the requested write lease or lock delegation was granted.
   // Of a BufferedChange that has applied: the error of a later one that had arrived first.
   Status queued_change_error;
-  InodeId leased_target;  // Of a rename: the file that had the target name, if it has a write lease.
+  InodeId leased_target;                    // Of a rename: the file that had the target name, if it has a write lease.
+  std::optional<WriteAllowance> allowance;  // With a new write lease, and with each of its changes.
 };
 
 // True for the errors that are not kept in the deduplication table, and so say nothing about a mutation's other

@@ -22,6 +22,7 @@ struct RecordedResult {
   Version lease_epoch;
   Status queued_change_error;
   InodeId leased_target;
+  std::optional<WriteAllowance> allowance;
 };
 
 // Converts a MutationResult to a RecordedResult, or back. Leases are not recorded.
@@ -39,7 +40,8 @@ Result<Target> ConvertResult(const Result<Source>& result) {
                 .previous_target_directory_version = result->previous_target_directory_version,
                 .lease_epoch = result->lease_epoch,
                 .queued_change_error = result->queued_change_error,
-                .leased_target = result->leased_target};
+                .leased_target = result->leased_target,
+                .allowance = result->allowance};
 }
 
 }  // namespace rowan

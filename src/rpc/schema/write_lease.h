@@ -42,6 +42,14 @@ struct BufferedChange {
   std::optional<uint32_t> group_id;
 };
 
+// How much the holder of a write lease may buffer, so that no buffered write fails for lack of room. A lease without
+// one has no limit. A holder that has one must not buffer a change of the file's owner.
+struct WriteAllowance {
+  using Format = FrozenValueFormat;
+  // For the payload of all changes of the lease together. It only grows, except that 0 ends the buffering of writes.
+  uint64_t limit_bytes = 0;
+};
+
 enum class LeaseKind : uint8_t { kWriteLease, kLockDelegation };
 
 struct Recall {

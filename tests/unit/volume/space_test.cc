@@ -1,4 +1,6 @@
 // What counts towards a quota, and the answers of volume/space_queries.cc.
+#include <random>
+
 #include "unit/volume/test_mirror.h"
 
 namespace rowan {
@@ -50,6 +52,38 @@ TEST_F(SpaceTest, RevertChargesRemovedFileAgain) {
   ASSERT_TRUE(Apply(RevertVolumeCommand{kGroup, kVolume, "monday", "before"}).ok());
   FinishRevert(*this);
   EXPECT_EQ(GetSpace().used_bytes, 1000);
+}
+
+TEST_F(SpaceTest, AllocatedBytesExcludeChunksThatAwaitReclamation) {
+  constexpr uint64_t kMaxOffset = 96 * kMiB;
+  std::mt19937 random(1);
+  for (int round = 0; round < 60; ++round) {
+    const bool is_dense = round % 3 == 0;
+    for (uint64_t offset = 0; offset < kMaxOffset; offset += kMaxIoBytes) {
+      Write(file_, offset, is_dense ? kMaxIoBytes : 1 + random() % kMaxIoBytes);
+    }
+    for (int index = 0; index < 3; ++index) {
+      const ByteRange range{random() % kMaxOffset, 1 + random() % kMaxOffset};
+      ASSERT_TRUE(Mutate(random() % 2 == 0 ? Operation(SetAttributes{.inode = file_, .size = range.offset})
+                                           : AllocateRange{file_, range, /*punches_hole=*/true})
+                      .ok());
+      uint64_t expected_bytes = 0;
+      for (const Extent& extent : GetView().ListExtents(file_)) expected_bytes += extent.source.length;
+      ASSERT_EQ(GetAttributes(file_).allocated_bytes, expected_bytes) << "round " << round;
+      if (random() % 8 == 0) ReclaimAll();
+      ASSERT_EQ(GetSpace().used_bytes, expected_bytes) << "round " << round;
+    }
+  }
+}
+
+TEST_F(SpaceTest, AllocatedBytesOfALargeSparseFileAreAnUpperBoundUntilReclamation) {
+  for (uint64_t index = 1; index < 5000; ++index) Write(file_, index * kMiB, 1000);
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .size = 2000 * kMiB}).ok());
+  EXPECT_GT(GetAttributes(file_).allocated_bytes, 2000 * 1000);
+  EXPECT_EQ(state->queries().ListFilesWithEstimatedAllocation(), std::vector{std::pair(kVolume, file_)});
+  ReclaimAll();
+  EXPECT_EQ(GetAttributes(file_).allocated_bytes, 2000 * 1000);
+  EXPECT_TRUE(state->queries().ListFilesWithEstimatedAllocation().empty());
 }
 
 TEST_F(SpaceTest, SnapshotSpaceIsWhatHasBeenReplaced) {

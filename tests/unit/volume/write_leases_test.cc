@@ -6,7 +6,7 @@ namespace {
 
 class WriteLeasesTest : public testing::Test, public TestShard {
  protected:
-  WriteLeasesTest() : TestShard({}, {.quota_bytes = 1000}) {
+  WriteLeasesTest() {
     Mutation create = MakeMutation(
         CreateInode{.directory = kRootInode, .name = "frame", .mode = S_IFREG | 0666, .is_open_for_writing = true});
     create.requests_write_lease = true;
@@ -41,6 +41,9 @@ TEST_F(WriteLeasesTest, EarlyChangesBecomeVisibleWithTheirLastPredecessor) {
 }
 
 TEST_F(WriteLeasesTest, FailureOfAQueuedChangeIsReportedAndStopsTheLaterOnes) {
+  // Later feature versions have allowances, which a buffered write cannot exceed.
+  feature_version = kFeatureVersion2;
+  ASSERT_TRUE(Apply(ResizeShardVolumeCommand{kGroup, kVolume, {}, 1000}).ok());
   ASSERT_TRUE(WritePiece(1, 5000).ok());
   ASSERT_TRUE(WritePiece(2).ok());
   EXPECT_EQ(WritePiece(0)->queued_change_error.code, ErrorCode::kQuotaExceeded);

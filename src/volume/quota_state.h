@@ -1,0 +1,58 @@
+// The stored records of quotas.h.
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "rpc/schema/user_quota.h"
+
+namespace rowan::volume {
+
+// The part of a volume's or a user's quota that is promised to the holders of write leases.
+struct QuotaReservation {
+  using Format = StoredRecordFormat;
+  uint64_t reserved_bytes = 0;
+  WallTime shortage_time{};  // When an operation last had to wait for these bytes.
+};
+
+// A row of kAllowances: the shard's account of a WriteAllowance.
+struct Allowance {
+  using Format = StoredRecordFormat;
+  uint64_t GetReservedBytes() const { return is_reserved ? limit_bytes - committed_bytes : 0; }
+
+  Version epoch;  // Of the lease.
+  uint64_t committed_bytes = 0;
+  uint64_t limit_bytes = 0;
+  bool is_reserved = false;  // False if the lease is broken, or began before the volume had a quota.
+};
+
+// A row of kUserAccounts.
+struct UserAccount {
+  using Format = StoredRecordFormat;
+  uint64_t used_bytes = 0;
+  std::optional<uint64_t> quota_bytes;  // 0 is unlimited. If absent, the default applies.
+  QuotaReservation reservation;
+};
+
+inline constexpr InodeId kEndInode{std::numeric_limits<uint64_t>::max()};
+
+// In the volume's header.
+struct QuotaState {
+  using Format = StoredRecordFormat;
+  bool HasUserQuotas() const { return static_cast<bool>(first_uncounted_inode); }
+  bool IsCounting() const { return HasUserQuotas() && first_uncounted_inode != kEndInode; }
+  // 0 is unlimited.
+  uint64_t GetUserQuota(uint32_t user_id, const UserAccount& account) const {
+    return account.quota_bytes.value_or(GetDefaultQuota(user_id, default_user_quota_bytes));
+  }
+
+  QuotaReservation reservation;
+  uint64_t default_user_quota_bytes = 0;
+  // UserAccount::used_bytes includes exactly the inodes below this one. InodeId() until the first user quota is set.
+  InodeId first_uncounted_inode;
+};
+
+}  // namespace rowan::volume

@@ -1,0 +1,138 @@
+"""Quotas of volumes and users on real mounts. A write that succeeds has room, also with --write-back."""
+
+import errno
+import os
+import signal
+import tempfile
+
+import pytest
+
+from harness import CommandError, wait_until
+from mount_support import MIB, acquire_leases, expect_errno, requires_root, run_concurrently
+
+ARTIST, OTHER_ARTIST = 5001, 5002
+in_both_modes = pytest.mark.parametrize("options", [[], ["--write-back"]], ids=["default", "write-back"])
+
+
+def write_until_error(path, expected_errno=errno.EDQUOT, user_id=-1):
+    """Returns the number of bytes that `write` has accepted, all of which must be saved."""
+    byte_count = 0
+    with open(path, "wb", buffering=0) as file:
+        os.fchown(file.fileno(), user_id, -1)
+        with expect_errno(expected_errno):
+            while byte_count < 1024 * MIB:
+                byte_count += file.write(bytes(MIB // 16))
+    assert path.stat().st_size == byte_count
+    return byte_count
+
+
+def list_quotas(cluster, *arguments):
+    users = cluster.run_json("volume", "quota", "shots", *arguments)["users"]
+    return {user["user_id"]: (user["used_bytes"], user["quota_bytes"]) for user in users}
+
+
+def test_buffering_hosts_fill_the_quota_exactly_and_lose_no_write(shots_cluster):
+    shots_cluster.run("volume", "resize", "shots", "--quota", "24M")
+    roots = [shots_cluster.mount("shots", "--write-back").path for _ in range(2)]
+    paths = [roots[index % 2] / str(index) for index in range(4)]
+    run_concurrently(*(lambda path=path: write_until_error(path) for path in paths))
+    assert sum(path.stat().st_size for path in paths) == 24 * MIB
+    assert write_until_error(roots[0] / "late") == 0
+
+
+def test_allowance_of_a_paused_host_is_taken_back_and_its_write_is_saved(shots_cluster):
+    shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
+    holder, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
+    with open(holder.path / "log", "wb", buffering=0) as file:
+        file.write(bytes(MIB // 16))
+        os.kill(holder.get_pid(), signal.SIGSTOP)
+        try:
+            assert write_until_error(other.path / "frame") >= 4 * MIB - MIB // 16
+        finally:
+            os.kill(holder.get_pid(), signal.SIGCONT)
+    assert (other.path / "log").stat().st_size == MIB // 16
+
+
+def test_new_quota_applies_to_an_open_file_and_loses_no_buffered_write(shots_cluster):
+    path = shots_cluster.mount("shots", "--write-back").path / "frame"
+    with open(path, "wb", buffering=0) as file:
+        file.write(bytes(8192))
+        shots_cluster.run("volume", "resize", "shots", "--quota", "4K")
+        with expect_errno(errno.EDQUOT):
+            file.write(b"1")
+    assert path.stat().st_size == 8192
+
+
+def test_nothing_is_buffered_while_the_stores_are_nearly_full(create_cluster, fuse):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "store.capacity=16M")
+    cluster.run("volume", "create", "shots")
+    root = cluster.mount("shots", "--write-back").path
+    wait_until(lambda: os.statvfs(root).f_bavail > 0, "the gateway knows the free space")
+    assert write_until_error(root / "frame", errno.ENOSPC) > 0
+
+
+@in_both_modes
+def test_closed_temporary_files_do_not_count(shots_cluster, options):
+    shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
+    root = shots_cluster.mount("shots", *options).path
+    for _ in range(5):
+        with tempfile.TemporaryFile(dir=root) as file:
+            file.write(bytes(3 * MIB))
+        with open(root / "temporary", "wb") as file:
+            os.unlink(file.name)
+            file.write(bytes(3 * MIB))
+
+
+def test_block_count_excludes_truncated_data(shots_cluster):
+    path = shots_cluster.mount("shots", "--write-back").path / "sparse"
+    with open(path, "wb", buffering=0) as file:
+        for index in range(2400):
+            os.pwrite(file.fileno(), bytes(4096), index * MIB)
+    # So much data on both sides is counted in the background, which must end the mount's lease on the attributes.
+    os.truncate(path, 1200 * MIB)
+    acquire_leases(path.stat)
+    wait_until(lambda: path.stat().st_blocks == 1200 * 8, "st_blocks is that of the remaining data")
+    os.truncate(path, 0)
+    os.truncate(path, 1200 * MIB)
+    assert path.stat().st_blocks == 0
+
+
+@requires_root
+@in_both_modes
+def test_user_quotas_limit_writes_and_changes_of_owner(shots_cluster, options):
+    root = shots_cluster.mount("shots", *options).path
+    (root / "earlier").write_bytes(bytes(MIB))
+    os.chown(root / "earlier", ARTIST, -1)
+    assert list_quotas(shots_cluster) == {}
+    assert list_quotas(shots_cluster, "--default-user", "2M") == {ARTIST: (MIB, 2 * MIB)}
+    assert list_quotas(shots_cluster, "--user", OTHER_ARTIST, "3M") == {OTHER_ARTIST: (0, 3 * MIB)}
+    assert write_until_error(root / "first", user_id=ARTIST) == MIB
+    shots_cluster.kill_nodes(shots_cluster.get_leader("shots"))
+    assert write_until_error(root / "second", user_id=OTHER_ARTIST) == 3 * MIB
+    with open(root / "third", "wb", buffering=0) as file:
+        file.write(bytes(4096))
+        with expect_errno(errno.EDQUOT):
+            os.fchown(file.fileno(), ARTIST, -1)
+        assert os.fstat(file.fileno()).st_uid == 0
+        (root / "earlier").unlink()
+        os.fchown(file.fileno(), ARTIST, -1)
+    wait_until(lambda: shots_cluster.try_json("status"), "the catalog has a leader")
+    shots_cluster.run("volume", "quota", "shots", "--user", OTHER_ARTIST, "--remove")
+    assert list_quotas(shots_cluster) == {ARTIST: (MIB + 4096, 2 * MIB), OTHER_ARTIST: (3 * MIB, 2 * MIB)}
+
+
+def test_quota_command_rejects_bad_input(shots_cluster):
+    shots_cluster.run("volume", "create", "disk", "--block", "1M")
+    for arguments, message in [("shots 1G", "--user or --default-user"),
+                               ("shots --user root --default-user 1G", "--user or --default-user"),
+                               ("shots --default-user", "needs SIZE"),
+                               ("shots --user root 1G --remove", "SIZE or --remove"),
+                               ("shots --user no-such-user 1G", "no-such-user"),
+                               ("shots --user 4294967296 1G", "4294967296"),
+                               ("shots --user root much", "much"),
+                               ("disk --user root 1G", "block volume"),
+                               ("absent", "does not exist")]:
+        with pytest.raises(CommandError, match=message):
+            shots_cluster.run("volume", "quota", *arguments.split())
+    assert list_quotas(shots_cluster) == {}
+    assert list_quotas(shots_cluster, "--user", "root", "1M") == {0: (0, MIB)}
