@@ -127,7 +127,7 @@ Status RunMount(const GlobalOptions& options, const MountArguments& arguments) {
       return ServeLiveMount(runtime, pool, client_options, mount, supervisor);
     }
     return ServeClient<VolumeClient>(pool, client_options, &supervisor, [&](VolumeClient& client) {
-      return ServeSnapshotMount(runtime, client, mount, supervisor);
+      return ServeSnapshotMount(runtime, pool, client, volume.snapshot_name, mount, supervisor);
     });
   };
   ClientService service{NodeKind::kGateway, mount.source_name, mount.mount_point, nullptr, serve};

@@ -34,14 +34,31 @@ void AdaptToKernel(VolumeTable& volumes, const KernelFeatures& features, unsigne
   }
 }
 
-// The kernel's root node cannot become another directory, so only a new mount can serve the source again.
-Task<Status> CheckMountedDirectory(VolumeTable::Volume& volume, const LiveMountOptions& options) {
-  const Result<Attributes> attributes =
-      co_await volume.attachment.client->reader().RunQuery(GetAttributesQuery{volume.state.mounted_directory});
+// For a takeover. The kernel's nodes cannot move to another tree, so only a new mount can serve a replaced source.
+Task<Status> CheckInheritedSource(ServerPool& pool, VolumeClient& client, const std::string& snapshot_name,
+                                  InodeId directory, const LiveMountOptions& options) {
+  const auto make_error = [&](std::string_view subject) {
+    return MakeError(ErrorCode::kStale, "cannot mount {:?}: the {} that {:?} shows has been removed; unmount it first",
+                     options.source_name, subject, options.mount_point);
+  };
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await pool.Call(FindVolumeRequest{client.volume().name}));
+  if (volume.id != client.volume().id) {
+    co_return make_error("volume");
+  }
+  if (!snapshot_name.empty()) {
+    // A mount keeps a deleted snapshot, so only a new one of that name conflicts.
+    const Result<Version> snapshot = co_await FindSnapshot(pool, volume, snapshot_name);
+    if (snapshot.ok() && *snapshot != client.reader().view().snapshot) {
+      co_return make_error("snapshot");
+    }
+    co_return snapshot.code() == ErrorCode::kNotFound ? Status() : snapshot.status();
+  }
+  if (directory == kRootInode) {
+    co_return Status{};
+  }
+  const Result<Attributes> attributes = co_await client.reader().RunQuery(GetAttributesQuery{directory});
   if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
-    co_return MakeError(ErrorCode::kStale,
-                        "cannot mount {:?}: the directory that {:?} shows has been removed; unmount it first",
-                        options.source_name, options.mount_point);
+    co_return make_error("directory");
   }
   co_return attributes.status();
 }
@@ -76,8 +93,11 @@ Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMount
   co_return directory->inode;
 }
 
-Task<Status> ServeSnapshotMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                                SupervisorLink& supervisor) {
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeClient& client,
+                                std::string snapshot_name, LiveMountOptions options, SupervisorLink& supervisor) {
+  if (supervisor.is_taking_over()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckInheritedSource(pool, client, snapshot_name, kRootInode, options));
+  }
   options.is_read_only = true;
   FuseSession session(runtime, supervisor, MakeFuseOptions(options, ImmutableFileSystem::kCapabilities));
   ImmutableFileSystem file_system(session);
@@ -108,8 +128,10 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   RoutingFileSystem file_system(session, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();
   Status status = co_await volumes.Start();
-  if (status.ok() && supervisor.is_taking_over() && !options.directory_path.empty()) {
-    status = co_await CheckMountedDirectory(volumes.GetVolume(FUSE_ROOT_ID), options);
+  if (status.ok() && supervisor.is_taking_over() && !options.has_all_volumes) {
+    const VolumeTable::Volume& volume = volumes.GetVolume(FUSE_ROOT_ID);
+    status =
+        co_await CheckInheritedSource(pool, *volume.attachment.client, {}, volume.state.mounted_directory, options);
   }
   if (status.ok()) {
     status =

@@ -46,7 +46,7 @@ Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMount
 Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
                             LiveMountOptions options, SupervisorLink& supervisor);
 // The caller closes `client` afterwards.
-Task<Status> ServeSnapshotMount(PosixRuntime& runtime, VolumeClient& client, LiveMountOptions options,
-                                SupervisorLink& supervisor);
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeClient& client,
+                                std::string snapshot_name, LiveMountOptions options, SupervisorLink& supervisor);
 
 }  // namespace rowan

@@ -61,6 +61,17 @@ def test_repeated_mount_of_a_removed_directory_is_refused(shots_cluster, whole):
     assert (whole / "file").read_bytes() == b"still served"
 
 
+@pytest.mark.parametrize("source, subject", [("shots", "volume"), ("shots@monday", "snapshot")])
+def test_repeated_mount_of_a_replaced_source_is_refused(shots_cluster, source, subject):
+    shots_cluster.run("snapshot", "create", "shots", "monday")
+    client = shots_cluster.mount(source)
+    (shots_cluster.mount("shots").path / "file").touch()
+    shots_cluster.run(subject, "delete", *source.split("@"), *(["--force"] if subject == "volume" else []))
+    shots_cluster.run(subject, "create", *source.split("@"))
+    with pytest.raises(CommandError, match=f"the {subject} that .* has been removed; unmount it first"):
+        client.start()
+
+
 def test_wrong_path_is_refused(shots_cluster, whole):
     (whole / "link").symlink_to("assets")
     for source, message in [("shots:/absent", '"/absent": not found'), ("shots@monday:/link", "not found"),
