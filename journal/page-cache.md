@@ -44,6 +44,39 @@ another host rewrote a file for 25 to 30 s, about 3,000 times, one run each:
 The first three came from reading the source and did not show in this test; traces found the last two. A wrong guess: that
 `FUSE_NOTIFY_RETRIEVE` tells the kernel's size during a read. Recent kernels skip a page that is not up to date.
 
+### On a saturated machine
+
+One wrong copy appeared at a load average of 90. Six copiers instead of two reproduce it in seconds. The source of 6.12 and
+traces gave these causes:
+
+| Interleaving | Found by | Remedy |
+|---|---|---|
+| A partial LOOKUP waits for the file's lock. The file is closed and opened again, so it has a new lock, and a short read is accepted. The LOOKUP gets the old lock and sends its notification, and the kernel ignores the short read. | Trace | Look the file up again after the wait. |
+| A reply with a smaller size runs `truncate_pagecache`, which zeroes the rest of a page that is in a pipe. A local rewrite truncates to 0, which zeroes nothing. | Source; it needs no race | Drop the pages first, also those of a closed file. |
+| The thread that applies such a reply sleeps on the page's lock, and zeroes a newer page after the size has grown again. | Source | A growth waits for that thread. |
+| This host truncates. The mount takes the size for exact, but the kernel has the old one until the caller wakes up. | Source, then a test | Short reads wait for that caller. |
+| The reader does not run within the 250 ms that were allowed for applying a short read, or replies race for more than 1 s. | Source | `PendingReplies` asks `/proc` whether the thread has run. An upper bound of the kernel's size replaces the flag that expired. |
+| A successor takes the kernel's size for 0, and accepts every short read. | Reading | Its upper bound is unlimited. |
+
+A wrong guess: that the timeouts were the main cause. With every remedy but the first, wrong copies were more frequent than
+before, up to 9 in 3,200 rewrites. The other remedies were not measured singly. Runs of 20 s with six copiers, some at nice 19
+beside a busy loop, at a load average of 36 to 54; the last runs also had the whole cluster on four cores:
+
+| Rewrites by | Wrong copies before | After |
+|---|---|---|
+| Another host | 8 in 15,825 rewrites | 0 in 72,051 |
+| The same host | 416 in 2,001 | 0 in 3,249, at about half the rate of rewrites |
+
+What remains, by the source, and was not observed:
+
+- The kernel also ignores a short read because of an `unlink`, `link`, `fallocate`, copy or truncation of that file on this
+  host, which it may begin without asking. That call, another host's truncation and a splice must coincide.
+- A page fault's own read of a partial page cannot be refused, so a simultaneous splice may see its padding.
+- Threads that `/proc` does not show still get 250 ms.
+
+The kernel must apply the reply to `SEEK_END`, and every notification that drops a page would make it ignore that reply. So a
+seek that is the first to see a smaller size zeroes the page, as a local truncation to that size does.
+
 ## Preempted splices
 
 A splice finds its page and then reads the size. If it is preempted in between while the mount drops that page and raises
@@ -56,10 +89,10 @@ readers, gave 145 wrong results in 1,750 appends. Linux fixed the cause in 2026,
 | Fill the old page instead of dropping it | Reasoned. A store raises the size before it copies, which is a wider race. |
 | `POSIX_FADV_DONTNEED`, which drops only unreferenced pages | Reasoned. The mount would have to open its own files, and a pipe can keep a reference for ever. |
 | Wait until every runnable thread with the file open has run | No wrong result in 390 appends. Finding them among 2,700 threads took 150 ms per append. |
-| The same among the openers and their descendants | Built. No wrong result in 720 appends. It costs one read of `/proc` per process, and only when a file grows whose last page has been spliced or mapped. |
+| The same among the openers and their descendants | No wrong result in 720 appends, but it misses a process that has received the descriptor through a socket. Such a process can splice a cached page without any request. |
+| All processes, reading the shorter of each one's lists of threads and of descriptors first | Built. It runs only when a file grows whose last page has been spliced or mapped. With 930 threads, 151 appends beside three readers took 5.5, 4.9 and 4.4 s, against 4.2, 3.2 and 4.2 s for the row above. Not rerun with `preempt=full`. |
 
-A process that has received the descriptor through a socket is not found while the opener lives. A splice that races
-with a truncation to the middle of a page can see the zeroed remainder, as it can on a local disk.
+A splice that races with a truncation to the middle of a page can see the zeroed remainder, as it can on a local disk.
 
 ## Keeping pages
 

@@ -8,6 +8,7 @@ import os
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -127,6 +128,31 @@ def test_preempted_splices_return_no_zeros(mounts, tmp_path, open_file):
                 log.write(line)
                 os.fstat(file.fileno())
     assert [reader.wait() for reader in readers] == [0, 0, 0]
+
+
+def test_growth_waits_for_a_preempted_process_that_has_received_the_descriptor(mounts):
+    command = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0))), "sh", "-c", "echo; while :; do :; done"]
+    (mounts[1] / "log").write_bytes(b"line\n")
+    with open_in_other_process(mounts[0] / "log") as file, contextlib.ExitStack() as stack:
+        def start_busy_process(input_file):
+            process = stack.enter_context(subprocess.Popen(command, stdin=input_file, stdout=subprocess.PIPE))
+            stack.callback(process.kill)
+            process.stdout.readline()
+            return process
+
+        def read_run_time():
+            return int(Path(f"/proc/{receiver.pid}/schedstat").read_text().split()[0])
+
+        start_busy_process(subprocess.DEVNULL)
+        receiver = start_busy_process(file)
+        os.setpriority(os.PRIO_PROCESS, receiver.pid, 19)
+        for _ in range(5):
+            with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) as mapping:
+                assert mapping[:5] == b"line\n"
+            initial_run_time = read_run_time()
+            append_bytes(mounts[1] / "log", b"line\n")
+            os.fstat(file.fileno())
+            assert read_run_time() > initial_run_time
 
 
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
