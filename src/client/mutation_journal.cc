@@ -29,6 +29,7 @@ uint64_t MutationJournal::ComputeFingerprint(const Operation& operation, size_t 
       [&](const auto& typed) {
         if constexpr (requires { typed.inode.value(); }) fields[2] = typed.inode.value();
         if constexpr (requires { typed.offset; }) fields[3] = typed.offset;
+        if constexpr (requires { typed.change.index; }) fields[3] = typed.change.index;
         if constexpr (requires { typed.lock.type; }) {
           fields[3] = typed.lock.owner + static_cast<uint64_t>(typed.lock.type);
         }

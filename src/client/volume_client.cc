@@ -94,7 +94,12 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
   Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data) override {
     return write_back_ ? write_back_->WriteBuffered(write, std::move(data)) : Write(write, std::move(data));
   }
-  Task<Status> Flush(InodeId inode) override { co_return write_back_ ? co_await write_back_->Flush(inode) : Status(); }
+  Task<Status> Flush(InodeId inode) override {
+    co_return write_back_ ? co_await write_back_->SyncFile(inode) : Status();
+  }
+  void SetLossHandler(std::function<void(InodeId)> on_loss) override {
+    if (write_back_) write_back_->SetLossHandler(std::move(on_loss));
+  }
   Task<> StopBuffering() override {
     if (write_back_) co_await write_back_->StopBuffering();
   }

@@ -68,6 +68,9 @@ class VolumeClient {
   // Waits until the buffered changes of `inode` have committed. Returns the error of any that has failed since the file
   // was last closed with CloseFile or truncated to zero.
   virtual Task<Status> Flush(InodeId inode) = 0;
+  // `on_loss` receives each file that has lost buffered changes, before a read of it returns the older data. It is
+  // called at once for the files whose Flush already fails. It may be null.
+  virtual void SetLossHandler(std::function<void(InodeId)> on_loss) = 0;
   // Commits all buffered changes, returns the write leases and acquires no more, as before a handover. Close does too.
   virtual Task<> StopBuffering() = 0;
 

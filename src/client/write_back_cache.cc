@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
-#include "base/log.h"
 #include "rpc/schema/extents_checksum.h"
 
 namespace rowan {
@@ -66,7 +65,8 @@ class WriteBackCache::FileReference {
 };
 
 WriteBackCache::Lease::Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch)
-    : buffer(attributes, epoch, cache.memory_, std::bind_front(&WriteBackCache::CommitPiece, &cache)),
+    : buffer(attributes, epoch, cache.memory_, cache.backend_.retained_memory(),
+             std::bind_front(&WriteBackCache::CommitPiece, &cache)),
       session(attributes.write_lease_holder),
       change_time(cache.pool_.runtime().Now()) {}
 
@@ -85,13 +85,7 @@ WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBa
   timer_.Spawn(RunTimer());
   // The session may have leases that a predecessor of this process has acquired.
   if (pool.feature_version() >= kFeatureVersion2) watcher_.KeepWatching();
-  for (RetainedRecord& record : TakeInheritedRecords(backend.retained_memory(), RecordKind::kBufferedFile)) {
-    const auto [inode, epoch] = record.Load<RetainedFile>();
-    File& file = files_[inode];
-    file.error = MakeError(ErrorCode::kIoError, "the mount's process ended with unsaved writes to inode {}", inode);
-    file.record = std::move(record);
-    StartReturn(inode, epoch);
-  }
+  InheritUnsavedChanges();
 }
 
 WriteBackCache::~WriteBackCache() { reader_.SetOverlay(nullptr); }
@@ -156,6 +150,7 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
       journal.FinishMutation(journal.BeginMutation({.fingerprint = fingerprint,
                                                     .result = ConvertResult<RecordedResult, MutationResult>(result)}),
                              result);
+      lease.buffer.SendPieces();
       co_return result;
     }
   }
@@ -167,10 +162,6 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
 
 WriteBackCache::Lease& WriteBackCache::BeginBufferedChange(File& file) {
   Lease& lease = *file.lease;
-  if (!file.record) {
-    file.record.emplace(backend_.retained_memory(), RecordKind::kBufferedFile)
-        .Store(RetainedFile{lease.buffer.attributes().inode, lease.buffer.epoch()});
-  }
   ++buffered_change_count_;
   lease.change_time = pool_.runtime().Now();
   lease.remote_read_count = 0;
@@ -192,6 +183,13 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   const FileReference file(*this, inode);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   ROWAN_CO_RETURN_IF_ERROR(co_await FlushTargets(operation));
+  const auto* set = std::get_if<SetAttributes>(&operation);
+  const bool clears_loss = set != nullptr && set->size == 0 && !file->error.ok();
+  Semaphore::Permit return_permit;
+  if (clears_loss) {
+    if (file->has_lost_attributes) co_return file->error;
+    return_permit = co_await file->return_mutex.Acquire();
+  }
 
   const uint64_t link_change_count = GetStableLinkChangeCount();
   const bool changes_links = MayChangeLinkCount(operation);
@@ -212,10 +210,9 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   if (!result.ok()) co_return result;
   if (changes_links && result->attributes) ForgetLinks(result->attributes->inode);
   if (result->leased_target) ForgetLinks(result->leased_target);
-  if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && set->size == 0) {
+  if (clears_loss) {
     if (file->lease && !file->lease->buffer.error().ok()) DropLease(*file);
-    file->error = {};
-    file->record.reset();
+    ClearLoss(*file);
   }
   file->committed_version = std::max(file->committed_version, result->version);
   if (file->lease && result->attributes) file->lease->buffer.ResetContent(*result->attributes);
@@ -257,14 +254,27 @@ Task<Status> WriteBackCache::Flush(InodeId inode) {
   co_return file->error;
 }
 
+Task<Status> WriteBackCache::SyncFile(InodeId inode) {
+  const FileReference file(*this, inode);
+  co_await FlushFile(*file);
+  const Version epoch = file->unreturned_epoch;
+  if (!file->error.ok() || !epoch) co_return file->error;
+  if (epoch > last_break_version_ && watcher_.AreLeasesValid(file->unreturned_session)) co_return Status();
+  if (file->lease && !file->lease->is_ending) StartReturn(inode, epoch);
+  // The changes are saved, so an outage that delays the return is no error.
+  const TimePoint deadline = pool_.runtime().Now() + kWriteLeaseDuration;
+  while (file->unreturned_epoch == epoch && co_await WaitUntil(pool_.runtime(), file->lease_returned, deadline)) {
+  }
+  co_return Status();
+}
+
 Task<> WriteBackCache::FlushFile(File& file) {
+  if (recoveries_.size() > 0) co_await recoveries_.Join();
   const std::shared_ptr<Lease> lease = file.lease;
   if (!lease) co_return;
   co_await lease->buffer.Flush();
-  if (file.lease != lease) co_return;
-  if (file.error.ok() && !lease->buffer.HasUncommittedChanges()) file.record.reset();
-  if (lease->buffer.error().ok()) co_return;
-  if (file.error.ok()) file.error = lease->buffer.error();
+  if (file.lease != lease || lease->buffer.error().ok()) co_return;
+  RecordLoss(file, lease->buffer.unsaved_changes(), lease->buffer.error());
   if (!lease->is_ending) StartReturn(lease->buffer.attributes().inode, lease->buffer.epoch());
 }
 
@@ -294,8 +304,9 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
   if (!file->error.ok()) close.failure = UnfinishedCause::kWriteBackFailed;
   Result<MutationResult> result = co_await backend_.Commit(close, {}, {});
   if (IsRetryable(result.code())) co_return result;
-  file->error = {};
-  file->record.reset();
+  ClearLoss(*file);
+  file->unreturned_epoch = Version();
+  file->lease_returned.NotifyAll();
   file->was_written = false;
   co_return result;
 }
@@ -328,6 +339,8 @@ void WriteBackCache::AdoptLease(const Operation& operation, const MutationResult
   file->lease = std::make_shared<Lease>(*this, *result.attributes, epoch);
   file->lease->is_link_count_known = are_links_known;
   file->lease->buffer.allowance().UpdateLimit(result.allowance);
+  file->unreturned_epoch = epoch;
+  file->unreturned_session = file->lease->session;
   if (const auto* create = std::get_if<CreateInode>(&operation); create != nullptr && !create->is_anonymous) {
     names_.Insert({create->directory, create->name}, inode);
     if (are_links_known) file->lease->name.emplace(create->directory, create->name);
@@ -341,16 +354,21 @@ void WriteBackCache::StartReturn(InodeId inode, Version epoch) {
   returns_.Spawn(RunReturn(inode, std::move(lease), epoch));
 }
 
-// It takes no permit of the file, because a mutation that holds one may be waiting for another host's recall.
+// It takes no permit of File::mutex, because a mutation that holds one may be waiting for another host's recall.
 Task<> WriteBackCache::RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Version epoch) {
+  const FileReference file(*this, inode);
+  if (recoveries_.size() > 0) co_await recoveries_.Join();
   if (lease) {
-    const FileReference file(*this, inode);
     co_await lease->buffer.Flush();
     if (file->lease == std::exchange(lease, nullptr)) DropLease(*file);
   }
-  while (IsRetryable((co_await backend_.Commit(ReturnWriteLease{inode, epoch}, {}, {})).code())) {
-    co_await pool_.runtime().Sleep(kRetryInterval);
+  for (;; co_await pool_.runtime().Sleep(kRetryInterval)) {
+    const Semaphore::Permit permit = co_await file->return_mutex.Acquire();
+    const ReturnWriteLease operation{inode, epoch, !file->error.ok() && pool_.feature_version() >= kFeatureVersion3};
+    if (!IsRetryable((co_await backend_.Commit(operation, {}, {})).code())) break;
   }
+  if (file->unreturned_epoch <= epoch) file->unreturned_epoch = Version();
+  file->lease_returned.NotifyAll();
 }
 
 void WriteBackCache::DropLease(File& file) {
@@ -358,13 +376,11 @@ void WriteBackCache::DropLease(File& file) {
   if (!lease) return;
   const Attributes& attributes = lease->buffer.attributes();
   flushed_versions_.Insert(attributes.inode, attributes.content_version);
-  if (file.error.ok() && lease->buffer.error().ok()) file.record.reset();
-  if (lease->buffer.error().ok()) return;
-  LogError("lost buffered writes to inode {}: {}", attributes.inode, lease->buffer.error());
-  if (file.error.ok()) file.error = lease->buffer.error();
+  if (!lease->buffer.error().ok()) RecordLoss(file, lease->buffer.unsaved_changes(), lease->buffer.error());
 }
 
 void WriteBackCache::HandleNotice(const RecallNotice& notice) {
+  last_break_version_ = std::max(last_break_version_, notice.last_break_version);
   for (const Recall& recall : notice.recalls) {
     recall.kind == LeaseKind::kWriteLease ? StartReturn(recall.inode, recall.epoch) : locks_.HandleRecall(recall);
   }

@@ -23,7 +23,9 @@ class WriteBackCache final : public ReadOverlay {
   Task<Result<MutationResult>> Mutate(Operation operation, BufferList data, Privilege privilege);
   // These two are as in VolumeClient.
   Task<Result<MutationResult>> WriteBuffered(WriteData write, Buffer data);
-  Task<Status> Flush(InodeId inode);
+  void SetLossHandler(std::function<void(InodeId)> on_loss);
+  // As VolumeClient::Flush. It also returns a lease that may be broken, so that other hosts can rename the file.
+  Task<Status> SyncFile(InodeId inode);
   // Stops buffering for good, and completes when all buffered changes have committed or failed.
   Task<> StopBuffering();
 
@@ -53,18 +55,22 @@ class WriteBackCache final : public ReadOverlay {
     // A mutation that bypasses the buffer holds one permit. A buffered change and a CloseFile hold all.
     Semaphore mutex{kExclusive};
     std::shared_ptr<Lease> lease;
-    Status error;  // Of a buffered change. It stays until the file is closed or truncated to zero.
-    // Set while there are unsaved changes or an error, which a successor of this process must report.
-    std::optional<RetainedRecord> record;
+    Status error;                      // Of a buffered change. It stays until the file is closed or truncated to zero.
+    bool has_lost_attributes = false;  // As in UnsavedChanges. A truncation then does not clear `error`.
+    RetainedRecord record;             // Passes `error` on to a successor of this process.
+    // Held while a ReturnWriteLease is in flight. It reports `error`, so it must not follow the truncation that clears
+    // it.
+    Semaphore return_mutex{1};
+    // Of the last lease, until the shard has confirmed its return.
+    Version unreturned_epoch;
+    SessionId unreturned_session;
+    WaitQueue lease_returned;
     Version committed_version;  // Of the last mutation that has bypassed the buffer.
     bool was_written = false;
     size_t user_count = 0;
   };
   class FileReference;
-  struct RetainedFile {
-    InodeId inode;
-    Version epoch;
-  };
+  using RetainedFile = UnsavedChanges;  // Its name in specs/formats.
 
   // Mutations: write_back_cache.cc.
   bool CanBuffer(const File& file) const;
@@ -76,6 +82,7 @@ class WriteBackCache final : public ReadOverlay {
   Task<Result<MutationResult>> CommitThrough(Operation operation, BufferList data, MutationOptions options);
   Task<Status> FlushTargets(const Operation& operation);
   Task<Status> FlushBeforeRename(InodeId inode);
+  Task<Status> Flush(InodeId inode);
   Task<> FlushFile(File& file);
   Task<Result<MutationResult>> CommitClose(CloseFile close);
   Task<Result<MutationResult>> CommitPiece(Operation operation, BufferList data);
@@ -89,6 +96,13 @@ class WriteBackCache final : public ReadOverlay {
   void DropLease(File& file);
   void HandleNotice(const RecallNotice& notice);
   Task<> RunTimer();
+
+  // Failures: write_back_failures.cc.
+  void InheritUnsavedChanges();
+  Task<> RecoverChanges(RetainedRecord record);
+  Task<bool> HasCommitted(UnsavedChanges changes);
+  void RecordLoss(File& file, UnsavedChanges changes, const Status& error);
+  static void ClearLoss(File& file);
 
   // Reads: write_back_reads.cc.
   std::shared_ptr<Lease> FindLease(InodeId inode) const;
@@ -105,6 +119,8 @@ class WriteBackCache final : public ReadOverlay {
   const bool is_root_squashed_;
   uint64_t& buffered_change_count_;
   bool is_stopped_ = false;
+  std::function<void(InodeId)> on_loss_;
+  Version last_break_version_;  // As in RecallNotice.
   WriteMemory memory_;
   // Increases when a mutation that may change a link count begins or ends. Its result need not name the inode.
   uint64_t link_change_count_ = 1;
@@ -116,6 +132,8 @@ class WriteBackCache final : public ReadOverlay {
   std::map<InodeId, File> files_;
   RecallWatcher watcher_;
   LockDelegations locks_;
+  // Until these have ended, it is unknown which files lack changes of the predecessor. Reads and flushes wait for them.
+  TaskGroup recoveries_;
   TaskGroup returns_;
   TaskGroup timer_;
 };

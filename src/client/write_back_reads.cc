@@ -38,6 +38,7 @@ std::optional<Result<Answer>> WriteBackCache::AnswerLocally(const Query& query) 
 }
 
 Task<Result<Answer>> WriteBackCache::AnswerQuery(Query query) {
+  if (recoveries_.size() > 0) co_await recoveries_.Join();
   if (std::optional<Result<Answer>> answer = AnswerLocally(query)) co_return *std::move(answer);
   const QueryProperties properties = GetProperties(query);
   if (properties.buffered_writes == BufferedWrites::kMerged) {

@@ -25,12 +25,14 @@ ByteRange ClipToSize(ByteRange range, uint64_t size) {
 
 }  // namespace
 
-WriteBuffer::WriteBuffer(const Attributes& attributes, Version epoch, WriteMemory& memory, Committer commit)
+WriteBuffer::WriteBuffer(const Attributes& attributes, Version epoch, WriteMemory& memory,
+                         RetainedMemory* retained_memory, Committer commit)
     : attributes_(attributes),
       epoch_(epoch),
       memory_(memory),
       commit_(std::move(commit)),
-      unbuffered_size_(attributes.size) {}
+      unbuffered_size_(attributes.size),
+      record_(retained_memory, RecordKind::kBufferedFile) {}
 
 WriteBuffer::~WriteBuffer() {
   memory_.dirty_bytes -= dirty_bytes_;
@@ -55,7 +57,7 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
                                                end_offset - piece->offset <= kPieceBytes));
   if (!can_merge) {
     if (held_back_bytes_ + range.length > kPieceBytes || GetEndIndex() - flush_index_ >= kMaxHeldBackPieceCount) {
-      StartFlush();
+      SealPieces();
     }
     piece = &AddPiece();
   }
@@ -68,7 +70,8 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
   // An upper bound, so that no program takes buffered data for a hole.
   attributes_.allocated_bytes = std::min(attributes_.size, attributes_.allocated_bytes + range.length);
   held_back_bytes_ += range.length;
-  if (held_back_bytes_ >= kPieceBytes) StartFlush();
+  if (held_back_bytes_ >= kPieceBytes) SealPieces();
+  RetainUnsavedChanges();
   return range;
 }
 
@@ -107,6 +110,16 @@ void WriteBuffer::AddAttributes(const SetAttributes& change, WallTime time) {
     piece.change.mode = change.mode;
     attributes_.mode = (attributes_.mode & S_IFMT) | (*change.mode & ALLPERMS);
   }
+  if (change.mode || change.user_id || change.group_id || piece.change.access_time) {
+    attributes_end_index_ = GetEndIndex();
+  }
+  RetainUnsavedChanges();
+}
+
+void WriteBuffer::RetainUnsavedChanges() {
+  if (!HasUncommittedChanges()) return record_.Erase();
+  const UnsavedChanges changes{attributes_.inode, epoch_, GetEndIndex(), attributes_end_index_ > committed_index_};
+  if (std::exchange(unsaved_changes_, changes) != changes) record_.Store(changes);
 }
 
 // Returns the change's time, which follows the previous one even if this host's clock is behind the leader's.
@@ -117,9 +130,13 @@ WallTime WriteBuffer::RecordChange(Piece& piece, WallTime time) {
   return attributes_.change_time;
 }
 
-void WriteBuffer::StartFlush() {
+void WriteBuffer::SealPieces() {
   flush_index_ = GetEndIndex();
   held_back_bytes_ = 0;
+}
+
+void WriteBuffer::StartFlush() {
+  SealPieces();
   SendPieces();
 }
 
@@ -135,7 +152,10 @@ void WriteBuffer::SendPieces() {
          in_flight_bytes_ < kMaxInFlightBytes) {
     in_flight_bytes_ += GetPiece(send_index_).size;
     ++in_flight_count_;
+    // A piece belongs to no request. Otherwise a repeated write could take the piece's journal entry for its own.
+    const uint64_t request_id = std::exchange(current_task_context, 0);
     commits_.Spawn(CommitPiece(send_index_++));
+    current_task_context = request_id;
   }
 }
 
@@ -167,6 +187,7 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
     committed_bytes_ += capacity;
     memory_.committed_bytes += capacity;
   }
+  RetainUnsavedChanges();
   DropCommittedPieces(/*drops_all=*/false);
   SendPieces();
   piece_answered_.NotifyAll();

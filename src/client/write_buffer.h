@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "client/buffer_allowance.h"
+#include "client/retained_memory.h"
 #include "rpc/schema/mutation.h"
 #include "runtime/task.h"
 
@@ -22,18 +23,33 @@ struct WriteMemory {
   WaitQueue freed;
 };
 
+// What a successor of this process needs to know about the changes of a buffer that have not been seen to commit.
+struct UnsavedChanges {
+  InodeId inode;
+  Version epoch;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  uint64_t end_index = 0;  // One past the index of the last change. 0 if the changes count as lost.
+  // Whether one of them sets the mode, the owner or the access time, which a truncation does not replace.
+  bool has_attributes = false;
+
+  bool operator==(const UnsavedChanges&) const = default;
+};
+
 class WriteBuffer {
  public:
   // Commits a WriteData with its data, or a CommitAttributes.
   using Committer = std::function<Task<Result<MutationResult>>(Operation, BufferList)>;
 
   // `attributes` are those with which the lease `epoch` began. `memory` must outlive the buffer.
-  WriteBuffer(const Attributes& attributes, Version epoch, WriteMemory& memory, Committer commit);
+  WriteBuffer(const Attributes& attributes, Version epoch, WriteMemory& memory, RetainedMemory* retained_memory,
+              Committer commit);
   WriteBuffer(const WriteBuffer&) = delete;
   WriteBuffer& operator=(const WriteBuffer&) = delete;
   ~WriteBuffer();
 
-  // These record a change that a program made at `time`. AddWrite returns the range that `data` occupies.
+  // These record a change that a program made at `time`. AddWrite returns the range that `data` occupies. They
+  // send nothing, so that the caller can journal the change before it may commit.
   ByteRange AddWrite(const WriteData& write, Buffer data, WallTime time);
   void AddAttributes(const SetAttributes& change, WallTime time);
   // Whether so much is uncommitted that a writer should wait for WriteMemory::freed.
@@ -41,6 +57,8 @@ class WriteBuffer {
   bool HasUncommittedData() const { return dirty_bytes_ > 0; }
   bool HasUncommittedChanges() const { return committed_index_ < GetEndIndex(); }
 
+  // Starts to commit the pieces that are complete. Call it after AddWrite.
+  void SendPieces();
   // Starts to commit everything that has been added.
   void StartFlush();
   // As StartFlush, and completes when those changes have committed, or when none is in flight after an error.
@@ -63,6 +81,8 @@ class WriteBuffer {
   Version epoch() const { return epoch_; }
   uint64_t change_count() const { return change_count_; }
   const Status& error() const { return error_; }
+  // Requires HasUncommittedChanges.
+  const UnsavedChanges& unsaved_changes() const { return unsaved_changes_; }
 
  private:
   struct Piece {
@@ -83,7 +103,9 @@ class WriteBuffer {
   Piece& AddPiece();
   void StoreBytes(Piece& piece, uint64_t offset, Buffer data);
   WallTime RecordChange(Piece& piece, WallTime time);
-  void SendPieces();
+  // Makes every piece final, and due to be sent.
+  void SealPieces();
+  void RetainUnsavedChanges();
   Task<> CommitPiece(uint64_t index);
   void DropCommittedPieces(bool drops_all);
 
@@ -96,6 +118,8 @@ class WriteBuffer {
   uint64_t unbuffered_size_;
   uint64_t change_count_ = 0;
   Status error_;
+  UnsavedChanges unsaved_changes_;
+  RetainedRecord record_;  // Has `unsaved_changes_` exactly while HasUncommittedChanges.
 
   // The pieces have the consecutive indexes from `first_index_`. Those below `committed_index_` are visible, those
   // below `send_index_` have been sent, and those below `flush_index_` are to be sent.
@@ -104,6 +128,7 @@ class WriteBuffer {
   uint64_t committed_index_ = 0;
   uint64_t send_index_ = 0;
   uint64_t flush_index_ = 0;
+  uint64_t attributes_end_index_ = 0;  // One past the last piece with UnsavedChanges::has_attributes.
   size_t committed_bytes_ = 0;
   size_t dirty_bytes_ = 0;
   size_t held_back_bytes_ = 0;  // Written since `flush_index_` last advanced.

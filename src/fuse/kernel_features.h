@@ -33,7 +33,8 @@ class KernelFeatures {
 
 // The name under which a CREATE handler receives O_TMPFILE.
 inline constexpr std::string_view kTemporaryFileName = "/";
-// Turns TMPFILE, which libfuse 3.14 does not know, into CREATE, which has the same layout.
+// Replaces the opcodes that libfuse 3.14 does not know. TMPFILE becomes CREATE, which has the same layout. SYNCFS
+// becomes BMAP, with undefined arguments: the kernel sends a real BMAP only for a mount of a block device.
 void TranslateRequest(std::span<char> request);
 
 }  // namespace rowan

@@ -68,6 +68,7 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
   ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
                                                                           : ReadFully(part.inode.value(), length,
                                                                                       static_cast<off_t>(offset))));
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
   if (!data.empty()) co_await page_cache_.PrepareReadReply(part.inode, offset + data.size());
   co_return ReplyData(request, data);
 }
@@ -89,6 +90,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
   ROWAN_CO_ASSIGN_OR_RETURN(
       const BufferList data,
       co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset))));
+  if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
   // The kernel drops all pages at each mmap, so no page that precedes the first writable handle can become dirty.
   if (open_file && open_file->has_writable_handles()) {
     baselines_.RecordRead(inode, range, data);
@@ -99,6 +101,8 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
   // The invalidation writes the dirty pages, which would otherwise be reported as holes.
   if (MayHaveDirtyPages(node)) co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)));
+  std::ignore = co_await client_.Flush(InodeId(node));
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   co_return co_await FileSystem::Seek(request, node, offset, whence, file);
 }
 
@@ -193,9 +197,10 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   co_return ReplySuccess(request);
 }
 
-Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info,
-                                           fuse_ino_t target, off_t target_offset, fuse_file_info, size_t length,
-                                           int /*flags*/) {
+Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset,
+                                           fuse_file_info source_file, fuse_ino_t target, off_t target_offset,
+                                           fuse_file_info, size_t length, int /*flags*/) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(source, source_file.fh));
   CopyRange copy{.source_inode = InodeId(source),
                  .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
                  .target_inode = InodeId(target),

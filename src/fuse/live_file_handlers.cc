@@ -87,6 +87,11 @@ std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
   return found != open_files_.end() ? found->second : nullptr;
 }
 
+Status LiveFileSystem::CheckHandle(fuse_ino_t node, uint64_t handle) const {
+  const auto file = FindOpenFile(node);
+  return file ? file->CheckHandle(handle) : Status{};
+}
+
 Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
                                     fuse_file_info file) {
   CreateInode creation = MakeCreation(request, directory, name, mode);
@@ -165,10 +170,11 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   co_return open_file->IsWritable(file.fh) ? co_await Sync(request, node, 0, file) : ReplySuccess(request);
 }
 
-Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info) {
+Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
   page_cache_.RecordWriterReturn(open_file->inode(), fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Flush());
+  ROWAN_CO_RETURN_IF_ERROR(open_file->CheckHandle(file.fh));
   co_return ReplySuccess(request);
 }
 
@@ -238,12 +244,18 @@ Task<> LiveFileSystem::PrepareHandover() {
   co_await client_.reader().ReturnLeases();
 }
 
+Task<Status> LiveFileSystem::FlushOpenFiles() {
+  std::vector<Task<Status>> flushes;
+  flushes.reserve(open_files_.size());
+  for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
+  for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
+
 Task<Status> LiveFileSystem::Shutdown() {
   co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
   handle_removals_.Cancel();
-  std::vector<Task<Status>> flushes;
-  for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
-  const std::vector<Status> flush_statuses = co_await RunAll(std::move(flushes));
+  const Status flush_status = co_await FlushOpenFiles();
   // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
   const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
   TaskGroup closes;
@@ -251,8 +263,7 @@ Task<Status> LiveFileSystem::Shutdown() {
     if (!file->has_writable_handles()) closes.Spawn(finish(*file));
   }
   co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
-  for (const Status& status : flush_statuses) ROWAN_CO_RETURN_IF_ERROR(status);
-  co_return Status{};
+  co_return flush_status;
 }
 
 }  // namespace rowan

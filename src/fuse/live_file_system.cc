@@ -45,10 +45,14 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
       privileges_(client) {
   InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
+  client_.SetLossHandler([this](InodeId inode) {
+    if (const auto file = FindOpenFile(inode.value())) file->FailHandles();
+  });
   client_.reader().EnableWriterLeases();
 }
 
 LiveFileSystem::~LiveFileSystem() {
+  client_.SetLossHandler(nullptr);
   client_.SetHeldInodeLister([] { return std::vector<InodeId>(); });
 }
 
@@ -248,6 +252,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   if (!found) {
     ROWAN_CO_ASSIGN_OR_RETURN(found, co_await FetchAttributes(InodeId(node)));
   }
+  if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   Attributes& attributes = *found;
   recent_lookups_.RecordAttributes(thread_id, attributes);
   if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);

@@ -40,6 +40,8 @@ class LiveFileSystem final : public FileSystem {
   Task<> PrepareHandover() override;
   // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
   void JoinSplitCalls(size_t request_page_count);
+  // As VolumeClient::Flush, for every open file. Returns the first error.
+  Task<Status> FlushOpenFiles();
   // Commits the queued writes after the session has ended. Files that were still open stay unfinished.
   Task<Status> Shutdown();
 
@@ -50,6 +52,8 @@ class LiveFileSystem final : public FileSystem {
   Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
   std::vector<InodeId> ListHeldInodes() const;
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
+  // As OpenFile::CheckHandle.
+  Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
   Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // It checks the caller's permissions first.

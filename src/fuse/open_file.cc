@@ -49,6 +49,7 @@ bool OpenFile::IsWritable(uint64_t handle) const {
 
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   const bool was_writable = std::exchange(state_.handles[handle], false);
+  state_.failed_handles.erase(handle);
   if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
   while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
   if (was_writable && state_.is_unfinished && !has_writable_handles()) {
@@ -59,6 +60,7 @@ Task<> OpenFile::RemoveHandle(uint64_t handle) {
     co_await runtime_.Sleep(kRetryInterval);
   }
   state_.handles.erase(handle);
+  state_.failed_handles.erase(handle);  // Finish may have detected a loss.
   if (!has_handles()) client_.ForgetLocks(inode_);
   RetainState();
 }
@@ -93,7 +95,22 @@ void OpenFile::RecordFailure(UnfinishedCause cause) {
 
 void OpenFile::ClearFailure() {
   state_.failure.reset();
+  state_.failed_handles.clear();
   RetainState();
+}
+
+void OpenFile::FailHandles() {
+  for (const auto& [handle, is_writable] : state_.handles) state_.failed_handles.insert(handle);
+  RetainState();
+}
+
+Status OpenFile::CheckHandle(uint64_t handle) const {
+  if (!state_.failed_handles.contains(handle)) return {};
+  return MakeError(ErrorCode::kIoError, "inode {} has lost buffered writes since handle {} was opened", inode_, handle);
+}
+
+Status OpenFile::CheckAllHandles() const {
+  return state_.failed_handles.empty() ? Status{} : CheckHandle(*state_.failed_handles.begin());
 }
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "client/volume_client.h"
@@ -47,6 +48,13 @@ class OpenFile {
   // As in VolumeClient.
   Task<Status> Flush() { return client_.Flush(inode_); }
 
+  // Call it when buffered changes are lost. The present handles may have seen them, so they fail until ClearFailure.
+  void FailHandles();
+  // kIoError if `handle` has failed. Call it after a read, because the read may be what detects the loss.
+  Status CheckHandle(uint64_t handle) const;
+  // The same for the page cache, which all handles share.
+  Status CheckAllHandles() const;
+
   void MarkPageCached() { is_page_cached_ = true; }
   // Whether the kernel may have pages of the file, as for a mapping.
   bool is_page_cached() const { return is_page_cached_; }
@@ -78,6 +86,9 @@ class OpenFile {
     WriterProcesses writers;
     // Whoever may hold a lock, and the handle that it used.
     std::map<LockHolder, uint64_t> lock_handles;
+
+    static constexpr size_t kBaseFieldCount = 6;
+    std::set<uint64_t> failed_handles;
   };
 
   // Call it after each change of `state_`.

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "fuse/replies.h"
+
 namespace rowan {
 
 RoutingFileSystem::RoutingFileSystem(FuseSession& session, ServerPool& pool, const LiveMountOptions& options,
@@ -71,6 +73,11 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
     SnapshotFileSystem::OwnsNode(node) ? Forward<&Operations::forget, kRead>(request, node, lookup_count)
                                        : fuse_reply_none(request);
+  };
+  // SYNCFS: see TranslateRequest.
+  operations.bmap = [](fuse_req_t request, auto...) {
+    RoutingFileSystem& self = FromRequest(request);
+    self.session().StartHandler(request, RequestKind::kMutation, self.SyncVolumes(request));
   };
   AddTwoNodeOperations(operations);
   return operations;
@@ -151,6 +158,11 @@ RoutingFileSystem::Route RoutingFileSystem::SelectRoute(fuse_req_t request, fuse
     other_node = volume->GetNodeMap().GetInode(other_node).value();
   }
   return SelectRoute(request, node, Use::kChange);
+}
+
+Task<Status> RoutingFileSystem::SyncVolumes(fuse_req_t request) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await volumes_.FlushOpenFiles());
+  co_return ReplySuccess(request);
 }
 
 Task<Status> RoutingFileSystem::AttachAndRepeat(fuse_req_t request, VolumeTable::Volume& volume) {

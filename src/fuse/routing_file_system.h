@@ -52,6 +52,7 @@ class RoutingFileSystem final : public FileSystem {
   Route SelectRoute(fuse_req_t request, fuse_ino_t node, Use use);
   // For a change that names two nodes. It converts `other_node` as it does `node`.
   Route SelectRoute(fuse_req_t request, fuse_ino_t node, fuse_ino_t& other_node);
+  Task<Status> SyncVolumes(fuse_req_t request);
   Task<Status> AttachAndRepeat(fuse_req_t request, VolumeTable::Volume& volume);
 
   const bool has_volume_list_;

@@ -1,5 +1,6 @@
 #include "fuse/volume_table.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "base/log.h"
@@ -231,7 +232,7 @@ void VolumeTable::DetachIdleVolumes() {
     busy_indexes.insert(NodeMap::GetVolumeIndex(node));
   }
   for (Volume* volume : ListAttachedVolumes()) {
-    if (busy_indexes.contains(volume->state.index)) {
+    if (busy_indexes.contains(volume->state.index) || volume->flush_count > 0) {
       volume->idle_time = {};
     } else if ((volume->idle_time >= options_.idle_timeout || volume->needs_new_session) &&
                !volume->attachment.file_system->HasOpenFiles()) {
@@ -261,6 +262,20 @@ Task<> VolumeTable::PrepareHandover() {
     preparations.Spawn(volume->attachment.file_system->PrepareHandover());
   }
   co_await preparations.Join();
+}
+
+Task<Status> VolumeTable::FlushOpenFiles() {
+  const std::vector<Volume*> volumes = ListAttachedVolumes();
+  std::vector<Task<Status>> flushes;
+  for (Volume* volume : volumes) {
+    ++volume->flush_count;
+    flushes.push_back(volume->attachment.file_system->FlushOpenFiles());
+  }
+  const absl::Cleanup finish = [&] {
+    for (Volume* volume : volumes) --volume->flush_count;
+  };
+  for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
+  co_return Status{};
 }
 
 Task<Status> VolumeTable::Shutdown() {

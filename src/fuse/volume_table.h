@@ -41,6 +41,7 @@ class VolumeTable {
     Duration idle_time{};
     // Detaches the volume as soon as no file is open, so that it gets the host's current grant.
     bool needs_new_session = false;
+    size_t flush_count = 0;  // Of the FlushOpenFiles calls in progress, which keep the volume attached.
   };
 
   // `client_options` applies to every volume; the table sets its fields that name one.
@@ -54,6 +55,8 @@ class VolumeTable {
   // As in MutationJournal, for every present and future attachment.
   void SetRequestFilter(const std::function<bool(uint64_t request_id)>& is_unanswered);
   Task<> PrepareHandover();
+  // As in LiveFileSystem, for every attached volume.
+  Task<Status> FlushOpenFiles();
   // Commits the queued writes and closes the sessions, after the kernel connection has ended.
   Task<Status> Shutdown();
 

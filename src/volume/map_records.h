@@ -27,14 +27,39 @@ struct ChunkRemoval {
   }
 };
 
+// The attributes that were set after a write lease was broken. Its late changes are older, and leave these alone.
+struct SupersededAttributes {
+  using Format = StoredRecordFormat;
+  uint32_t mode_mask = 0;
+  bool has_user_id = false;
+  bool has_group_id = false;
+  bool has_access_time = false;
+  bool has_modification_time = false;
+  bool has_change_time = false;
+
+  bool operator==(const SupersededAttributes&) const = default;
+};
+
+// A broken write lease whose holder has not confirmed that all its buffered changes are saved.
+struct BrokenLease {
+  using Format = StoredRecordFormat;
+  SessionId holder;
+  Version epoch;
+
+  bool operator==(const BrokenLease&) const = default;
+};
+
 // See write_leases.h.
 struct WriteLease {
   using Format = StoredRecordFormat;
   Version epoch;  // Version() if there is no lease.
   uint64_t next_index = 0;
   uint64_t queued_mask = 0;  // Has the bit `index % kBufferedChangeWindow` for each queued change.
-  // Whether the file's attributes were set after the lease was broken. Late changes then bring only their data.
+  // Whether an entry before feature version 3 has set attributes after the lease was broken. It is unknown which.
   bool has_foreign_attributes = false;
+
+  static constexpr size_t kBaseFieldCount = 4;
+  SupersededAttributes superseded;
 };
 
 struct Inode {
@@ -53,7 +78,7 @@ struct Inode {
   }
   size_t EstimateHeapBytes() const {
     return name.size() + symlink_target.size() + removals.size() * sizeof(ChunkRemoval) +
-           writers.size() * sizeof(SessionId);
+           writers.size() * sizeof(SessionId) + broken_leases.size() * sizeof(BrokenLease);
   }
 
   Attributes attributes;
@@ -76,6 +101,7 @@ struct Inode {
   uint64_t uncharged_bytes = 0;
   uint64_t removed_bytes = 0;  // The part of `mapped_bytes` that is known to be under `removals`.
   bool has_allowance = false;  // Whether the file has a row in kAllowances.
+  std::vector<BrokenLease> broken_leases;  // At most one for each of `writers`.
 };
 
 inline bool IsLinked(const Inode* inode) { return inode != nullptr && inode->attributes.link_count > 0; }

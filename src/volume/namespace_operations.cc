@@ -232,7 +232,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CreateLink
     return MakeError(ErrorCode::kNotFound, "inode {} is unlinked", inode->id());
   }
   ROWAN_RETURN_IF_ERROR(CheckLinkCapacity(inode.value));
-  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context.volume, inode.value));
+  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context, inode.value));
   ++inode->attributes.link_count;
   if (const Version version = std::exchange(inode->anonymous_version, {})) {
     RemoveUnlinkedInode(context.volume, version);
@@ -258,8 +258,8 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   ROWAN_RETURN_IF_ERROR(ValidateRename(volume, source, target, operation.mode));
   if (source.target == target.target) return MakeResult(*source.target);
   const bool is_exchange = operation.mode == RenameMode::kExchange;
-  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(volume, source.target->value));
-  if (is_exchange) ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(volume, target.target->value));
+  ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context, source.target->value));
+  if (is_exchange) ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context, target.target->value));
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);

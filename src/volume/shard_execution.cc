@@ -244,7 +244,7 @@ Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedCommand& command) {
 
 Result<Empty> CommandExecutor::Execute(const BreakWriteLeaseCommand& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
-  BreakWriteLease(*volume, command);
+  BreakWriteLease(*volume, command, feature_version_);
   return Empty();
 }
 

@@ -55,8 +55,16 @@ bool RemoveMarks(LiveVolume& volume, Inode& file, auto should_remove) {
   return std::erase_if(file.writers, [&](SessionId writer) {
            if (!should_remove(writer)) return false;
            volume.store().Delete(MakeMarkKey(volume, file.id(), writer));
+           std::erase_if(file.broken_leases, [&](const BrokenLease& lease) { return lease.holder == writer; });
            return true;
          }) > 0;
+}
+
+// Whether `writer` is `context.session`, or an expired session that it continues.
+bool IsOwnSession(const OperationContext& context, SessionId writer) {
+  if (writer == context.session) return true;
+  return std::ranges::count(LoadSession(context.volume, context.session)->continued_sessions, writer) > 0 &&
+         writer != kNoSession && !LoadSession(context.volume, writer).exists();
 }
 
 // kOpen if no writer has reported one.
@@ -105,11 +113,9 @@ bool FinishFile(const OperationContext& context, Inode& file) {
   const Session& session = LoadSession(volume, context.session).value;
   if (!session.is_writer) return false;
   return RemoveMarks(volume, file, [&](SessionId writer) {
-    if (writer == context.session) return true;
+    if (IsOwnSession(context, writer)) return true;
     // In an entry of feature version 1, a close also removes the marks of all sessions that have ended.
-    const bool is_own =
-        context.feature_version < kFeatureVersion2 || std::ranges::count(session.continued_sessions, writer) > 0;
-    return is_own && writer != kNoSession && !LoadSession(volume, writer).exists();
+    return context.feature_version < kFeatureVersion2 && writer != kNoSession && !LoadSession(volume, writer).exists();
   });
 }
 
@@ -123,10 +129,12 @@ void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
 
 void ClearEndedMarks(const OperationContext& context, Inode& file) {
   if (context.feature_version < kFeatureVersion2) return;
+  file.broken_leases.clear();
   RemoveMarks(context.volume, file, [&](SessionId writer) { return !LoadSession(context.volume, writer).exists(); });
 }
 
 void ClearAllMarks(LiveVolume& volume, Inode& file) {
+  file.broken_leases.clear();  // Those of a restored inode need not match its marks.
   RemoveMarks(volume, file, [](SessionId) { return true; });
 }
 
@@ -149,14 +157,17 @@ std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot,
   if (file.writers.empty()) {
     return std::nullopt;
   }
+  UnfinishedFile mark{file.id()};
   if (const UnfinishedList* list = map.Find<UnfinishedList>(snapshot, InodeId())) {
     // A reported cause comes first.
     if (const auto found = std::ranges::find(list->files, file.id(), &UnfinishedFile::inode);
         found != list->files.end()) {
-      return *found;
+      mark = *found;
     }
   }
-  return UnfinishedFile{file.id()};
+  // The holder's late changes cannot reach a copy.
+  if (!file.broken_leases.empty()) mark.cause = UnfinishedCause::kWriteBackFailed;
+  return mark;
 }
 
 void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark) {
@@ -183,8 +194,35 @@ void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& m
   }
 }
 
-Status CheckMayGetNewName(LiveVolume& volume, const Inode& file) {
-  if (GetReportedCause(volume, file) != UnfinishedCause::kWriteBackFailed) return {};
+void MarkLeaseBroken(Inode& file) {
+  const SessionId holder = file.attributes.write_lease_holder;
+  // Without the holder's mark, the file has been closed, accepted or unlinked.
+  if (!std::ranges::binary_search(file.writers, holder)) return;
+  std::erase_if(file.broken_leases, [&](const BrokenLease& lease) { return lease.holder == holder; });
+  file.broken_leases.push_back({holder, file.write_lease.epoch});
+}
+
+bool RecordLeaseOutcome(const OperationContext& context, Inode& file, const ReturnWriteLease& operation) {
+  if (context.feature_version < kFeatureVersion3) return false;
+  const auto is_own = [&](SessionId writer) { return IsOwnSession(context, writer); };
+  // The operation needs no write grant, because the loss of that grant may be the cause of the failure.
+  const bool is_failure = operation.has_lost_changes && std::ranges::any_of(file.writers, is_own);
+  if (is_failure) AddReportedMark(context, file, UnfinishedCause::kWriteBackFailed);
+  const auto is_returned = [&](const BrokenLease& lease) {
+    return lease.epoch <= operation.epoch && is_own(lease.holder);
+  };
+  return std::erase_if(file.broken_leases, is_returned) > 0 || is_failure;
+}
+
+Status CheckMayGetNewName(const OperationContext& context, const Inode& file) {
+  for (const BrokenLease& lease : file.broken_leases) {
+    // A holder sends a rename or a link only after it has saved the file's data.
+    if (IsOwnSession(context, lease.holder)) continue;
+    return MakeError(ErrorCode::kIoError,
+                     "{:?} may lack writes that the silent session {} has buffered; see `rowan volume unfinished`",
+                     file.name, lease.holder);
+  }
+  if (GetReportedCause(context.volume, file) != UnfinishedCause::kWriteBackFailed) return {};
   return MakeError(ErrorCode::kIoError, "{:?} lacks writes that could not be saved; see `rowan volume unfinished`",
                    file.name);
 }

@@ -15,7 +15,7 @@ void MarkUnfinished(const OperationContext& context, Inode& file);
 bool FinishFile(const OperationContext& context, Inode& file);
 // Removes the session's mark from a file that it has created, unless the file has received data since.
 void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
-// For a truncation to zero: removes every mark but those of open sessions.
+// For a truncation to zero: removes every mark but those of open sessions, and forgets the broken leases.
 void ClearEndedMarks(const OperationContext& context, Inode& file);
 void ClearAllMarks(LiveVolume& volume, Inode& file);
 // kNotFound if the file or import has no mark.
@@ -28,10 +28,15 @@ std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot,
 void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
 void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
 
-// kIoError if `file` lacks writes that were acknowledged to its writer, which would now publish it under a new name.
-Status CheckMayGetNewName(LiveVolume& volume, const Inode& file);
 // Whether `session` has an unfinished import. Examines a bounded number of marks.
 bool IsImporting(LiveVolume& volume, SessionId session);
+// Records that the holder of the write lease on `file`, which is about to be broken, may have unsaved changes.
+void MarkLeaseBroken(Inode& file);
+// Records whether the session has saved or lost the changes of the lease that it returns. Returns whether `file`
+// changed.
+bool RecordLeaseOutcome(const OperationContext& context, Inode& file, const ReturnWriteLease& operation);
+// kIoError if `file` lacks, or may lack, changes that were acknowledged to a writer. A new name would publish it.
+Status CheckMayGetNewName(const OperationContext& context, const Inode& file);
 // Examines a bounded number of marks.
 UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query);
 // kBusy, with a path and a host, if a file or import is unfinished.

@@ -1,6 +1,8 @@
 #include "volume/write_leases.h"
 
+#include "volume/posix_acl.h"
 #include "volume/sessions.h"
+#include "volume/unfinished_files.h"
 
 namespace rowan::volume {
 namespace {
@@ -27,19 +29,59 @@ bool KeepsContent(const Operation& operation) {
          std::holds_alternative<CreateLink>(operation);
 }
 
+// Adds the attributes that `operation`, which has succeeded, has set.
+void RecordSupersededAttributes(const Operation& operation, SupersededAttributes& superseded) {
+  superseded.has_change_time = true;
+  if (const auto* set = std::get_if<SetAttributes>(&operation)) {
+    if (set->mode) superseded.mode_mask = ALLPERMS;
+    superseded.has_user_id |= set->user_id.has_value();
+    superseded.has_group_id |= set->group_id.has_value();
+    superseded.has_access_time |= set->access_time || set->sets_access_time_to_now;
+    superseded.has_modification_time |= set->modification_time || set->sets_modification_time_to_now;
+  }
+  const auto* xattr = std::get_if<SetXattr>(&operation);
+  if (xattr != nullptr && xattr->name == kAccessAclName && xattr->mode != XattrMode::kRemove) {
+    const Result<PosixAcl> acl = PosixAcl::Parse(xattr->value);
+    if (acl.ok() && !acl->empty()) superseded.mode_mask |= ACCESSPERMS;
+  }
+}
+
+// Returns the attributes to set for `change`, such that it takes effect before the operations that have followed the
+// break of the lease, as its call did. kIoError if that order cannot be restored.
+Result<SetAttributes> MergeAttributes(const Inode& file, const BufferedChange& change) {
+  const Attributes& current = file.attributes;
+  const SupersededAttributes& superseded = file.write_lease.superseded;
+  SetAttributes set{.inode = file.id(), .modification_time = change.modification_time};
+  if (change.mode) set.mode = (*change.mode & ~superseded.mode_mask) | (current.mode & superseded.mode_mask);
+  if (!superseded.has_user_id) set.user_id = change.user_id;
+  if (!superseded.has_group_id) set.group_id = change.group_id;
+  if (!superseded.has_access_time) set.access_time = change.access_time;
+  if (superseded.has_modification_time) set.modification_time = current.modification_time;
+  // The permission to set these bits was checked against the previous owner.
+  if ((set.user_id || set.group_id) && (current.mode & superseded.mode_mask & (S_ISUID | S_ISGID)) != 0) {
+    return MakeError(ErrorCode::kIoError,
+                     "another host set the mode of inode {} to {:o} before its new owner was saved", file.id(),
+                     current.mode & ALLPERMS);
+  }
+  return set;
+}
+
 // Applies the change whose index is the next of its lease.
 Status ApplyNextChange(const OperationContext& context, Cached<Inode>& file, WriteData write) {
   const BufferedChange change = std::exchange(write.buffered, std::nullopt).value_or(BufferedChange());
   const WallTime previous_change_time = file->attributes.change_time;
+  ROWAN_ASSIGN_OR_RETURN(const SetAttributes attributes, MergeAttributes(file.value, change));
+  if (file->write_lease.has_foreign_attributes && context.feature_version >= kFeatureVersion3) {
+    return MakeError(ErrorCode::kIoError, "another host set attributes of inode {} while this one was silent",
+                     write.inode);
+  }
   if (write.payload.range.length > 0) ROWAN_RETURN_IF_ERROR(ApplyOperation(context, write));
   if (!file->write_lease.has_foreign_attributes) {
-    ROWAN_RETURN_IF_ERROR(ApplyOperation(context, SetAttributes{.inode = write.inode,
-                                                                .mode = change.mode,
-                                                                .user_id = change.user_id,
-                                                                .group_id = change.group_id,
-                                                                .access_time = change.access_time,
-                                                                .modification_time = change.modification_time}));
-    if (change.change_time) file->attributes.change_time = std::max(previous_change_time, *change.change_time);
+    ROWAN_RETURN_IF_ERROR(ApplyOperation(context, attributes));
+    // Other hosts have seen a superseding change time without this change, so it must advance.
+    if (change.change_time && !file->write_lease.superseded.has_change_time) {
+      file->attributes.change_time = std::max(previous_change_time, *change.change_time);
+    }
   }
   ++file->write_lease.next_index;
   context.volume.SaveInode(file);
@@ -95,7 +137,11 @@ OperationResult ApplyUnlessLeased(const OperationContext& context, const Operati
 
   ROWAN_ASSIGN_OR_RETURN(MutationResult result, std::visit(apply, operation));
   Inode& file = file_with_broken_lease->value;
-  file.write_lease.has_foreign_attributes = true;
+  if (context.feature_version >= kFeatureVersion3) {
+    RecordSupersededAttributes(operation, file.write_lease.superseded);
+  } else {
+    file.write_lease.has_foreign_attributes = true;
+  }
   if (!KeepsContent(operation)) EndWriteLease(context.volume, file);
   context.volume.SaveInode(*file_with_broken_lease);
   return result;
@@ -142,10 +188,11 @@ OperationResult ApplyBufferedWrite(const OperationContext& context, const WriteD
   return MutationResult{.attributes = file->value.attributes, .queued_change_error = std::move(status)};
 }
 
-void BreakWriteLease(LiveVolume& volume, const BreakWriteLeaseCommand& command) {
+void BreakWriteLease(LiveVolume& volume, const BreakWriteLeaseCommand& command, FeatureVersion feature_version) {
   Cached<Inode>& file = volume.map.Load<Inode>(command.inode);
   if (file->write_lease.epoch != command.epoch || !file->attributes.write_lease_holder) return;
   ++volume.header.version;
+  if (feature_version >= kFeatureVersion3) MarkLeaseBroken(file.value);
   Cached<Session>& holder = LoadSession(volume, std::exchange(file->attributes.write_lease_holder, SessionId()));
   volume.SaveInode(file);
   if (!holder.exists()) return;
@@ -173,10 +220,9 @@ OperationResult ApplyOperation(const OperationContext& context, const ReturnWrit
   const bool is_own = holder == context.session
                           ? epoch <= operation.epoch
                           : epoch == operation.epoch && !LoadSession(context.volume, holder).exists();
-  if (epoch && is_own) {
-    EndWriteLease(context.volume, file->value);
-    context.volume.SaveInode(*file);
-  }
+  const bool ends_lease = epoch && is_own;
+  if (ends_lease) EndWriteLease(context.volume, file->value);
+  if (RecordLeaseOutcome(context, file->value, operation) || ends_lease) context.volume.SaveInode(*file);
   return MakeResult(*file);
 }
 

@@ -3,6 +3,9 @@
 // Attributes::write_lease_holder names the holder, and Inode::write_lease accepts its buffered changes. Breaking a
 // lease clears only the first, so late changes still apply until the content changes in any other way (I18). Changes
 // that arrive before their predecessors wait in the table kQueuedChanges, and keep their objects referenced.
+//
+// Only the holder knows whether a broken lease had unsaved changes. Inode::broken_leases keeps the file from getting a
+// new name until the holder returns the lease or closes the file, even if another host ends that lease first.
 #pragma once
 
 #include "volume/operations.h"
@@ -15,7 +18,7 @@ OperationResult ApplyUnlessLeased(const OperationContext& context, const Operati
 void GrantWriteLease(const OperationContext& context, MutationResult& result);
 // Requires `write.buffered`.
 OperationResult ApplyBufferedWrite(const OperationContext& context, const WriteData& write);
-void BreakWriteLease(LiveVolume& volume, const BreakWriteLeaseCommand& command);
+void BreakWriteLease(LiveVolume& volume, const BreakWriteLeaseCommand& command, FeatureVersion feature_version);
 // Ends the lease on `file`, if it has one, and drops its queued changes. The caller saves `file`.
 void EndWriteLease(LiveVolume& volume, Inode& file);
 

@@ -71,7 +71,9 @@ def test_writes_of_a_stopped_mount_fail_once_another_host_has_written(shots_clus
     finally:
         os.kill(client.get_pid(), signal.SIGCONT)
         os.kill(gateway_pid, signal.SIGCONT)
-    assert os.pread(descriptor, 100, 0) == b"newer"
+    with expect_errno(errno.EIO):
+        os.pread(descriptor, 100, 0)
+    assert (client.path / "frame").read_bytes() == b"newer"
     with expect_errno(errno.EIO):
         os.close(descriptor)
     assert (other / "frame").read_bytes() == b"newer"

@@ -208,6 +208,44 @@ TEST_F(WriteLeaseTest, WritesOfAPausedHolderFailOnceAnotherHostHasWritten) {
             UnfinishedCause::kWriteBackFailed);
 }
 
+TEST_F(WriteLeaseTest, AnotherHostCanRenameOnlyAfterThePausedHolderHasFlushed) {
+  const RenameEntry rename{kRootInode, "frame", kRootInode, "final"};
+  BufferWrite(1);
+  holder_->host().Pause(/*freezes_clock=*/false);
+  EXPECT_EQ(Run(other_->volume().Mutate(rename)).code(), ErrorCode::kIoError);
+  cluster_->RunFor(90s);  // Its session expires too.
+  holder_->host().Resume();
+  ASSERT_THAT(Flush(), IsOk());
+  holder_->host().Pause(/*freezes_clock=*/false);
+  EXPECT_THAT(Run(other_->volume().Mutate(rename)), IsOk());
+  EXPECT_THAT(Read(*other_, file_), IsOkAndHolds(1));
+}
+
+TEST_F(WriteLeaseTest, FileThatIsStillOpenGetsNoNewNameAfterAWriteHasTimedOut) {
+  holder_ = &MountVolume({.io_timeout = 3s, .uses_write_back = true});
+  file_ = CreateOpenFile("temporary");
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kStore)) GetHost(name).Kill();
+  BufferWrite(1);
+  ASSERT_FALSE(Flush().ok());
+  EXPECT_EQ(Run(other_->volume().Mutate(RenameEntry{kRootInode, "temporary", kRootInode, "final"})).code(),
+            ErrorCode::kIoError);
+  EXPECT_EQ(CountBreaks(), 0);
+
+  ASSERT_THAT(Run(holder_->volume().Mutate(SetAttributes{.inode = file_, .size = 0})), IsOk());
+  EXPECT_THAT(Flush(), IsOk());
+  EXPECT_THAT(Run(other_->volume().Mutate(RenameEntry{kRootInode, "temporary", kRootInode, "final"})), IsOk());
+}
+
+TEST_F(WriteLeaseTest, TruncationDoesNotHideALostChangeOfTheMode) {
+  ASSERT_THAT(Run(holder_->volume().Mutate(SetAttributes{.inode = file_, .mode = 0600})), IsOk());
+  holder_->host().Pause(/*freezes_clock=*/false);
+  ASSERT_THAT(Run(other_->WritePattern(file_, kRange, 2)), IsOk());
+  holder_->host().Resume();
+  EXPECT_EQ(Run(holder_->volume().Mutate(SetAttributes{.inode = file_, .size = 0})).code(), ErrorCode::kIoError);
+  EXPECT_EQ(Flush().code, ErrorCode::kIoError);
+  EXPECT_THAT(Read(*other_, file_), IsOkAndHolds(2));
+}
+
 TEST_F(WriteLeaseTest, LostHolderDelaysOthersOnlyOnce) {
   const InodeId second_file = CreateOpenFile("second");
   cluster_->SetPartitioned({holder_->host().name()}, true);

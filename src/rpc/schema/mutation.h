@@ -186,6 +186,10 @@ struct ReturnWriteLease {
   InodeId inode;
   Version epoch;
 
+  static constexpr size_t kBaseFieldCount = 2;
+  // If set, the file gets the mark kWriteBackFailed. Otherwise the sender confirms that it has saved every change.
+  bool has_lost_changes = false;
+
   OperationProperties GetProperties() const {
     return {RequiredGrant::kRead, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
             OperationTargets()};

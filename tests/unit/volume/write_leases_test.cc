@@ -22,6 +22,21 @@ class WriteLeasesTest : public testing::Test, public TestShard {
                             .buffered = BufferedChange{epoch_, index}});
   }
   void BreakLease() { ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, file_, epoch_}).ok()); }
+  // Returns the common error of every operation by which `sender` can give the file a new name.
+  ErrorCode TryNewNames(SessionId sender) {
+    const std::string name = std::to_string(last_sequence);
+    const ErrorCode code = Mutate(CreateLink{file_, kRootInode, name + ".link"}, sender).code();
+    Create(name);
+    EXPECT_EQ(Mutate(RenameEntry{kRootInode, name, kRootInode, "frame", RenameMode::kExchange}, sender).code(), code);
+    const bool has_moved = code == ErrorCode::kOk;
+    const RenameEntry rename{kRootInode, has_moved ? name : "frame", kRootInode, has_moved ? "frame" : name};
+    EXPECT_EQ(Mutate(rename, sender).code(), code);
+    return code;
+  }
+  Result<MutationResult> WriteWithAttributes() {
+    const BufferedChange change{epoch_, 0, 1000s, 2000s, 1s, 0600, 1234, 5678};
+    return Mutate(WriteData{.inode = file_, .payload = MakePayload(100), .buffered = change});
+  }
 
   InodeId file_;
   Version epoch_;
@@ -75,6 +90,72 @@ TEST_F(WriteLeasesTest, AnyChangeOfTheContentEndsABrokenLease) {
     ASSERT_TRUE(Mutate(changes[index], other_).ok());
     EXPECT_EQ(WritePiece(1).code(), ErrorCode::kIoError) << "change " << index;
   }
+}
+
+TEST_F(WriteLeasesTest, BrokenLeaseBlocksNewNamesUntilItsHolderReturnsIt) {
+  BreakLease();
+  Reopen();
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kIoError);
+  ASSERT_TRUE(WritePiece(0).ok());
+  EXPECT_EQ(TryNewNames(session), ErrorCode::kOk);
+  ASSERT_TRUE(Mutate(ReturnWriteLease{file_, epoch_ - 1}).ok());
+  ASSERT_TRUE(Mutate(ReturnWriteLease{file_, epoch_}, other_).ok());
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kIoError);
+  ASSERT_TRUE(Mutate(ReturnWriteLease{file_, epoch_}).ok());
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kOk);
+}
+
+TEST_F(WriteLeasesTest, BrokenLeaseBlocksNewNamesAfterAnotherHostsWriteUntilATruncation) {
+  BreakLease();
+  ASSERT_TRUE(Mutate(WriteData{file_, 0, false, MakePayload(1)}, other_).ok());
+  ASSERT_TRUE(Mutate(CloseFile{file_}, other_).ok());
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kIoError);
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .size = 0}, other_).ok());
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kOk);
+}
+
+TEST_F(WriteLeasesTest, BrokenLeaseOfAnEndedSessionBlocksNewNamesUntilTheFileIsAccepted) {
+  ASSERT_TRUE(Mutate(CloseSession{}).ok());
+  session = other_;
+  BreakLease();
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kIoError);
+  ASSERT_TRUE(Apply(AcceptUnfinishedCommand{.group = kGroup, .volume = kVolume, .inode = file_}).ok());
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kOk);
+}
+
+TEST_F(WriteLeasesTest, LossThatTheHolderReportsBlocksNewNamesOnEveryHost) {
+  ASSERT_TRUE(Mutate(ReturnWriteLease{file_, epoch_, /*has_lost_changes=*/true}, other_).ok());
+  EXPECT_EQ(TryNewNames(session), ErrorCode::kOk);
+  ASSERT_TRUE(Mutate(ReturnWriteLease{file_, epoch_, /*has_lost_changes=*/true}).ok());
+  for (const SessionId sender : {session, other_}) EXPECT_EQ(TryNewNames(sender), ErrorCode::kIoError);
+}
+
+TEST_F(WriteLeasesTest, LateChangeSetsTheAttributesThatNoOtherHostHasSetSince) {
+  BreakLease();
+  ASSERT_TRUE(Mutate(SetXattr{file_, "user.tag", "1"}, other_).ok());
+  const Attributes before =
+      *Mutate(SetAttributes{.inode = file_, .group_id = 7, .modification_time = 9s}, other_)->attributes;
+  const Attributes after = *WriteWithAttributes()->attributes;
+  EXPECT_EQ(std::tuple(after.size, after.mode, after.user_id, after.access_time),
+            std::tuple(100, S_IFREG | 0600, 1234, 1000s));
+  EXPECT_EQ(std::tuple(after.group_id, after.modification_time), std::tuple(7, 9s));
+  EXPECT_GT(after.change_time, before.change_time);
+}
+
+TEST_F(WriteLeasesTest, LateChangeOfTheOwnerFailsOnceAnotherHostHasSetSetuid) {
+  BreakLease();
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .mode = 04755}, other_).ok());
+  EXPECT_EQ(WriteWithAttributes().code(), ErrorCode::kIoError);
+  EXPECT_EQ(GetAttributes(file_).size, 0);
+}
+
+TEST_F(WriteLeasesTest, EntriesOfFeatureVersion2KeepTheirMeaning) {
+  feature_version = kFeatureVersion2;
+  BreakLease();
+  EXPECT_EQ(TryNewNames(other_), ErrorCode::kOk);
+  EXPECT_EQ(WriteWithAttributes()->attributes->mode, S_IFREG | 0666);
+  feature_version = kFeatureVersion3;
+  EXPECT_EQ(Mutate(CommitAttributes{file_, {.epoch = epoch_, .index = 1, .mode = 0600}}).code(), ErrorCode::kIoError);
 }
 
 TEST_F(WriteLeasesTest, SquashedHostCannotSetAttributesThroughABufferedChange) {
