@@ -45,3 +45,23 @@ The chunks are deleted later because the work is unbounded, and counting their b
 would be exact, but would cost each write. Instead `Inode::removed_bytes` is computed: by arithmetic for a file without holes,
 and otherwise from whichever side of the range has at most 1,024 chunks. If neither has, it is a lower bound, and the leader
 revokes that file's leases before each reclamation step.
+
+## Measurements
+
+One local cluster, on 32 shared cores at a load average of 35 to 55. Five alternating runs of two `--write-back` mounts:
+
+| Workload | No quota | Volume and user quota |
+|---|---|---|
+| 128 MiB in writes of 64 KiB, MiB/s | 595 to 686, median 652 | 624 to 735, median 665 |
+| Files of 64 KiB, one at a time, per second | 220 to 256, median 235 | 229 to 264, median 233 |
+
+| One run each | 20,000 files | 200,000 files |
+|---|---|---|
+| Setting the first user quota | 33 ms | 40 ms |
+| Its background count | 0.8 s | 2.5 s |
+| Showing the quotas | 35 ms | 30 ms |
+
+A writer that kept its lease stopped buffering 1 to 3 s after the stores fell below 2 GiB.
+
+The kernel sends RELEASE without waiting, so nothing orders a temporary file's `CloseFile` before the program's next write.
+The write must first reach the stores, however. With room for only one file, none of 6,000 rounds got `EDQUOT`.

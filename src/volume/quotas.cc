@@ -53,6 +53,12 @@ Budget LoadUserBudget(LiveVolume& volume, uint32_t user_id) {
   return {quotas.GetUserQuota(user_id, account), account.used_bytes, account.reservation};
 }
 
+Status CheckUserRoom(uint32_t user_id, const Budget& user, uint64_t byte_count) {
+  if (user.HasRoom(byte_count)) return {};
+  return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes, and {} more would exceed its quota of {}",
+                   user_id, user.used_bytes, byte_count, user.quota_bytes);
+}
+
 // Checks that the volume may use `volume_bytes` more, and the user `user_id` may use `user_bytes` more.
 Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id, uint64_t user_bytes) {
   LiveVolume& volume = context.volume;
@@ -62,10 +68,7 @@ Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint3
     return MakeError(ErrorCode::kQuotaExceeded, "volume uses {} bytes, and {} more would exceed its quota of {}",
                      total.used_bytes, volume_bytes, total.quota_bytes);
   }
-  if (!user.HasRoom(user_bytes)) {
-    return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes, and {} more would exceed its quota of {}",
-                     user_id, user.used_bytes, user_bytes, user.quota_bytes);
-  }
+  ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
   // A recall waits for buffered changes, so they must not wait for a recall.
   if (context.is_buffered) return {};
   if (!total.HasUnreservedRoom(volume_bytes)) {
@@ -138,6 +141,12 @@ Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange&
     added_bytes -= std::min<uint64_t>(added_bytes, replaced.source.length);
   }
   return CheckGrowth(context, added_bytes, user_id, added_bytes);
+}
+
+Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length) {
+  if (length <= file.attributes.allocated_bytes) return {};
+  const uint32_t user_id = file.attributes.user_id;
+  return CheckUserRoom(user_id, LoadUserBudget(volume, user_id), length - file.attributes.allocated_bytes);
 }
 
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation) {

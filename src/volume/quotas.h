@@ -15,6 +15,9 @@ namespace rowan::volume {
 // Admits the replacement of `range` of `file` with `mapped_bytes` of data. An overwrite needs no quota. After success
 // the operation must not fail, and must save `file`.
 Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes);
+// For fallocate, which reserves nothing: kQuotaExceeded if the owner has no room for `file` to have `length` bytes of
+// data. The host checks the volume's quota.
+Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length);
 // Checks the operations that charge data which exists: a change of the owner, and the first link of an anonymous file.
 Status CheckChargeTransfer(const OperationContext& context, const Operation& operation);
 // Stops counting the present data of `file` if it has no link. Its reclamation has to wait for every session (I14).

@@ -155,6 +155,8 @@ TEST_F(QuotaTest, OwnSettingOverridesTheDefaultWhichDoesNotLimitRoot) {
   SetUserQuota(std::nullopt, 100);
   const InodeId file = CreateOwnedFile(kArtist);
   EXPECT_EQ(Append(file, 101), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(Mutate(AllocateRange{file, {0, 101}}).code(), ErrorCode::kQuotaExceeded);
+  EXPECT_TRUE(Mutate(AllocateRange{file, {0, 100}}).ok());
   EXPECT_EQ(Append(CreateOwnedFile(0), 101), ErrorCode::kOk);
   SetUserQuota(kArtist, 0);
   EXPECT_EQ(Append(file, 101), ErrorCode::kOk);
