@@ -279,7 +279,11 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   if (failure && (had_mark || lacks_writes)) AddReportedMark(context, file->value, *failure);
   const bool has_lease = file->value.attributes.write_lease_holder == context.session;
   if (has_lease) EndWriteLease(context.volume, file->value);
-  if (had_mark || lacks_writes || has_lease) context.volume.SaveInode(*file);
+  // An anonymous file has no marks. It becomes an ordinary unlinked file, which CreateLink refuses.
+  const bool loses_linkability = failure == UnfinishedCause::kWriteBackFailed && file->value.anonymous_version &&
+                                 context.feature_version >= kFeatureVersion3;
+  if (loses_linkability) file->value.anonymous_version = Version();
+  if (had_mark || lacks_writes || has_lease || loses_linkability) context.volume.SaveInode(*file);
   UnchargeIfUnlinked(context, *file);
   return MakeResult(*file);
 }

@@ -130,6 +130,15 @@ TEST_F(WriteLeasesTest, LossThatTheHolderReportsBlocksNewNamesOnEveryHost) {
   for (const SessionId sender : {session, other_}) EXPECT_EQ(TryNewNames(sender), ErrorCode::kIoError);
 }
 
+TEST_F(WriteLeasesTest, AnonymousFileThatWasClosedWithLostWritesCannotBeLinked) {
+  const CreateInode create{.directory = kRootInode, .mode = S_IFREG | 0666, .is_anonymous = true};
+  for (const bool has_loss : {true, false}) {
+    const InodeId file = Mutate(create)->attributes->inode;
+    ASSERT_TRUE(Mutate(has_loss ? CloseFile{file, UnfinishedCause::kWriteBackFailed} : CloseFile{file}).ok());
+    EXPECT_EQ(Mutate(CreateLink{file, kRootInode, "final"}).code(), has_loss ? ErrorCode::kNotFound : ErrorCode::kOk);
+  }
+}
+
 TEST_F(WriteLeasesTest, LateChangeSetsTheAttributesThatNoOtherHostHasSetSince) {
   BreakLease();
   ASSERT_TRUE(Mutate(SetXattr{file_, "user.tag", "1"}, other_).ok());
