@@ -42,6 +42,7 @@ struct CopyProgress {
   // Includes the entries below a removed directory.
   uint64_t removed_entry_count = 0;
   uint64_t failed_entry_count = 0;
+  std::vector<std::string> unfinished_files;  // Of an export: why each such file of the source may be incomplete.
 };
 
 inline std::string GetChildPath(const std::string& path, const std::string& name) {

@@ -114,6 +114,21 @@ Task<Status> CheckFileTarget(TreeInode& parent, std::string name) {
   co_return MakeError(ErrorCode::kIsDirectory, "the source is a file, but the target has a directory named {:?}", name);
 }
 
+bool IsAtOrBelow(const std::string& path, const std::string& ancestor) {
+  return ancestor == "/" || path == ancestor || path.starts_with(ancestor + '/');
+}
+
+// An unfinished import concerns everything below its path.
+Task<Result<std::vector<std::string>>> DescribeUnfinishedFiles(ViewReader& reader, std::string path) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await reader.RunQuery(ListUnfinishedQuery()));
+  std::vector<std::string> descriptions;
+  for (const UnfinishedFile& file : page.files) {
+    if (IsAtOrBelow(file.path, path) || IsAtOrBelow(path, file.path))
+      descriptions.push_back(DescribeUnfinishedFile(file));
+  }
+  co_return descriptions;
+}
+
 }  // namespace
 
 Task<Status> ImportTree(PosixRuntime& runtime, VolumeClient& client, TransferOptions options, CopyProgress& progress) {
@@ -166,6 +181,7 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   const Result<TreeInode::Pointer> source = co_await WalkPath(client, reader, path);
   ROWAN_CO_RETURN_IF_ERROR(source);
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckTreeOptions(WalkPath(client, reader, path), options.copy));
+  ROWAN_CO_ASSIGN_OR_RETURN(progress.unfinished_files, co_await DescribeUnfinishedFiles(reader, JoinPath(path)));
 
   // A block volume is always copied, because several writes can have the same modification time.
   options.copy.ignores_times |= client.volume().is_block;

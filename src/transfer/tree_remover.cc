@@ -3,6 +3,10 @@
 namespace rowan {
 
 Task<Status> TreeRemover::RemoveTree(TreeInode& parent, const TreeInode::Entry& entry, std::string path) {
+  // A pattern such as "cache/" matches the target's directory, but not the source's file that would replace it.
+  if (!path.empty() && options_.IsExcluded(path, entry)) {
+    co_return MakeError(ErrorCode::kNotEmpty, "the target is an excluded directory, but the source is no directory");
+  }
   Semaphore::Permit permit;
   if (entry.is_directory()) permit = co_await directory_slots_.Acquire();
   co_return co_await RemoveEntry(parent, entry, std::move(path));

@@ -12,7 +12,7 @@ class TreeRemover {
   TreeRemover(const CopyOptions& options, CopyProgress& progress, const Status& fatal_error)
       : options_(options), progress_(progress), fatal_error_(fatal_error) {}
 
-  // Removes `entry` of `parent` with everything below it. An excluded entry below it stays, which is kNotEmpty.
+  // Removes `entry` of `parent` with everything below it. An excluded entry stays, which is kNotEmpty.
   Task<Status> RemoveTree(TreeInode& parent, const TreeInode::Entry& entry, std::string path);
 
  private:

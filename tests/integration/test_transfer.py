@@ -235,6 +235,30 @@ def test_excluded_entries_are_neither_copied_nor_deleted(cluster, source):
     assert list_files(destination) == sorted([*expected_paths, "extra/deep/z.log"])
 
 
+def test_excluded_directory_is_not_replaced_by_a_symlink(cluster, source):
+    destination = cluster.root / "destination"
+    create_files(destination, "cache/fluid.vdb")
+    (source / "cache").symlink_to("/scratch/cache")
+    cluster.run("volume", "create", "links")
+    cluster.run("import", source, "links")
+    cluster.run("import", destination, "assets")
+    for arguments in (("import", source, "assets"), ("export", "links", destination)):
+        result = cluster.run(*arguments, "--exclude", "cache/", check=False)
+        assert result.returncode == 1 and '"cache": the target is an excluded directory' in result.stderr
+    cluster.run("export", "assets", cluster.root / "exported")
+    assert list_files(destination) == list_files(cluster.root / "exported") == ["cache/fluid.vdb"]
+
+
+def test_export_names_the_unfinished_files_that_it_copies(cluster, source, fuse):
+    mount = cluster.mount("assets").path
+    create_files(mount, "a/frame", "ab/frame")
+    with (mount / "ab/frame").open("ab", buffering=0) as file:
+        file.write(b"half")
+        [description] = cluster.run_json("export", "assets", cluster.root / "all")["unfinished_files"]
+        assert '"/ab/frame"' in description
+        assert cluster.run_json("export", "assets:a", cluster.root / "part")["unfinished_files"] == []
+
+
 def test_keep_going_copies_all_but_a_growing_file(cluster, source):
     create_files(source, "a/frame", "a/render.log", "b/frame")
     # Appends to the log whenever the import opens it.
