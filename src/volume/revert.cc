@@ -21,9 +21,7 @@ void TakeBackupSnapshot(const OperationContext& context, Revert& revert) {
   revert.source = volume.header.backup.visible_snapshot;
   volume.map.history().AddSnapshotReference(revert.source);
   // The name was free when the revert began.
-  while (FindNamedSnapshot(volume, revert.backup_name)) {
-    revert.backup_name += '_';
-  }
+  revert.backup_name = MakeFreeSnapshotName(volume, std::move(revert.backup_name));
   AddNamedSnapshot(context, {.name = revert.backup_name, .creation_time = context.time});
   revert.phase = RevertPhase::kRelinkingInodes;
 }

@@ -42,8 +42,13 @@ Status TakeScheduledSnapshot(const OperationContext& context) {
     return {};
   }
   schedule->last_time = context.time;
-  const std::string name = fmt::format("auto-{:%Y-%m-%dT%H%M%SZ}", fmt::gmtime(context.time / 1s));
-  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, name));
+  std::string name = fmt::format("auto-{:%Y-%m-%dT%H%M%SZ}", fmt::gmtime(context.time / 1s));
+  // No client may suppress it by taking its name or by filling the snapshot limit. kMaxKeepCount bounds the excess.
+  if (context.feature_version >= kFeatureVersion3) {
+    name = MakeFreeSnapshotName(volume, std::move(name));
+  } else {
+    ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, name));
+  }
   AddNamedSnapshot(context, {.name = name, .creation_time = context.time, .is_scheduled = true});
 
   std::vector<NamedSnapshot> snapshots = LoadNamedSnapshots(volume, /*lists_deleted=*/false);

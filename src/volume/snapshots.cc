@@ -80,6 +80,11 @@ std::optional<NamedSnapshot> FindNamedSnapshot(LiveVolume& volume, std::string_v
   return LoadStored<NamedSnapshot>(volume.store(), MakeSnapshotKey(volume, name, is_deleted));
 }
 
+std::string MakeFreeSnapshotName(LiveVolume& volume, std::string name) {
+  while (FindNamedSnapshot(volume, name)) name += '_';
+  return name;
+}
+
 Status CheckNewSnapshot(LiveVolume& volume, const std::string& name) {
   ROWAN_RETURN_IF_ERROR(CheckNameIsFree(volume, name));
   return CheckSnapshotCapacity(volume);

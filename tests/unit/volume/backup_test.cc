@@ -130,7 +130,8 @@ TEST_F(BackupTest, ScheduleDeletesOnlyItsOwnSnapshots) {
   ASSERT_TRUE(shard_.Apply(SetSnapshotScheduleCommand{kGroup, kVolume, 1h, 2}).ok());
   for (Duration time = 1h; time <= 4h + 30min; time += 30min) {
     shard_.time = time - 1s;
-    EXPECT_EQ(shard_.Apply(TakeScheduledSnapshotCommand{kVolume}).ok(), time != 2h);
+    EXPECT_TRUE(shard_.Apply(TakeScheduledSnapshotCommand{kVolume}).ok());
+    EXPECT_EQ(std::ranges::count(ListSnapshotNames(shard_), "auto-1970-01-01T020000Z_"), time >= 2h && time < 4h);
   }
   EXPECT_THAT(ListSnapshotNames(shard_),
               ElementsAre("auto-1970-01-01T020000Z", "auto-1970-01-01T030000Z", "auto-1970-01-01T040000Z"));
