@@ -58,3 +58,21 @@ round now ends its epoch. Afterwards 517 runs of seeds with this workload passed
 
 Seed 72 was the workload's own error. A shard remembers `kVolumeMoved` as a request's outcome, so a retry with the same id fails
 there even after the volume has arrived. A command gives up after 15 s in that case.
+
+## Lost data in the source
+
+An unfinished round had to end with its own version. If that version had lost an object, no repair of the live file helped, and
+its hidden snapshot kept `fsck` failing. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Copy zeros, and mark the file | The mirror would return wrong bytes, and replace what may be the last good copy |
+| Discard the round by a revert | Loses all progress, which for a first copy is days |
+| Go on to a later version without showing the damaged one | Chosen |
+
+The round applies its remaining pages with data from a snapshot taken after the repair, and then the differences up to that
+snapshot. A byte is either equal in both versions or replaced by one of those differences. The target's shard records the later
+version before any such byte arrives, so a process that takes over cannot finish the round with mixed content.
+
+A reader cannot tell lost data from an outage, since both end in a timeout. So the mirror passes a version only if the live range
+can be read and the old one then fails again.

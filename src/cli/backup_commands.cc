@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_session.h"
@@ -72,12 +74,43 @@ struct PromoteArguments {
   void Declare(Command& command) { command.AddParameter("NAME", name, "A mirror in this cluster"); }
 };
 
+// `reference` is VOLUME@SNAPSHOT.
+Result<bool> HasSnapshot(AdminSession& session, const std::string& reference) {
+  const std::pair<std::string, std::string> names = absl::StrSplit(reference, '@');
+  const Result<VolumeInfo> volume = session.FindVolume(names.first);
+  if (volume.code() == ErrorCode::kNotFound) return false;
+  ROWAN_RETURN_IF_ERROR(volume);
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(*volume, ListSnapshotsQuery()));
+  return std::ranges::count(snapshots, names.second, &SnapshotInfo::name) > 0;
+}
+
+// Turns the commands of a channel into shell comments if this cluster lacks one of its snapshots, because another of
+// its volumes was not mirrored, or not up to that release.
+Status DisableUnusableCommands(AdminSession& session, std::vector<std::string>& commands) {
+  std::map<std::string, std::string> missing_snapshots;  // By channel.
+  for (std::string& command : commands) {
+    const std::vector<std::string> words = absl::StrSplit(command, ' ');
+    if (words.size() < 4 || words[1] != "release") continue;
+    const std::string& channel = words[3];
+    for (const std::string& word : words) {
+      if (word.find('@') == std::string::npos) continue;
+      ROWAN_ASSIGN_OR_RETURN(const bool has_snapshot, HasSnapshot(session, word));
+      if (!has_snapshot) missing_snapshots[channel] = word;
+    }
+    if (missing_snapshots.contains(channel)) {
+      command = fmt::format("# This cluster lacks {}: {}", missing_snapshots[channel], command);
+    }
+  }
+  return {};
+}
+
 Status RunPromote(const GlobalOptions& options, const PromoteArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
   const PromoteMirrorRequest request{volume.group, volume.id, session->CreateRequestId()};
   ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
-  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*session, volume));
+  ROWAN_RETURN_IF_ERROR(DisableUnusableCommands(*session, status.recovery_commands));
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   std::string text = fmt::format("Volume {} is writable. It continues from version {} of its source, from {}.",
                                  volume.name, mirror.source_version, FormatTime(mirror.source_time));

@@ -2,10 +2,23 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rpc/schema/snapshot_names.h"
+
 namespace rowan {
 
 std::string DescribeSchedule(const BackupStatus& status) {
   return fmt::format("every {} s, keeping {}", ConvertToSeconds(status.snapshot_interval), status.snapshot_keep_count);
+}
+
+std::string DescribeMirrorSnapshots(const std::string& volume_name, const std::vector<SnapshotInfo>& snapshots) {
+  const auto oldest = std::ranges::find_if(
+      snapshots, [](const SnapshotInfo& snapshot) { return snapshot.name.starts_with(kMirrorSnapshotPrefix); });
+  if (oldest == snapshots.end()) return "";
+  return fmt::format(
+      "\nA hidden snapshot keeps the data of {} for a mirror. Update that mirror to free it, or give the mirror up "
+      "with "
+      "`rowan mirror {} --detach`.",
+      FormatTime(oldest->creation_time), volume_name);
 }
 
 void AddBackupStatus(const BackupStatus& status, WallTime now, Json& json, Table& table) {

@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "rpc/schema/backup.h"
 #include "rpc/schema/shard_admin.h"
 
 namespace rowan {
@@ -158,13 +159,30 @@ Task<Status> WaitForStop(PosixRuntime& runtime, bool is_periodic) {
   co_return is_periodic ? Status() : MakeError(ErrorCode::kInterrupted, "interrupted; run the command again to resume");
 }
 
-Result<std::vector<VolumeInfo>> FindVolumes(AdminSession& session, const std::vector<std::string>& names) {
+// A volume that does not exist has only its name if `allows_missing`.
+Result<std::vector<VolumeInfo>> FindVolumes(AdminSession& session, const std::vector<std::string>& names,
+                                            bool allows_missing) {
   std::vector<VolumeInfo> volumes;
   for (const std::string& name : std::set(names.begin(), names.end())) {
     ROWAN_RETURN_IF_ERROR(ValidateName("volume", name));
-    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), session.FindVolume(name));
+    Result<VolumeInfo> volume = session.FindVolume(name);
+    if (allows_missing && volume.code() == ErrorCode::kNotFound) volume = VolumeInfo{.name = name};
+    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), std::move(volume));
   }
   return volumes;
+}
+
+// Tells a deleted volume, which must not stop the mirrors of the others, from a mistyped name: only the former has a
+// mirror. Returns the id of that mirror's source, so that the updates resume if the volume is restored.
+Result<VolumeId> FindDeletedSource(AdminSession& target, const std::string& name) {
+  const Result<VolumeInfo> volume = target.FindVolume(name);
+  if (volume.code() != ErrorCode::kNotFound) {
+    ROWAN_RETURN_IF_ERROR(volume);
+    ROWAN_ASSIGN_OR_RETURN(const BackupStatus status,
+                           target.CallVolume(GetBackupStatusRequest{volume->group, volume->id}));
+    if (status.mirror) return status.mirror->source_volume;
+  }
+  return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
 }
 
 // `target_cluster` is as in MakeMirrorSnapshotPrefix.
@@ -192,13 +210,21 @@ Status DescribeTargetError(const Status& error) { return MakeError(error.code, "
 Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& arguments, std::vector<VolumeInfo> volumes) {
   // Leases gain nothing, because nothing is read twice. The direct path would send parity over the link as well.
   const ServerPoolOptions pool_options{.uses_leases = false, .direct_path = {.is_enabled = false}};
-  ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, pool_options));
+  // Lost data shows only as a timeout, and an update's other calls do not wait longer either.
+  ServerPoolOptions source_options = pool_options;
+  source_options.io_timeout = AdminSession::kCallTimeout;
+  ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, source_options));
   const auto session = AdminSession::Open(arguments.target);
   const auto pool = session.ok() ? (*session)->connection().ConnectPool(pool_options) : session.status();
   if (!pool.ok()) {
     return DescribeTargetError(pool.status());
   }
   AdminSession& target = **session;
+  for (VolumeInfo& volume : volumes) {
+    if (!volume.id) {
+      ROWAN_ASSIGN_OR_RETURN(volume.id, FindDeletedSource(target, volume.name));
+    }
+  }
   MirrorLink link(source->remote(), {target.groups(), **pool}, target.connection().config.cluster_id,
                   arguments.rate_limit.bytes);
   MirrorProcess process(options, arguments, link);
@@ -235,7 +261,8 @@ Status RunMirror(const GlobalOptions& options, const MirrorArguments& arguments)
     return MakeError(ErrorCode::kInvalidArgument, "--to: {:?} names the same cluster as --config",
                      arguments.target.config_path);
   }
-  ROWAN_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, FindVolumes(*session, arguments.volume_names));
+  ROWAN_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes,
+                         FindVolumes(*session, arguments.volume_names, /*allows_missing=*/!arguments.detaches));
   if (arguments.detaches) {
     return DetachMirrors(options, *session, volumes, target_cluster);
   }

@@ -1,11 +1,13 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/delegable_session.h"
+#include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/snapshot_arguments.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
 namespace {
@@ -46,14 +48,14 @@ Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
   Json json = Json::array();
   Table table{{"NAME", "VERSION", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
   for (const SnapshotInfo& snapshot : snapshots) {
-    if (snapshot.name.find('/') != std::string::npos) continue;  // Belongs to a release or a mirror.
+    if (IsHiddenSnapshotName(snapshot.name)) continue;
     const std::string deletion_time = arguments.lists_deleted ? FormatTime(snapshot.deletion_time) : "";
     Json& entry = json.emplace_back(ConvertToJson(volume, snapshot));
     if (arguments.lists_deleted) entry["deletion_time"] = deletion_time;
     table.push_back(
         {snapshot.name, std::to_string(snapshot.version.value()), FormatTime(snapshot.creation_time), deletion_time});
   }
-  PrintResult(options, json, FormatTable(table));
+  PrintResult(options, json, FormatTable(table) + DescribeMirrorSnapshots(volume.name, snapshots));
   return {};
 }
 

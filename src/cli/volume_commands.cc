@@ -158,7 +158,8 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
     ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
     AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
   }
-  PrintResult(options, json, FormatTable(table));
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->RunVolumeQuery(volume, ListSnapshotsQuery()));
+  PrintResult(options, json, FormatTable(table) + DescribeMirrorSnapshots(volume.name, snapshots));
   return {};
 }
 

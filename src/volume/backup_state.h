@@ -35,6 +35,11 @@ struct MirrorRound {
   uint64_t last_page_number = 0;
   std::string cursor;
   uint64_t copied_bytes = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // As in BeginMirrorRound.
+  Version min_finish_version;
+  Version staged_version;
 };
 
 // The fields are those of MirrorStatus.

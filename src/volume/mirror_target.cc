@@ -129,6 +129,11 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
     const bool is_retry = epoch == mirror.epoch && round && round->session == step.session;
     return is_retry ? Status() : MakeSupersededError(mirror, epoch);
   }
+  if (round && step.staged_version == round->source_version && step.source_version > step.staged_version) {
+    round->staged_version = std::exchange(round->source_version, step.source_version);
+    round->source_time = step.source_time;
+    round->cursor.clear();
+  }
   if (round ? step.source_version != round->source_version : step.source_version < mirror.source_version) {
     return MakeError(ErrorCode::kConflict, "the mirror has version {} of its source, and cannot go on with version {}",
                      round ? round->source_version : mirror.source_version, step.source_version);
@@ -137,6 +142,7 @@ Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoc
     BeginStaging(context);
     round = {step.source_version, step.source_time};
   }
+  round->min_finish_version = std::max(round->min_finish_version, step.min_finish_version);
   round->session = step.session;
   round->last_page_number = 0;
   mirror.epoch = epoch;
@@ -148,6 +154,10 @@ Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mi
   LiveVolume& volume = context.volume;
   if (volume.header.hold) {
     return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
+  }
+  if (round.source_version < round.min_finish_version) {
+    return MakeError(ErrorCode::kConflict, "the round has data of version {}, so it cannot finish with version {}",
+                     round.min_finish_version, round.source_version);
   }
   mirror.source_version = round.source_version;
   mirror.source_time = round.source_time;

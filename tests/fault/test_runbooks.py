@@ -9,7 +9,8 @@ import pytest
 
 from harness import CommandError, wait_until
 from runbook import Runbook
-from workload import MIB, TIMEOUT, WAIT_FOREVER, clear_caches, generate_data, get_status, wait_until_consistent
+from workload import (MIB, TIMEOUT, WAIT_FOREVER, clear_caches, generate_data, get_status, restart_nodes,
+                      wait_until_consistent)
 
 CONTENT = generate_data("frame", MIB)
 
@@ -30,6 +31,14 @@ def load_settings(cluster, name):
     settings = tomllib.loads((cluster.get_node_directory(name) / "node.toml").read_text())["settings"]
     settings.pop("machine_node_count", None)
     return settings
+
+
+def damage_all_copies(cluster, marker):
+    for path in cluster.directory.glob("nodes/store-*/data/objects/segments/*"):
+        if (offset := path.read_bytes().find(marker)) >= 0:
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(bytes(len(marker)))
 
 
 def lose_disk(cluster, name):
@@ -159,6 +168,9 @@ def test_stores_are_full(create_small_cluster):
         import_file(cluster, f"{volume}:/large", CONTENT * 20)
     cluster.run("volume", "delete", "old", "--force")
     cluster.run("snapshot", "create", "shots", "monday")
+    standby = create_small_cluster()
+    standby.run("volume", "delete", "shots", "--force")
+    cluster.run("mirror", "shots", "--to", standby.config)
     cluster.run("release", "publish", "shots")
     import_file(cluster, "shots:/large", b"")
     wait_until(lambda: cluster.run_json("volume", "show", "shots")["inode_count"] == 3, "the old file is reclaimed")
@@ -170,6 +182,8 @@ def test_stores_are_full(create_small_cluster):
         assert json.loads(runbook.run("rowan volume usage", "--json").stdout)[0]["used_bytes"] >= MIB
         [snapshot] = json.loads(runbook.run("rowan snapshot list VOLUME", "--json", VOLUME="shots").stdout)
         runbook.run("rowan snapshot delete VOLUME NAME", VOLUME="shots", NAME=snapshot["name"])
+        assert "`rowan mirror shots --detach`" in runbook.run("rowan snapshot list VOLUME", VOLUME="shots").stdout
+        runbook.run("rowan mirror VOLUME --detach", VOLUME="shots")
         runbook.run("rowan release retain CHANNEL COUNT", CHANNEL="shots", COUNT=1)
         [deleted] = json.loads(runbook.run("rowan volume list --deleted", "--json").stdout)
         runbook.run("rowan volume purge NAME", NAME=deleted["name"])
@@ -189,16 +203,8 @@ def test_data_is_damaged(create_small_cluster):
     import_file(cluster, "shots:/scene", marker)
     wait_until_consistent(cluster)
 
-    def damage_copy(store_name):
-        for path in (cluster.get_node_directory(store_name) / "data/objects/segments").iterdir():
-            if (offset := path.read_bytes().find(marker)) >= 0:
-                with path.open("r+b") as file:
-                    file.seek(offset)
-                    file.write(bytes(len(marker)))
-
     with Runbook(cluster, "Data is damaged") as runbook:
-        for name in cluster.list_nodes("store"):
-            damage_copy(name)
+        damage_all_copies(cluster, marker)
         assert json.loads(runbook.run("rowan fsck", "--json", check=False).stdout)["affected_files"] == ["shots:/scene"]
         runbook.wait_for_symptom("... objects are corrupt")
         runbook.run("rowan import --ignore-times FILE VOLUME:PATH", FILE=cluster.root / "source", VOLUME="shots",
@@ -209,6 +215,43 @@ def test_data_is_damaged(create_small_cluster):
         runbook.run("rowan node remove NAME", NAME="store-0")
     clear_caches(cluster)
     assert export_file(cluster, "shots:/scene") == marker
+
+
+@pytest.mark.long_running
+def test_mirror_resumes_after_damaged_files_are_repaired(create_small_cluster):
+    cluster, standby = create_small_cluster(), create_small_cluster()
+    standby.run("volume", "delete", "shots", "--force")
+    mirror_arguments = ("mirror", "shots", "--to", standby.config)
+    cluster.run(*mirror_arguments)
+    contents = {name: f"damaged content of {name}".encode() for name in ("restored", "shortened", "deleted")}
+    for name, content in {**contents, "intact": b"intact"}.items():
+        import_file(cluster, f"shots:/{name}", content)
+    cluster.run("snapshot", "create", "shots", "damaged")
+    wait_until_consistent(cluster)
+    # A running store would write the last block of an active segment again, from memory.
+    restart_nodes(cluster, *cluster.list_nodes("store"))
+    for content in contents.values():
+        damage_all_copies(cluster, content)
+    clear_caches(cluster)
+    assert "`rowan fsck shots`" in cluster.run(*mirror_arguments, check=False, timeout=TIMEOUT).stderr
+    copy = standby.mount("shots").path
+    assert [path.name for path in copy.iterdir()] == ["frame"]
+
+    import_file(cluster, "shots:/restored", contents["restored"])
+    live = cluster.mount("shots").path
+    (live / "shortened").write_bytes(b"short")
+    (live / "deleted").unlink()
+    [result] = json.loads(cluster.run(*mirror_arguments, "--json", timeout=TIMEOUT).stdout)
+    assert result["skipped_snapshots"] == ["damaged"]
+    assert {path.name: path.read_bytes() for path in copy.iterdir()} == {
+        "frame": CONTENT, "intact": b"intact", "restored": contents["restored"], "shortened": b"short"}
+    cluster.run("snapshot", "delete", "shots", "damaged", "--purge")
+
+    def is_consistent():
+        cluster.run("gc", check=False)
+        return cluster.run("fsck", check=False).returncode == 0
+
+    wait_until(is_consistent, "no hidden snapshot keeps the lost objects", TIMEOUT)
 
 
 def test_release_does_not_finish(create_small_cluster):

@@ -162,6 +162,36 @@ def test_bad_input_changes_nothing(source, target):
     assert "not a mirror of this one" in get_error(source, "mirror", "shots", "--to", target.config)
 
 
+def test_restarted_mirror_skips_a_deleted_volume_until_it_is_restored(source, target):
+    source.run("volume", "create", "finished")
+    run_mirror(source, target, "assets", "finished")
+    for volume in ("assets", "finished"):
+        import_file(source, f"{volume}:frame", b"pixels")
+    source.run("volume", "delete", "finished", "--force")
+    source.spawn("mirror", "assets", "finished", "--to", target.config, "--every", "200ms")
+    wait_until(lambda: target.run_json("volume", "show", "assets")["used_bytes"], "the other volume is mirrored")
+    source.run("volume", "restore", "finished")
+    wait_until(lambda: target.run_json("volume", "show", "finished")["used_bytes"], "the restored volume is mirrored")
+
+
+def test_every_recovery_command_runs(source, target, fuse):
+    """One channel has an unfinished file, and a user's snapshot with its name. The other has an unmirrored volume."""
+    source.run("volume", "create", "scratch")
+    source.run("release", "publish", "mixed", "assets", "scratch")
+    with (source.mount("assets").path / "render.log").open("wb", buffering=0) as file:
+        file.write(b"released")
+        version = source.run_json("snapshot", "create", "assets", "open")["version"]
+        file.write(b" and more")
+    source.run("release", "publish", "nightly", "assets@open", "--allow-unfinished")
+    source.run("snapshot", "create", "assets", f"release-nightly-v{version}")
+    run_mirror(source, target)
+    commands = target.run_json("volume", "promote", "assets")["recovery_commands"]
+    assert commands[0].startswith("# This cluster lacks scratch@")
+    for words in filter(None, (shlex.split(command, comments=True) for command in commands)):
+        target.run(*words[1:])
+    assert (target.mount_release("nightly").path / "current/assets/render.log").read_bytes() == b"released"
+
+
 def test_recovered_pattern_gives_no_more_rights_than_at_the_source(source, target):
     grants = ["render --volume 'secret' --root-squash", "render --volume '*' --write"]
     for grant in reversed(grants):

@@ -50,6 +50,15 @@ struct MirrorLink {
       co_return co_await reader.Read(inode, range);
     });
   }
+  // As ReadSource, but empty if `inode` has no name in `view`.
+  Task<Result<BufferList>> ReadSourceIfLinked(View view, InodeId inode, ByteRange range) {
+    const Result<Attributes> attributes = co_await QuerySource(view, GetAttributesQuery{inode});
+    if (attributes.ok() ? attributes->link_count == 0 : attributes.code() == ErrorCode::kStale) {
+      co_return BufferList();
+    }
+    ROWAN_CO_RETURN_IF_ERROR(attributes);
+    co_return co_await ReadSource(view, inode, range);
+  }
 
   const Remote<ClusterAccess> source;
   ClusterAccess target;

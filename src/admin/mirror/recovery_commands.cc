@@ -55,12 +55,13 @@ void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& r
   }
 }
 
+// The source has released these very snapshots, with any unfinished files that they contain.
 std::string MakePublishCommand(const Release& release) {
   std::string command = "rowan release publish " + release.channel;
   for (const ReleasedVolume& volume : release.volumes) {
     command += fmt::format(" {}@{}", volume.name, MakeMirroredReleaseName(release.channel, volume.view.snapshot));
   }
-  return command;
+  return command + " --allow-unfinished";
 }
 
 }  // namespace

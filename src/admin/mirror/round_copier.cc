@@ -10,11 +10,17 @@ constexpr Duration kMinCheckpointInterval = 200ms;
 
 class RoundCopier {
  public:
-  RoundCopier(MirrorLink& link, View source_view, VolumeClient& writer, uint64_t epoch, MirrorProgress& progress)
-      : link_(link), source_view_(source_view), writer_(writer), epoch_(epoch), progress_(progress) {}
+  RoundCopier(MirrorLink& link, const RoundPlan& plan, VolumeClient& writer, MirrorProgress& progress)
+      : link_(link),
+        source_view_{plan.first_page.volume, plan.first_page.target_snapshot},
+        data_view_{plan.first_page.volume, plan.data_version},
+        writer_(writer),
+        epoch_(plan.epoch),
+        progress_(progress) {}
 
-  Task<Status> Run(ReadMirrorPageRequest first_page) {
-    return RunUntilFirstCompletes(CopyPages(std::move(first_page)), failure_.Get());
+  Task<RoundOutcome> Run(ReadMirrorPageRequest first_page) {
+    const Status status = co_await RunUntilFirstCompletes(CopyPages(std::move(first_page)), failure_.Get());
+    co_return RoundOutcome{status, unreadable_range_};
   }
 
  private:
@@ -74,13 +80,21 @@ class RoundCopier {
   }
 
   Task<Status> CopyPiece(InodeId inode, ByteRange range) {
-    ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await link_.ReadSource(source_view_, inode, range));
-    if (data.size() != range.length) {
-      co_return MakeError(ErrorCode::kCorrupt, "the source returned {} of {} bytes at offset {} of inode {}",
-                          data.size(), range.length, range.offset, inode);
+    // What a later version lacks, the pages up to that version remove.
+    const bool reads_later_version = data_view_.snapshot != source_view_.snapshot;
+    Result<BufferList> data = co_await (reads_later_version ? link_.ReadSourceIfLinked(data_view_, inode, range)
+                                                            : link_.ReadSource(data_view_, inode, range));
+    if (!data.ok()) {
+      unreadable_range_ = {inode, range};
+      co_return data.status();
     }
-    ROWAN_CO_RETURN_IF_ERROR(co_await writer_.Write({inode, range.offset}, std::move(data)));
-    progress_.copied_bytes += range.length;
+    const uint64_t length = data->size();
+    if (length != range.length && !reads_later_version) {
+      co_return MakeError(ErrorCode::kCorrupt, "the source returned {} of {} bytes at offset {} of inode {}", length,
+                          range.length, range.offset, inode);
+    }
+    if (length > 0) ROWAN_CO_RETURN_IF_ERROR(co_await writer_.Write({inode, range.offset}, *std::move(data)));
+    progress_.copied_bytes += length;
     co_return Status();
   }
 
@@ -103,20 +117,21 @@ class RoundCopier {
 
   MirrorLink& link_;
   const View source_view_;
+  const View data_view_;
   VolumeClient& writer_;
   const uint64_t epoch_;
   MirrorProgress& progress_;
   const Future<Status> failure_;   // The first error of any piece.
   Semaphore checkpoint_mutex_{1};  // Pages acquire it in their order.
   TimePoint next_checkpoint_time_;
+  std::optional<FileRange> unreadable_range_;
 };
 
 }  // namespace
 
-Task<Status> CopyRound(MirrorLink& link, ReadMirrorPageRequest first_page, VolumeClient& writer, uint64_t epoch,
-                       MirrorProgress& progress) {
-  RoundCopier copier(link, {first_page.volume, first_page.target_snapshot}, writer, epoch, progress);
-  co_return co_await copier.Run(std::move(first_page));
+Task<RoundOutcome> CopyRound(MirrorLink& link, RoundPlan plan, VolumeClient& writer, MirrorProgress& progress) {
+  RoundCopier copier(link, plan, writer, progress);
+  co_return co_await copier.Run(std::move(plan.first_page));
 }
 
 }  // namespace rowan

@@ -8,8 +8,19 @@
 
 namespace rowan {
 
-// Copies from `first_page` to the end. `writer` has the session with which the round has begun `epoch`.
-Task<Status> CopyRound(MirrorLink& link, ReadMirrorPageRequest first_page, VolumeClient& writer, uint64_t epoch,
-                       MirrorProgress& progress);
+struct RoundPlan {
+  ReadMirrorPageRequest first_page;
+  // The snapshot from which the data is read: `first_page.target_snapshot`, or BeginMirrorRound::min_finish_version.
+  Version data_version;
+  uint64_t epoch = 0;
+};
+
+struct RoundOutcome {
+  Status status;
+  std::optional<FileRange> unreadable_range;  // Set if the source has failed to return it.
+};
+
+// Copies from `plan.first_page` to the end. `writer` has the session with which the round has begun `plan.epoch`.
+Task<RoundOutcome> CopyRound(MirrorLink& link, RoundPlan plan, VolumeClient& writer, MirrorProgress& progress);
 
 }  // namespace rowan

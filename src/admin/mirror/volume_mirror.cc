@@ -7,6 +7,7 @@
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
 namespace {
@@ -17,6 +18,11 @@ struct SourceVersion {
   std::vector<MirroredSnapshot> mirrored_snapshots;
   std::vector<std::string> hidden_names;  // Those of this mirror.
 };
+
+std::string GetMirroredName(const SnapshotInfo& snapshot) {
+  const std::vector<std::string> parts = absl::StrSplit(snapshot.name, '/');
+  return parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
+}
 
 class MirrorUpdate {
  public:
@@ -29,7 +35,11 @@ class MirrorUpdate {
     ROWAN_CO_RETURN_IF_ERROR(co_await ReadMirrorStatus());
     const VolumeClientOptions options{.volume_name = target_.name, .host_name = "mirror", .is_writer = false};
     ROWAN_CO_ASSIGN_OR_RETURN(writer_, co_await VolumeClient::Open(link_.target.gateways, options));
-    const Status status = co_await CopyVersions();
+    Status status = co_await CopyVersions();
+    while (!status.ok() && unreadable_range_) {
+      status = co_await PassLostData(*std::exchange(unreadable_range_, std::nullopt), status);
+      if (status.ok()) status = co_await CopyVersions();
+    }
     // A session that cannot be closed expires.
     std::ignore = co_await writer_->Close();
     if (status.code == ErrorCode::kReadOnly) {
@@ -114,17 +124,45 @@ class MirrorUpdate {
     co_return co_await CopyVersionsUpTo(live.version, /*is_last=*/true);
   }
 
+  // Lets the unfinished round go on if only its data version lacks `lost`, because the live file has been restored or
+  // deleted. The round then takes its data from a new snapshot, and shows no version before that one. The differences
+  // up to there replace every byte in which that snapshot differs from the version that was being copied.
+  Task<Status> PassLostData(FileRange lost, Status failure) {
+    const Version data_version = std::max(status_.round_version, status_.round_min_finish_version);
+    if (!(co_await link_.ReadSourceIfLinked({source_.id}, lost.inode, lost.range)).ok()) {
+      co_return MakeError(failure.code, "{}; if `rowan fsck {}` lists lost files, restore or delete them", failure,
+                          source_.name);
+    }
+    // An outage that has just ended must not make the mirror skip snapshots.
+    if ((co_await link_.ReadSourceIfLinked({source_.id, data_version}, lost.inode, lost.range)).ok()) {
+      co_return failure;
+    }
+    if (!link_.target.groups.topology().HasFeatureVersion(kFeatureVersion3)) {
+      co_return MakeError(failure.code,
+                          "{}; to go on without version {}, the target cluster needs `rowan cluster upgrade`", failure,
+                          data_version);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateHiddenSnapshot(Version()));
+    status_.round_min_finish_version = live.version;
+    ROWAN_CO_RETURN_IF_ERROR(co_await BeginRound(status_.round_version));
+    co_return co_await ReadMirrorStatus();
+  }
+
   Task<Status> ListSourceVersions() {
     ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await link_.QuerySource({source_.id}, ListSnapshotsQuery()));
     versions_.clear();
+    // The recovery commands publish these names, so no user's snapshot may take one.
+    std::set<std::string> release_names;
     for (const SnapshotInfo& snapshot : snapshots) {
-      const std::vector<std::string> parts = absl::StrSplit(snapshot.name, '/');
+      if (snapshot.name.starts_with(kReleaseSnapshotPrefix)) release_names.insert(GetMirroredName(snapshot));
+    }
+    for (const SnapshotInfo& snapshot : snapshots) {
       if (snapshot.name.starts_with(hidden_prefix_)) {
         versions_[snapshot.version].hidden_names.push_back(snapshot.name);
-      } else if (parts.size() == 1 || parts[0] == "release") {
-        const std::string name =
-            parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
-        versions_[snapshot.version].mirrored_snapshots.push_back({name, snapshot.version, snapshot.creation_time});
+      } else if (IsHiddenSnapshotName(snapshot.name) ? snapshot.name.starts_with(kReleaseSnapshotPrefix)
+                                                     : !release_names.contains(snapshot.name)) {
+        versions_[snapshot.version].mirrored_snapshots.push_back(
+            {GetMirroredName(snapshot), snapshot.version, snapshot.creation_time});
       } else {
         continue;
       }
@@ -135,7 +173,8 @@ class MirrorUpdate {
   }
 
   Task<Status> CheckVersionsAreKept() {
-    for (const Version version : {status_.source_version, status_.round_version}) {
+    for (const Version version : {status_.source_version, status_.round_version, status_.round_staged_version,
+                                  status_.round_min_finish_version}) {
       if (!version || versions_.contains(version)) {
         continue;
       }
@@ -182,15 +221,32 @@ class MirrorUpdate {
       co_return MakeError(ErrorCode::kConflict, "another command has deleted the snapshot of version {}", version);
     }
     const Version base = status_.source_version;
-    UpdateMirrorRequest request{target_.group, target_.id, ++status_.epoch,
-                                BeginMirrorRound{version, versions_[version].time, writer_->session()}};
-    ROWAN_CO_RETURN_IF_ERROR(co_await link_.CallTarget(request));
-    const ReadMirrorPageRequest first_page{source_.group, source_.id, base, version, status_.round_cursor};
-    ROWAN_CO_RETURN_IF_ERROR(co_await CopyRound(link_, first_page, *writer_, status_.epoch, progress_));
+    ROWAN_CO_RETURN_IF_ERROR(co_await BeginRound(version));
+    const RoundPlan plan{
+        {source_.group, source_.id, std::max(base, status_.round_staged_version), version, status_.round_cursor},
+        std::max(version, status_.round_min_finish_version),
+        status_.epoch};
+    const RoundOutcome outcome = co_await CopyRound(link_, plan, *writer_, progress_);
+    unreadable_range_ = outcome.unreadable_range;
+    ROWAN_CO_RETURN_IF_ERROR(outcome.status);
+    if (version < plan.data_version) {
+      status_.round_staged_version = version;
+      status_.round_cursor.clear();
+      co_return Status();
+    }
+    UpdateMirrorRequest request{target_.group, target_.id, status_.epoch};
     ROWAN_CO_ASSIGN_OR_RETURN(request.step, co_await MakeFinishStep(version, is_last));
     ROWAN_CO_ASSIGN_OR_RETURN(skipped_snapshots_, co_await link_.CallTarget(request));
     status_ = {.source_version = version, .epoch = status_.epoch + 1};
     co_return co_await DeleteHiddenSnapshotsIfPassed(base);
+  }
+
+  Task<Status> BeginRound(Version version) {
+    status_.round_version = version;
+    const BeginMirrorRound step{version, versions_[version].time, writer_->session(), status_.round_min_finish_version,
+                                status_.round_staged_version};
+    co_return (co_await link_.CallTarget(UpdateMirrorRequest{target_.group, target_.id, ++status_.epoch, step}))
+        .status();
   }
 
   Task<Result<FinishMirrorRound>> MakeFinishStep(Version version, bool is_last) {
@@ -244,13 +300,15 @@ class MirrorUpdate {
   std::map<Version, SourceVersion> versions_;
   std::vector<std::string> recovery_commands_;
   std::vector<std::string> skipped_snapshots_;
+  std::optional<FileRange> unreadable_range_;  // Of the round that has just failed.
   std::unique_ptr<VolumeClient> writer_;
 };
 
 }  // namespace
 
 std::string MakeMirrorSnapshotPrefix(ClusterId target_cluster) {
-  return target_cluster ? fmt::format("mirror/{:016x}/", target_cluster) : "mirror/";
+  return target_cluster ? fmt::format("{}{:016x}/", kMirrorSnapshotPrefix, target_cluster)
+                        : std::string(kMirrorSnapshotPrefix);
 }
 
 Task<Result<MirrorResult>> UpdateMirror(MirrorLink& link, VolumeId source_volume, std::string target_name,

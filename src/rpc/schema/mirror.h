@@ -72,12 +72,19 @@ struct ReadMirrorPageRequest {
   std::string cursor;
 };
 
-// Begins a round, or takes over the unfinished one, which must have the same `source_version`.
+// Begins a round, or takes over the unfinished one, whose version must be `source_version` or `staged_version`.
 struct BeginMirrorRound {
   using Format = FrozenValueFormat;
   Version source_version;
   WallTime source_time{};
   SessionId session;  // A read-only session, whose WriteData operations bring the round's data.
+
+  // These two need feature version 3. They let a round pass versions whose data the source has lost.
+  static constexpr size_t kBaseFieldCount = 3;
+  // The round takes its data from this later version, and so may not finish with an earlier one. It never decreases.
+  Version min_finish_version;
+  // All pages up to this version have applied, and the round goes on from it to `source_version` without showing it.
+  Version staged_version;
 };
 
 struct ApplyMirrorChanges {
@@ -147,6 +154,11 @@ struct MirrorStatus {
   Version round_version;
   std::string round_cursor;
   uint64_t round_copied_bytes = 0;
+
+  static constexpr size_t kBaseFieldCount = 8;
+  // As in BeginMirrorRound.
+  Version round_min_finish_version;
+  Version round_staged_version;
 
   Duration GetLag(WallTime now) const { return std::max(now - source_time, Duration::zero()); }
 };

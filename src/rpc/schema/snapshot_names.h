@@ -1,0 +1,13 @@
+// The names of the snapshots that releases and mirrors keep. They contain a '/', which no user's snapshot name can.
+#pragma once
+
+#include <string_view>
+
+namespace rowan {
+
+inline constexpr std::string_view kReleaseSnapshotPrefix = "release/";
+inline constexpr std::string_view kMirrorSnapshotPrefix = "mirror/";
+
+inline bool IsHiddenSnapshotName(std::string_view name) { return name.find('/') != std::string_view::npos; }
+
+}  // namespace rowan
