@@ -52,7 +52,7 @@ class WriteBufferTest : public testing::Test {
   std::vector<Future<Status>> commits_;
   size_t completed_flush_count_ = 0;
   WriteMemory memory_;
-  WriteBuffer buffer_{Attributes(), Version(1), memory_, std::bind_front(&WriteBufferTest::Commit, this)};
+  WriteBuffer buffer_{Attributes(), Version(1), memory_, nullptr, std::bind_front(&WriteBufferTest::Commit, this)};
   TaskGroup tasks_;
 };
 
