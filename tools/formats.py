@@ -3,7 +3,8 @@
 
     tools/formats.py record    rewrites specs/formats/N.json for the latest feature version N
     tools/formats.py check     fails if a log entry or stored record differs from that file, or if any type is not an
-                               extension of what an earlier file records
+                               extension of what an earlier file records, or if a released_layout.h differs from
+                               file N - 1
 
 The compiler keeps the three kinds apart (src/base/formats.h). This tool sees what it cannot: the order of fields and
 enumerators, and a change of a frozen value that was meant only for the wire.
@@ -20,7 +21,8 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 FORMAT_DIRECTORY = REPOSITORY / "specs/formats"
-LOG_ENTRY_TYPES = ("CatalogEntry", "ShardCommand")
+# Each type, and the header that lists its layout in the previous release (src/raft/released_layout.h).
+LOG_ENTRY_TYPES = {"CatalogEntry": "src/catalog/released_layout.h", "ShardCommand": "src/meta/released_layout.h"}
 # Messages are read by DecodeMessage. Every other function of these names reads from a disk or from retained memory.
 STORED_TYPE_PATTERN = re.compile(r"\b(?:Decode(?!Message|Response)\w*|Load\w*)<([\w:<>]+)>\(")
 IDENTIFIER_PATTERN = re.compile(r"[\w:]+")
@@ -208,6 +210,31 @@ def find_unrecorded_changes(recorded: Definitions, current: Definitions) -> Iter
                    "latest feature version, run `tools/formats.py record`")
 
 
+def compute_layout(definitions: Definitions, entry_type: str) -> dict[str, int]:
+    """Returns the member count of each variant, enum and struct with added fields that `entry_type` contains."""
+    layout = {}
+    names = [entry_type]
+    for name in names:
+        definition = definitions[name]
+        member_types = list(map(get_type, definition.members.values()))
+        if definition.kind == "enum" or definition.get_base_field_count() < len(member_types):
+            layout[name] = len(member_types)
+        elif definition.kind == "alias" and member_types[0].startswith("std::variant<"):
+            layout[name] = len(split_type(member_types[0])[1])
+        for identifier in IDENTIFIER_PATTERN.findall(" ".join(member_types)):
+            identifier = "ErrorCode" if identifier == "Status" else identifier
+            if identifier in definitions and identifier not in names:
+                names.append(identifier)
+    return layout
+
+
+def find_layout_errors(released: Definitions, entry_type: str, header: str) -> Iterator[str]:
+    expected = {f"Released<{name}, {count}>" for name, count in compute_layout(released, entry_type).items()}
+    actual = set(re.findall(r"Released<[\w:]+, \d+>", header))
+    for entry in sorted(expected ^ actual):
+        yield f"{LOG_ENTRY_TYPES[entry_type]}: {'add' if entry in expected else 'remove'} {entry}"
+
+
 def list_format_paths() -> list[Path]:
     """Returns the file of each feature version, in ascending order."""
     header = (REPOSITORY / "src/base/feature_version.h").read_text()
@@ -222,6 +249,8 @@ def main() -> None:
     current = read_encoded_types(REPOSITORY / "src")
     errors = [error for path in released_paths
               for error in CompatibilityCheck(load_definitions(path), current).find_errors()]
+    for entry_type, path in LOG_ENTRY_TYPES.items():
+        errors += find_layout_errors(load_definitions(released_paths[-1]), entry_type, (REPOSITORY / path).read_text())
     if arguments.action == "check":
         errors += find_unrecorded_changes(load_definitions(latest_path), current)
     elif not errors:

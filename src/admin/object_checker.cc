@@ -101,9 +101,7 @@ Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> sus
     }
   }
   // If it fails, `rowan status` learns of these objects only from the shard's own samples.
-  if (!audit.objects.empty() && session_.topology().HasFeatureVersion(kFeatureVersion2)) {
-    std::ignore = session_.CallShard(audit);
-  }
+  if (!audit.objects.empty()) std::ignore = session_.CallShard(audit);
   return {};
 }
 

@@ -25,7 +25,6 @@ void Encoder::WriteBuffer(const Buffer& buffer) {
 }
 
 void Encoder::WriteNested(Encoder& nested) {
-  has_added_fields_ = true;
   WriteVarint(nested.size());
   if (nested.finished_.empty()) return WriteBytes({nested.begin_, std::exchange(nested.cursor_, nested.begin_)});
   const BufferList content = nested.TakeBuffers();
@@ -135,15 +134,10 @@ void Decoder::Fail() {
   input_ = {};
 }
 
-ErrorCode ConvertErrorCode(ErrorCode code, Dialect dialect) {
-  if (dialect == Dialect::kLatest || code <= ErrorCode::kConflict) return code;
-  return IsRetryable(code) ? ErrorCode::kUnavailable : MakeSystemError(ConvertToErrno(code), {}).code;
-}
-
 // The encoding of a struct with the fields `code` and `message`.
 void Codec<Status>::Encode(Encoder& encoder, const Status& status) {
   encoder.WriteVarint(2);
-  EncodeValue(encoder, ConvertErrorCode(status.code, encoder.dialect()));
+  EncodeValue(encoder, status.code);
   EncodeValue(encoder, status.message);
 }
 

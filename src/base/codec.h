@@ -38,14 +38,6 @@ struct Empty {
   bool operator==(const Empty&) const = default;
 };
 
-// What the reader of an encoding understands.
-enum class Dialect : uint8_t {
-  kLatest,
-  // A peer of wire version 1, which cannot skip fields: it gets no added fields, and only the error codes that it
-  // knows.
-  kWireVersion1,
-};
-
 // What a decoder does with an added field that this build does not have.
 enum class UnknownFields : uint8_t {
   kReject,  // For log entries and stored records, which must not be applied or rewritten in part.
@@ -57,7 +49,6 @@ inline constexpr size_t kMaxVarintBytes = 10;
 class Encoder {
  public:
   Encoder() = default;
-  explicit Encoder(Dialect dialect) : dialect_(dialect) {}
   Encoder(const Encoder&) = delete;
   Encoder& operator=(const Encoder&) = delete;
 
@@ -76,9 +67,6 @@ class Encoder {
   // Writes the size and then the content of `nested`, and leaves that empty.
   void WriteNested(Encoder& nested);
 
-  Dialect dialect() const { return dialect_; }
-  // True if WriteNested has been called: the output then differs between dialects.
-  bool has_added_fields() const { return has_added_fields_; }
   size_t size() const { return finished_.size() + (cursor_ - begin_); }
   // Both leave the encoder empty, and without memory of its own.
   BufferList TakeBuffers();
@@ -95,8 +83,6 @@ class Encoder {
   // Moves the bytes from `begin_` to `cursor_` to `finished_`.
   void FinishPending();
 
-  Dialect dialect_ = Dialect::kLatest;
-  bool has_added_fields_ = false;
   BufferList finished_;
   // Short output never leaves `inline_bytes_`. Longer output goes to chunks, which are shared with the result.
   Buffer chunk_;
@@ -209,7 +195,7 @@ struct Codec<T> {
   using Struct = T;
 
   static void Encode(Encoder& encoder, const T& value) {
-    const size_t field_count = encoder.dialect() == Dialect::kLatest ? CountUsedFields(value) : T::kBaseFieldCount;
+    const size_t field_count = CountUsedFields(value);
     encoder.WriteVarint(field_count);
     VisitFields(value, [&](const auto&... fields) {
       size_t index = 0;
@@ -225,7 +211,7 @@ struct Codec<T> {
     if (field_count > kFieldCount<T>) decoder.SkipUnknownFields(field_count - kFieldCount<T>);
   }
 
- private:
+  // The number of fields that the encoding of `value` has.
   static size_t CountUsedFields(const T& value) {
     static const T* const default_value = new T{};  // Never destroyed: other threads may encode during exit.
     return VisitFields(value, [](const auto&... fields) {
@@ -239,6 +225,8 @@ struct Codec<T> {
       });
     });
   }
+
+ private:
   static void EncodeField(Encoder& encoder, size_t index, const auto& field) {
     if (index < T::kBaseFieldCount) return EncodeValue(encoder, field);
     Encoder nested;
@@ -351,14 +339,11 @@ struct Codec<Status> {
   static void Decode(Decoder& decoder, Status& status);
 };
 
-// The code that a reader of `dialect` gets for `code`.
-ErrorCode ConvertErrorCode(ErrorCode code, Dialect dialect);
-
 template <typename T>
 struct Codec<Result<T>> {
   using Parts = TypeList<T>;
   static void Encode(Encoder& encoder, const Result<T>& result) {
-    EncodeValue(encoder, result.ok() ? ErrorCode::kOk : ConvertErrorCode(result.code(), encoder.dialect()));
+    EncodeValue(encoder, result.code());
     result.ok() ? EncodeValue(encoder, *result) : EncodeValue(encoder, result.status().message);
   }
   static void Decode(Decoder& decoder, Result<T>& result) {
@@ -431,8 +416,8 @@ template <typename Key, typename Value, typename Compare>
 struct Codec<std::map<Key, Value, Compare>> : ContainerCodec<std::map<Key, Value, Compare>, std::pair<Key, Value>> {};
 
 template <typename T>
-BufferList EncodeToBuffers(const T& value, Dialect dialect = Dialect::kLatest) {
-  Encoder encoder(dialect);
+BufferList EncodeToBuffers(const T& value) {
+  Encoder encoder;
   EncodeValue(encoder, value);
   return encoder.TakeBuffers();
 }

@@ -48,8 +48,7 @@ enum class ErrorCode : uint8_t {
   kBusy,
   kInterrupted,
   kNotSupported,
-  kConflict,  // The condition of a conditional update did not hold.
-  // Since wire version 2; see ConvertErrorCode.
+  kConflict,    // The condition of a conditional update did not hold.
   kVolumeHeld,  // The volume takes no mutations during a snapshot cut. This attempt had no effect; retry on any server.
   kOverloaded,  // The server is healthy, but has refused this attempt, which had no effect. Retry after a backoff.
   kRecallNeeded,  // Another session has a write lease or lock delegation. This attempt had no effect.

@@ -95,12 +95,8 @@ Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Reque
 }
 
 Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
-  if (replica_.state().topology.HasFeatureVersion(kFeatureVersion2)) {
-    request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
-  } else if (request.redundancy == Redundancy::kCopies) {
-    request.redundancy.reset();
-  }
-  if (request.redundancy) ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
+  request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
+  ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
   co_return co_await HandleVolumeMutation(peer, std::move(request));
 }
 
@@ -114,7 +110,7 @@ Status AdminHandlers::CheckRedundancy(Redundancy redundancy) const {
   if (redundancy > Redundancy::kAuto) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown redundancy {}", static_cast<int>(redundancy));
   }
-  return CheckFeatureVersion(replica_.state().topology, kFeatureVersion2, "--redundancy");
+  return {};
 }
 
 Task<Result<std::vector<NodeInfo>>> AdminHandlers::HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request) {
@@ -134,12 +130,6 @@ Task<Result<Empty>> AdminHandlers::HandleRevokeCertificate(const PeerIdentity& p
     co_return MakeError(ErrorCode::kInvalidArgument, "certificate {:?} is the caller's own; revoke it with another",
                         request.serial);
   }
-  co_return co_await HandleMutation(peer, std::move(request));
-}
-
-Task<Result<Empty>> AdminHandlers::HandleSetRateLimit(const PeerIdentity& peer, SetRateLimitRequest request) {
-  ROWAN_CO_RETURN_IF_ERROR(replica_.CheckLeadership());
-  ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(replica_.state().topology, kFeatureVersion2, "a rate limit"));
   co_return co_await HandleMutation(peer, std::move(request));
 }
 
@@ -274,7 +264,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);
   server.Register(this, &AdminHandlers::HandleAddNodes);
   server.Register(this, &AdminHandlers::HandleRevokeCertificate);
-  server.Register(this, &AdminHandlers::HandleSetRateLimit);
+  server.Register(this, &AdminHandlers::HandleMutation<SetRateLimitRequest>);
   server.Register(this, &AdminHandlers::HandlePurgeVolume);
   server.Register(this, &AdminHandlers::HandleGetPublishStatus);
   const auto register_forwarded = [&]<typename Request, auto kHandler>() {

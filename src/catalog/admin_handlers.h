@@ -36,7 +36,6 @@ class AdminHandlers {
   Status CheckRedundancy(Redundancy redundancy) const;
   Task<Result<std::vector<NodeInfo>>> HandleAddNodes(const PeerIdentity& peer, AddNodesRequest request);
   Task<Result<Empty>> HandleRevokeCertificate(const PeerIdentity& peer, RevokeCertificateRequest request);
-  Task<Result<Empty>> HandleSetRateLimit(const PeerIdentity& peer, SetRateLimitRequest request);
   Task<Result<Empty>> HandlePurgeVolume(const PeerIdentity& peer, PurgeVolumeRequest request);
 
   // Runs the wrapped request as its client, if that may publish the channel.

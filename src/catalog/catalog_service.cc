@@ -36,7 +36,9 @@ Task<> CatalogService::State::FollowLeadership() {
 }
 
 Task<> CatalogService::State::LeadTerm(Term term) {
-  if (const Status status = co_await InitializeTopology(replica); !status.ok()) {
+  Status status = co_await InitializeTopology(replica);
+  if (status.ok()) status = co_await RaiseToMinFeatureVersion(replica);
+  if (!status.ok()) {
     LogError("cannot initialize the cluster: {}", status);
     co_return;
   }

@@ -111,8 +111,7 @@ std::vector<GroupInfo> MakeGroups(const std::vector<NodeInfo>& meta_servers, Gro
 
 Result<TopologyChange> MakeInitialTopology(const CatalogOptions& options, uint64_t placement_seed) {
   ROWAN_RETURN_IF_ERROR(ValidateInitialNodes(options.initial_nodes));
-  TopologyChange change{.nodes = options.initial_nodes};
-  if (options.initial_feature_version > kFeatureVersion1) change.feature_version = options.initial_feature_version;
+  TopologyChange change{.nodes = options.initial_nodes, .feature_version = options.initial_feature_version};
   const auto cells = GroupMetaServersByCell(change.nodes);
   change.groups = MakeGroups(cells.begin()->second, kCatalogGroup, 1);
   change.groups.front().has_started = true;

@@ -24,11 +24,6 @@ Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo n
     observations.checks[node.id] = *std::move(check);
     co_return;
   }
-  // Before the upgrade is confirmed, a node may be too old to know the request.
-  if (!replica.state().topology.HasFeatureVersion(kFeatureVersion2) &&
-      rpc_client.GetLastReceiveTime(node.address) >= start_time) {
-    co_return;
-  }
   observations.check_errors[node.id] = check.status();
   // A node that has sent a heartbeat meanwhile is running, so only the link to it has failed.
   if (monitor.GetSilence(node.id) >= replica.runtime().Now() - start_time) observations.checks.erase(node.id);
@@ -73,9 +68,6 @@ Task<> CheckUnfinishedFiles(CatalogReplica& replica, GroupId shard, std::vector<
 // Checks, once each, the volumes of the channels' newest releases, which the next publishes will probably need.
 void StartVolumeChecks(CatalogReplica& replica, Observations& observations, TaskGroup& tasks) {
   const CatalogState& state = replica.state();
-  if (!state.topology.HasFeatureVersion(kFeatureVersion2)) {
-    return;
-  }
   std::map<std::string, std::vector<std::string>> channels_by_volume;
   for (const auto& [name, channel] : state.channels) {
     if (channel.releases.empty()) {

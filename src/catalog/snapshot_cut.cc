@@ -111,7 +111,6 @@ Task<Result<typename TypedQuery::Answer>> SnapshotCut::RunQuery(const SnapshotSo
 }
 
 Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
-  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) co_return std::nullopt;
   for (const SnapshotSource& source : publish_.sources) {
     if (!source.is_live()) continue;
     ListUnfinishedQuery query{.omits_open_files = true};
@@ -129,9 +128,7 @@ Task<std::optional<std::string>> SnapshotCut::FindAbandonedFile() {
 }
 
 Task<Status> SnapshotCut::CheckSnapshotFinished(const SnapshotSource& source, Version snapshot) {
-  if (publish_.allows_unfinished_snapshots || !context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) {
-    co_return Status();
-  }
+  if (publish_.allows_unfinished_snapshots) co_return Status();
   ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await RunQuery(source, snapshot, ListUnfinishedQuery()));
   if (page.files.empty()) co_return Status();
   co_return MakeError(ErrorCode::kNotPermitted,

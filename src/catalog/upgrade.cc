@@ -56,6 +56,16 @@ Task<Result<Empty>> UpgradeCluster(CatalogReplica& replica, NodeMonitor& monitor
 
 }  // namespace
 
+Task<Status> RaiseToMinFeatureVersion(CatalogReplica& replica) {
+  while (!replica.state().topology.HasFeatureVersion(kMinFeatureVersion)) {
+    LogInfo("raising the feature version from {} to {}", replica.state().topology.feature_version, kMinFeatureVersion);
+    const Status status = co_await replica.ProposeUntilApplied(
+        ChangeTopologyCommand{replica.state().topology.version, {.feature_version = kMinFeatureVersion}});
+    if (status.code != ErrorCode::kConflict) co_return status;
+  }
+  co_return {};
+}
+
 void RegisterUpgradeHandler(CatalogReplica& replica, NodeMonitor& monitor) {
   replica.context().rpc_server.Register<UpgradeClusterRequest>(
       [&](const PeerIdentity& peer, UpgradeClusterRequest request) {

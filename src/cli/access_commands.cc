@@ -192,10 +192,6 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.may_publish = arguments.may_publish;
   ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  if (grant.may_snapshot || grant.may_publish || (HasPattern(grant) && grant.target_name != kAnyGrantTarget)) {
-    ROWAN_RETURN_IF_ERROR(
-        CheckFeatureVersion(session->topology(), kFeatureVersion2, "a pattern, --snapshot or --publish"));
-  }
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(session->connection().config, grant.client_name));
   if (grant.may_publish) {
     ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*session, grant));

@@ -56,9 +56,7 @@ class GarbageCollection {
  private:
   Task<> CollectShard(GroupId shard) {
     CollectGarbageRequest request{shard};
-    if (session_.topology().HasFeatureVersion(kFeatureVersion2)) {
-      request.progress = CollectionProgress();
-    }
+    request.progress = CollectionProgress();
     for (const TimePoint deadline = session_.runtime().GetDeadline(timeout_); session_.runtime().Now() < deadline;) {
       const auto report = co_await session_.CallGroup(shard, request, kShardRoundTimeout);
       if (!report.ok()) {

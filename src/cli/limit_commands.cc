@@ -26,8 +26,6 @@ std::string FormatLimits(const RateLimits& limits) {
 }
 
 Status SetLimit(AdminSession& session, const std::string& client_name, const RateLimit& limit) {
-  // A catalog of version 0.1 would not know the request, and the call would only time out.
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session.topology(), kFeatureVersion2, "a rate limit"));
   return session.CallCatalog(SetRateLimitRequest{session.CreateRequestId(), client_name, limit}).status();
 }
 

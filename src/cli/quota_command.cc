@@ -95,9 +95,7 @@ Status RunQuota(const GlobalOptions& options, const QuotaArguments& arguments) {
   if (volume.is_block) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", volume.name);
   }
-  if (!session->topology().HasFeatureVersion(kFeatureVersion3)) {
-    return MakeError(ErrorCode::kNotSupported, "user quotas need feature version 3; run `rowan cluster upgrade`");
-  }
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology().feature_version, kFeatureVersion3, "a user quota"));
   if (arguments.size || arguments.removes_quota) {
     SetUserQuotaRequest request{volume.group, volume.id, user_id, std::nullopt, session->CreateRequestId()};
     if (arguments.size) request.quota_bytes = arguments.size->bytes;

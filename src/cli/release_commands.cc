@@ -100,9 +100,6 @@ struct PublishArguments {
 
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  if (arguments.allows_unfinished_snapshots && !session->IsClient()) {
-    ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "--allow-unfinished"));
-  }
   PublishReleaseRequest request{
       .request_id = session->CreateRequestId(),
       .channel = arguments.channel,

@@ -22,7 +22,7 @@ struct StatusArguments {
 std::string FormatVerdict(const ClusterStatus& status) {
   std::string notices;
   std::string problems;
-  for (const Problem& problem : ListFindings(status)) {
+  for (const Problem& problem : status.findings) {
     if (problem.severity == Severity::kNotice) {
       notices += fmt::format("Note: {}.\n", problem.description);
     } else {
@@ -33,14 +33,12 @@ std::string FormatVerdict(const ClusterStatus& status) {
 }
 
 std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_version) {
-  const bool has_versions = HasNodeVersions(status);
   Table nodes{{"NODE", "STATE", "ADDRESS", "FAILURE DOMAIN", "VERSION", "USED"}};
   for (const NodeStatus& node : status.nodes) {
     const NodeReport& report = node.report;
     const std::string usage = fmt::format("{} of {}", FormatSize(report.used_bytes), FormatSize(report.capacity_bytes));
     nodes.push_back({node.info.name, std::string(GetStateName(node)), node.info.address, node.info.failure_domain,
-                     has_versions && node.has_reported ? report.software_version : "unknown",
-                     report.capacity_bytes > 0 ? usage : ""});
+                     node.has_reported ? report.software_version : "unknown", report.capacity_bytes > 0 ? usage : ""});
   }
   Table groups{{"GROUP", "LEADER", "VOTERS", "VOLUMES"}};
   for (const GroupOverview& group : status.groups) {

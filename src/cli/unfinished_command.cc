@@ -90,7 +90,6 @@ Status RunUnfinished(const GlobalOptions& options, const UnfinishedArguments& ar
                      reference.ToString());
   }
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology(), kFeatureVersion2, "volume unfinished"));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(reference.volume_name));
   ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
   View view{volume.id};

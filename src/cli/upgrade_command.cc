@@ -4,8 +4,6 @@
 
 #include "admin/admin_session.h"
 #include "cli/output.h"
-#include "monitor/status_json.h"
-#include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/upgrade.h"
 
 namespace rowan {
@@ -15,11 +13,6 @@ Status RunUpgrade(const GlobalOptions& options, const NoArguments& /*arguments*/
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   const FeatureVersion previous_version = session->topology().feature_version;
   const FeatureVersion version = std::max(previous_version, kLatestFeatureVersion);
-  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
-  if (!HasNodeVersions(status)) {
-    return MakeError(ErrorCode::kBusy,
-                     "the catalog's leader runs an older version; restart every node with " ROWAN_VERSION " first");
-  }
   ROWAN_RETURN_IF_ERROR(session->CallCatalog(UpgradeClusterRequest{version}));
   PrintResult(
       options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},

@@ -30,10 +30,7 @@ RecallWatcher::RecallWatcher(ServerPool& pool, VolumeId volume, std::function<Se
 Task<bool> RecallWatcher::ShouldRequestLease(LeaseKind kind, InodeId inode) {
   Runtime& runtime = pool_.runtime();
   const Sharing* sharing = shared_files_.Find({kind, inode});
-  if (pool_.feature_version() < kFeatureVersion2 ||
-      (sharing != nullptr && runtime.Now() < sharing->time + sharing->backoff)) {
-    co_return false;
-  }
+  if (sharing != nullptr && runtime.Now() < sharing->time + sharing->backoff) co_return false;
   KeepWatching();
   if (!AreLeasesValid(get_session_()) && runtime.Now() < first_answer_deadline_) {
     co_await WaitUntil(runtime, answered_, first_answer_deadline_);

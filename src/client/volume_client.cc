@@ -204,7 +204,7 @@ class SessionVolumeClient final : public VolumeClient, public WriteBackBackend {
     if (session_->id() != expired_session) co_return {};
     LogWarning("session {} on volume {:?} has expired; opening another", expired_session, volume_.name);
     ++pool_.runtime().metrics().GetValue("client_expired_sessions_total");
-    if (feature_version() >= kFeatureVersion2) expired_sessions_.insert(expired_session);
+    expired_sessions_.insert(expired_session);
     if (expired_sessions_.size() > kMaxContinuedSessions) expired_sessions_.erase(expired_sessions_.begin());
     co_return co_await OpenNewSession(expired_session);
   }

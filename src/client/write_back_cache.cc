@@ -84,7 +84,7 @@ WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBa
   reader_.SetOverlay(this);
   timer_.Spawn(RunTimer());
   // The session may have leases that a predecessor of this process has acquired.
-  if (pool.feature_version() >= kFeatureVersion2) watcher_.KeepWatching();
+  watcher_.KeepWatching();
   InheritUnsavedChanges();
 }
 

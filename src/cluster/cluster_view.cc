@@ -208,7 +208,7 @@ NodeReport ClusterView::State::CreateReport() const {
   report.node = self.id;
   report.disk = disk_id;
   report.software_version = ROWAN_VERSION;
-  report.max_feature_version = kLatestFeatureVersion;
+  report.max_feature_version = GetMaxFeatureVersion(rpc_client.options().max_wire_version);
   for (const std::string& error : rpc_client.ListIdentityErrors()) {
     report.AddProblem(Severity::kDegraded, error + "; correct the DNS record, the port forward or the certificate");
   }

@@ -29,13 +29,6 @@ Status ApplyTopologyChange(const TopologyChange& change, Topology& topology) {
   return {};
 }
 
-Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, std::string_view feature) {
-  if (topology.HasFeatureVersion(required)) return {};
-  return MakeError(ErrorCode::kNotSupported,
-                   "{} needs feature version {}, but the cluster has {}; run `rowan cluster upgrade`", feature,
-                   required, topology.feature_version);
-}
-
 std::shared_ptr<const PeerDirectory> CreatePeerDirectory(const Topology& topology) {
   auto peers = std::make_shared<PeerDirectory>();
   for (const auto& [id, node] : topology.nodes) {

@@ -11,9 +11,6 @@ namespace rowan {
 // kCorrupt, without any effect, if `change` names a placement group that would leave a gap.
 Status ApplyTopologyChange(const TopologyChange& change, Topology& topology);
 
-// kNotSupported, with a message that names `feature`, unless topology.HasFeatureVersion(required).
-Status CheckFeatureVersion(const Topology& topology, FeatureVersion required, std::string_view feature);
-
 std::shared_ptr<const PeerDirectory> CreatePeerDirectory(const Topology& topology);
 
 // Empty if `group` does not exist.

@@ -43,7 +43,6 @@ class WorkerGroup::Member {
     load.has_waiting_requests = server().GetWaitingRequestCount() > 0;
     double total_work = 1;
     for (const RpcServer::SessionInfo& session : server().ListSessions()) {
-      if (session.link_id == 0) continue;
       traffic_by_link_[session.link_id] = {session.request_count, session.byte_count, session.host_io_count};
       const Traffic initial = initial_traffic[session.link_id];
       const auto request_work = static_cast<double>(session.request_count - initial.request_count);

@@ -113,9 +113,6 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
                         *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
   }
   if (options.has_all_volumes && !supervisor.is_resuming()) {
-    if (pool.feature_version() < kFeatureVersion2) {
-      co_return MakeError(ErrorCode::kNotSupported, "--all needs feature version 2: run `rowan cluster upgrade`");
-    }
     ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
   }
   FuseOptions fuse_options = MakeFuseOptions(options, LiveFileSystem::kCapabilities);

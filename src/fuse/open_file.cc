@@ -124,8 +124,7 @@ void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
 
 Task<Status> OpenFile::Finish() {
   const auto permit = co_await finish_mutex_.Acquire();
-  // Before feature version 2 a failure cannot be reported, so the file keeps the mark of an open one.
-  if (!state_.is_unfinished || (state_.failure && client_.feature_version() < kFeatureVersion2)) co_return Status{};
+  if (!state_.is_unfinished) co_return Status{};
   const auto result = co_await client_.Mutate(CloseFile{inode_, state_.failure});
   if (!result.ok() && result.code() != ErrorCode::kStale) {
     LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());

@@ -120,9 +120,7 @@ Task<Status> SnapshotFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory
 Task<Status> SnapshotFileSystem::LookUpSnapshot(fuse_req_t request, fuse_ino_t list_node, NodeKey list_key,
                                                 std::string name) {
   ListSnapshotsQuery query;
-  if (pool_.feature_version() >= kFeatureVersion2) {
-    query.name = name;
-  }
+  query.name = name;
   ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, list_key, std::move(query)));
   const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
   if (snapshot == snapshots.end()) {

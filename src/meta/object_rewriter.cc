@@ -8,10 +8,7 @@ Task<Result<Attachment::ObjectReservation>> ObjectRewriter::Rewrite(std::vector<
   ROWAN_CO_ASSIGN_OR_RETURN(Attachment::ObjectReservation target,
                             attachment_.ReserveObject(sources.front().object.volume, choice));
   RewriteRangesRequest request{std::move(sources), *target, options};
-  // Before the upgrade is confirmed, a store may be too old to know the request.
-  const Status status = co_await (context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)
-                                      ? payload_.RewriteOnStore(std::move(request))
-                                      : RewriteRanges(payload_, std::move(request)));
+  const Status status = co_await payload_.RewriteOnStore(std::move(request));
   if (status.ok()) co_return target;
   // No commit will name it, and what was written of it may take the reserve that the next attempt needs.
   std::ignore = co_await payload_.DeleteObjects({*target});

@@ -1,5 +1,6 @@
 #include "meta/shard.h"
 
+#include "meta/released_layout.h"
 #include "raft/entry_encoding.h"
 
 namespace rowan {
@@ -54,8 +55,8 @@ Status Shard::CheckStorage() const {
 }
 
 Task<Result<std::any>> Shard::ProposeOperation(ShardOperation operation) {
-  const FeatureVersion feature_version = context_.cluster.topology().feature_version;
-  Result<Buffer> entry = EncodeLogEntry(
+  const FeatureVersion feature_version = std::max(context_.cluster.topology().feature_version, kMinFeatureVersion);
+  Result<Buffer> entry = EncodeLogEntry<ReleasedShardLayout>(
       ShardCommand{context_.runtime.GetWallTime(), std::move(operation), feature_version}, feature_version);
   // The caller may have learned of an upgrade before this node has.
   if (!entry.ok()) co_return Status{ErrorCode::kUnavailable, entry.status().message};

@@ -11,7 +11,7 @@ namespace {
 constexpr char kOtherName[] = "(other)";
 constexpr char kUnknownName[] = "(unknown)";
 
-Json ConvertToJson(const NodeStatus& node, bool has_version) {
+Json ConvertToJson(const NodeStatus& node) {
   Json json{{"name", node.info.name},
             {"role", GetNodeKindName(node.info.kind)},
             {"state", GetStateName(node)},
@@ -20,7 +20,7 @@ Json ConvertToJson(const NodeStatus& node, bool has_version) {
             {"capacity_bytes", node.report.capacity_bytes},
             {"used_bytes", node.report.used_bytes},
             {"problems", node.report.problems}};
-  if (has_version && node.has_reported) {
+  if (node.has_reported) {
     json["version"] = node.report.software_version;
     json["max_feature_version"] = node.report.max_feature_version.value();
   }
@@ -96,15 +96,6 @@ std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::ve
   return names;
 }
 
-bool HasNodeVersions(const ClusterStatus& status) {
-  return std::ranges::any_of(status.nodes,
-                             [](const NodeStatus& node) { return node.report.max_feature_version > kFeatureVersion1; });
-}
-
-std::vector<Problem> ListFindings(const ClusterStatus& status) {
-  return status.findings.empty() ? CombineProblems(status.problems, {}) : status.findings;
-}
-
 Json ConvertToJson(const ClusterStatus& status) {
   Json json{{"healthy", status.is_healthy},
             {"problems", status.problems},
@@ -117,11 +108,10 @@ Json ConvertToJson(const ClusterStatus& status) {
             {"degraded_placement_group_count", status.degraded_placement_group_count},
             {"nodes", Json::array()},
             {"groups", Json::array()}};
-  for (const Problem& problem : ListFindings(status)) {
+  for (const Problem& problem : status.findings) {
     json["findings"].push_back({{"severity", GetSeverityName(problem.severity)}, {"description", problem.description}});
   }
-  const bool has_versions = HasNodeVersions(status);
-  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node, has_versions));
+  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node));
   for (const GroupOverview& group : status.groups) json["groups"].push_back(ConvertToJson(group, status));
   return json;
 }

@@ -17,12 +17,6 @@ std::string_view GetStateName(const NodeStatus& node);
 std::string GetStateName(const ChannelOverview& channel, const ReleaseOverview& overview);
 std::vector<std::string> GetNodeNames(const ClusterStatus& status, const std::vector<NodeId>& ids);
 
-// `status.findings`, or else the problems that a catalog of feature version 1 has sent without severities.
-std::vector<Problem> ListFindings(const ClusterStatus& status);
-
-// False if the catalog's leader runs version 0.1, which does not receive the nodes' versions.
-bool HasNodeVersions(const ClusterStatus& status);
-
 Json ConvertToJson(const ClusterStatus& status);
 Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites);
 Json ConvertToJson(const ServerLoad& load);

@@ -3,19 +3,16 @@
 
 #include "base/codec.h"
 #include "base/feature_version.h"
+#include "raft/released_layout.h"
 
 namespace rowan {
 
-// Fails with kNotSupported if `command` uses a field which was added after `feature_version`, because some member might
-// be unable to apply the entry.
-template <typename Command>
+// Until `feature_version` is the latest, fails with kNotSupported if `command` uses a field, alternative or enumerator
+// outside `ReleasedLayout`, because a member of the previous release could not apply the entry.
+template <typename ReleasedLayout, typename Command>
 Result<Buffer> EncodeLogEntry(const Command& command, FeatureVersion feature_version) {
-  Encoder encoder;
-  EncodeValue(encoder, command);
-  if (!encoder.has_added_fields() || feature_version >= kFeatureVersion2) return encoder.TakeBuffers().Flatten();
-  return MakeError(ErrorCode::kNotSupported,
-                   "the request needs feature version {}, but the cluster has {}; run `rowan cluster upgrade`",
-                   kFeatureVersion2, feature_version);
+  if (feature_version >= kLatestFeatureVersion || FitsLayout<ReleasedLayout>(command)) return EncodeToBuffer(command);
+  return CheckFeatureVersion(feature_version, kLatestFeatureVersion, "the request");
 }
 
 template <typename Command>

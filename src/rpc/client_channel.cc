@@ -246,7 +246,7 @@ Task<Result<NegotiatedConnection>> ClientChannel::Connect() {
 
 Status ClientChannel::CheckServer(const PeerIdentity& server, uint16_t wire_version) {
   const PeerDirectory& peers = *context_.peers;
-  if (wire_version == kWireVersion1 && !context_.MayUseWireVersion1()) {
+  if (wire_version < options_.max_wire_version && GetMaxFeatureVersion(wire_version) < peers.feature_version) {
     return MakeError(ErrorCode::kNotSupported, "{} is too old for feature version {}", server.name,
                      peers.feature_version);
   }
@@ -292,7 +292,7 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   }
   TaskGroup tasks;
   tasks.Spawn(MonitorLiveness(*link));
-  if (link->wire_version() > kWireVersion1) tasks.Spawn(AddBulkConnection(*link));
+  tasks.Spawn(AddBulkConnection(*link));
   const Status failure = co_await RunUntilFirstCompletes(link->WaitForFailure(), reconnect_request_.Get());
   active_link_ = nullptr;
   previous_link_id_ = failure.ok() ? link->id() : 0;
@@ -344,14 +344,13 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
     FrameHeader header{.type = is_one_way ? FrameType::kMessage : FrameType::kRequest, .method_id = request.method.id};
     if (call != nullptr) {
       call->link_ = &link;
-      call->needs_cancellation_ = request.method.kind == MethodKind::kHostIo && link.wire_version() > kWireVersion1;
+      call->needs_cancellation_ = request.method.kind == MethodKind::kHostIo;
       CountBulkBytes(request.body.size());
       header.call_id = call->id_;
       header.user_id = request.user_id;
       header.time = server_clock_.ConvertDeadline(GetDeadline(*call), call->start_time_);
     }
-    const bool uses_old_body = request.wire_version_1_body && link.wire_version() == kWireVersion1;
-    link.Send(header, uses_old_body ? *request.wire_version_1_body : request.body);
+    link.Send(header, request.body);
     has_unanswered_frames_ = true;
     frames_sent_.NotifyAll();
   }
@@ -361,7 +360,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
 
 Status ClientChannel::HandleFrame(Link& link, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
-  if (&link == active_link_ && link.wire_version() > kWireVersion1) {
+  if (&link == active_link_) {
     unsampled_server_time_ = header.time;
     server_queueing_delay_ = header.queueing_delay_ms * 1ms;
   }

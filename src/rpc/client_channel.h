@@ -22,9 +22,6 @@ namespace rowan {
 
 // What the channels of one client share.
 struct ClientContext {
-  bool MayUseWireVersion1() const {
-    return peers->feature_version == kFeatureVersion1 || options.max_wire_version == kWireVersion1;
-  }
   bool IsCongested() const {
     return options.congestion_monitor && options.congestion_monitor->IsCongested(runtime.Now());
   }

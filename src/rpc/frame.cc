@@ -15,10 +15,6 @@ constexpr size_t kMinReadBytes = 512;
 constexpr size_t kMaxUnreceivedBytes = 2 * kMiB;
 constexpr size_t kGrowthFactor = 8;
 
-size_t GetHeaderSize(uint16_t wire_version) {
-  return wire_version == kWireVersion1 ? offsetof(FrameHeader, time) : sizeof(FrameHeader);
-}
-
 }  // namespace
 
 Status CheckMessageSize(size_t size) {
@@ -26,13 +22,11 @@ Status CheckMessageSize(size_t size) {
   return MakeError(ErrorCode::kTooLarge, "message of {} bytes exceeds the limit of {}", size, kMaxMessageBytes);
 }
 
-void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body, uint16_t wire_version) {
+void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body) {
   header.body_size = static_cast<uint32_t>(body.size());
-  encoder.WriteBytes({reinterpret_cast<const char*>(&header), GetHeaderSize(wire_version)});
+  encoder.WriteBytes({reinterpret_cast<const char*>(&header), sizeof(header)});
   for (const Buffer& buffer : body.buffers()) encoder.WriteBuffer(buffer);
 }
-
-FrameParser::FrameParser(uint16_t wire_version) : header_size_(GetHeaderSize(wire_version)) {}
 
 std::span<char> FrameParser::PrepareRead() {
   // The start of the chunk is likely to be in the CPU's cache.
@@ -63,14 +57,14 @@ void FrameParser::CommitRead(size_t size) {
 
 uint64_t FrameParser::GetIncompleteCallId() const {
   FrameHeader header;
-  if (frame_size_ > 0) std::memcpy(&header, chunk_.data() + begin_, header_size_);
+  if (frame_size_ > 0) std::memcpy(&header, chunk_.data() + begin_, sizeof(header));
   return header.call_id;
 }
 
 std::optional<Frame> FrameParser::ParseFrame() {
   FrameHeader header;
-  if (end_ - begin_ < header_size_) return std::nullopt;
-  std::memcpy(&header, chunk_.data() + begin_, header_size_);
+  if (end_ - begin_ < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, chunk_.data() + begin_, sizeof(header));
   if (header.type < FrameType::kRequest || header.type > FrameType::kCancel) {
     status_ = MakeError(ErrorCode::kCorrupt, "unknown frame type {}", static_cast<int>(header.type));
     return std::nullopt;
@@ -79,9 +73,9 @@ std::optional<Frame> FrameParser::ParseFrame() {
     status_ = CheckMessageSize(header.body_size);
     return std::nullopt;
   }
-  frame_size_ = header_size_ + header.body_size;
+  frame_size_ = sizeof(header) + header.body_size;
   if (end_ - begin_ < frame_size_) return std::nullopt;
-  const size_t body_offset = begin_ + header_size_;
+  const size_t body_offset = begin_ + sizeof(header);
   begin_ += std::exchange(frame_size_, 0);
   return Frame{header, chunk_.Slice(body_offset, header.body_size)};
 }

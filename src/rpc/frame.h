@@ -16,8 +16,8 @@ enum class FrameType : uint8_t {
   kResponse,
   kPing,       // From the client.
   kPong,       // It may also be unsolicited. Its call id, unless 0, is that of a request that has partly arrived.
-  kReconnect,  // Asks the client to send further requests over a new link. Since wire version 2.
-  kCancel,     // Withdraws a request, unless the server has started it. Since wire version 2.
+  kReconnect,  // Asks the client to send further requests over a new link.
+  kCancel,     // Withdraws a request, unless the server has started it.
 };
 
 struct FrameHeader {
@@ -27,9 +27,6 @@ struct FrameHeader {
   ErrorCode error = ErrorCode::kOk;
   uint16_t method_id = 0;
   uint64_t call_id = 0;
-
-  // A header of wire version 1 ends here.
-
   // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.
   uint32_t time = 0;
   union {
@@ -49,14 +46,12 @@ struct Frame {
 // Returns kTooLarge above kMaxMessageBytes.
 Status CheckMessageSize(size_t size);
 // Sets header.body_size.
-void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body, uint16_t wire_version = kWireVersion);
+void EncodeFrame(Encoder& encoder, FrameHeader header, const BufferList& body);
 
 // Splits a byte stream into frames whose bodies are slices of its receive chunks. Its memory follows the bytes that
 // have arrived, not the sizes that headers announce.
 class FrameParser {
  public:
-  explicit FrameParser(uint16_t wire_version = kWireVersion);
-
   // Where the next bytes go; never empty. Requires that ParseFrame has returned all complete frames.
   std::span<char> PrepareRead();
   void CommitRead(size_t size);
@@ -69,7 +64,6 @@ class FrameParser {
   uint64_t GetIncompleteCallId() const;
 
  private:
-  const size_t header_size_;
   Buffer chunk_;
   // The unparsed bytes of `chunk_`.
   size_t begin_ = 0;

@@ -11,16 +11,14 @@ constexpr size_t kMaxBytesBetweenYields = 512 * kKiB;
 FrameStream::FrameStream(Runtime& runtime, NegotiatedConnection negotiated, BulkPacer* pacer)
     : runtime_(runtime),
       connection_(std::move(negotiated.connection)),
-      wire_version_(negotiated.wire_version),
       pacer_(pacer),
-      parser_(wire_version_),
       frames_sent_(runtime.metrics().GetValue("rpc_frames_sent_total")),
       writes_(runtime.metrics().GetValue("rpc_writes_total")),
       bytes_sent_(runtime.metrics().GetValue("rpc_bytes_sent_total")),
       bytes_received_(runtime.metrics().GetValue("rpc_bytes_received_total")) {}
 
 void FrameStream::QueueFrame(const FrameHeader& header, const BufferList& body) {
-  EncodeFrame(queued_frames_, header, body, wire_version_);
+  EncodeFrame(queued_frames_, header, body);
   ++frames_sent_;
 }
 

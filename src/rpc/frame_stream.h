@@ -34,7 +34,6 @@ class FrameStream {
 
   Runtime& runtime_;
   const std::unique_ptr<Connection> connection_;
-  const uint16_t wire_version_;
   BulkPacer* const pacer_;
   Encoder queued_frames_;
   size_t flushing_bytes_ = 0;

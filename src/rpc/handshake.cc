@@ -22,10 +22,16 @@ Task<Result<T>> ReadStruct(Connection& connection) {
 
 Task<Result<Preamble>> ReadPreamble(Connection& connection) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadStruct<Preamble>(connection));
-  if (preamble.magic != Preamble().magic || preamble.wire_version < kWireVersion1) {
+  if (preamble.magic != Preamble().magic || preamble.wire_version == 0) {
     co_return MakeError(ErrorCode::kCorrupt, "peer does not use the Rowan protocol");
   }
   co_return preamble;
+}
+
+Status CheckMinWireVersion(uint16_t wire_version) {
+  if (wire_version >= kMinWireVersion) return {};
+  return MakeError(ErrorCode::kNotSupported, "peer has wire version {}, but this build needs at least {}", wire_version,
+                   kMinWireVersion);
 }
 
 }  // namespace
@@ -34,7 +40,7 @@ Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address addr
                                                   uint16_t max_wire_version) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<Connection> connection, co_await network.Connect(address));
   BufferList greeting = CopyBytes(Preamble{.wire_version = max_wire_version});
-  if (max_wire_version > kWireVersion1) greeting.Append(CopyBytes(hello));
+  greeting.Append(CopyBytes(hello));
   ROWAN_CO_RETURN_IF_ERROR(co_await connection->Write(std::move(greeting)));
   ROWAN_CO_ASSIGN_OR_RETURN(const Preamble answer, co_await ReadPreamble(*connection));
   if (answer.is_rejected != 0) co_return MakeError(ErrorCode::kPermissionDenied, "peer rejects this certificate");
@@ -42,11 +48,7 @@ Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address addr
     co_return MakeError(ErrorCode::kNotSupported, "peer needs wire version {}, but this build supports up to {}",
                         answer.wire_version, max_wire_version);
   }
-  // A server of version 1 does not negotiate: it closes the connection after its answer.
-  if (answer.wire_version == kWireVersion1 && max_wire_version > kWireVersion1) {
-    connection.reset();
-    co_return co_await OpenConnection(network, std::move(address), hello, kWireVersion1);
-  }
+  ROWAN_CO_RETURN_IF_ERROR(CheckMinWireVersion(answer.wire_version));
   co_return NegotiatedConnection{std::move(connection), answer.wire_version, hello};
 }
 
@@ -55,9 +57,12 @@ Task<Status> ReceiveHello(NegotiatedConnection& accepted, uint16_t max_wire_vers
   ROWAN_CO_RETURN_IF_ERROR(co_await connection.CompleteHandshake());
   ROWAN_CO_ASSIGN_OR_RETURN(const Preamble preamble, co_await ReadPreamble(connection));
   accepted.wire_version = std::min(preamble.wire_version, max_wire_version);
-  if (preamble.wire_version > kWireVersion1) {
-    ROWAN_CO_ASSIGN_OR_RETURN(accepted.hello, co_await ReadStruct<Hello>(connection));
+  if (const Status refusal = CheckMinWireVersion(preamble.wire_version); !refusal.ok()) {
+    // The client reports the version in the answer.
+    std::ignore = co_await connection.Write(CopyBytes(Preamble{.wire_version = kMinWireVersion}));
+    co_return refusal;
   }
+  ROWAN_CO_ASSIGN_OR_RETURN(accepted.hello, co_await ReadStruct<Hello>(connection));
   co_return {};
 }
 

@@ -1,5 +1,5 @@
 // What the two ends of a connection exchange after the TLS handshake and before any frame. The client sends a Preamble
-// with the highest wire version that it supports, followed from version 2 on by a Hello. The server answers with a
+// with the highest wire version that it supports, followed by a Hello. The server answers with a
 // Preamble that has the version to use. Both layouts are the same in every version. Integers are little-endian.
 #pragma once
 
@@ -7,14 +7,21 @@
 #include <bit>
 #include <memory>
 
+#include "base/feature_version.h"
 #include "runtime/network.h"
 
 namespace rowan {
 
 static_assert(std::endian::native == std::endian::little);
 
-inline constexpr uint16_t kWireVersion1 = 1;  // Rowan 0.1.
-inline constexpr uint16_t kWireVersion = 2;
+// The two have the same frames. They tell each end which release the other runs.
+inline constexpr uint16_t kMinWireVersion = 2;  // Rowan 0.2.
+inline constexpr uint16_t kWireVersion = 3;
+
+// The highest feature version that a peer of `wire_version` supports. A release raises both numbers.
+constexpr FeatureVersion GetMaxFeatureVersion(uint16_t wire_version) { return FeatureVersion(wire_version); }
+static_assert(GetMaxFeatureVersion(kMinWireVersion) == kMinFeatureVersion);
+static_assert(GetMaxFeatureVersion(kWireVersion) == kLatestFeatureVersion);
 
 struct Preamble {
   std::array<char, 5> magic = {'R', 'O', 'W', 'A', 'N'};
@@ -24,7 +31,6 @@ struct Preamble {
 };
 static_assert(sizeof(Preamble) == 8);
 
-// All zero for a client of wire version 1.
 struct Hello {
   // Random, and the same on all connections of one Link.
   uint64_t link_id = 0;
@@ -49,7 +55,8 @@ struct NegotiatedConnection {
 Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address address, Hello hello,
                                                   uint16_t max_wire_version);
 
-// The server's part, in two steps. The first sets `accepted.wire_version` and `accepted.hello`.
+// The server's part, in two steps. The first sets `accepted.wire_version` and `accepted.hello`. It refuses a
+// client below kMinWireVersion.
 Task<Status> ReceiveHello(NegotiatedConnection& accepted, uint16_t max_wire_version);
 Task<Status> AnswerHello(NegotiatedConnection& accepted, bool is_rejected);
 

@@ -1,4 +1,5 @@
-// What makes a struct an RPC request: `static constexpr Method kMethod` and `using Response = ...`.
+// What makes a struct an RPC request: `static constexpr Method kMethod` and `using Response = ...`. This header belongs
+// to the schema layer, and so may not include the transport.
 //
 // A request that names its sender also has `NodeId GetSender() const`, and is refused unless the caller's certificate
 // is that node's (I16). A request that asks for payload also has `size_t GetMaxReplySize() const`, which the server
@@ -35,9 +36,5 @@ struct Method {
   Role required_role;
   MethodKind kind = MethodKind::kInternal;
 };
-
-inline Dialect GetDialect(const PeerIdentity& peer) {
-  return peer.uses_wire_version_1 ? Dialect::kWireVersion1 : Dialect::kLatest;
-}
 
 }  // namespace rowan

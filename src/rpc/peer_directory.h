@@ -25,7 +25,7 @@ struct PeerDirectory {
   std::map<Address, std::string> names_by_address;
   std::map<NodeId, std::string> names_by_node;
   std::set<std::string> revoked_serials;
-  // From version 2 on, no server uses wire version 1.
+  // Servers and administrative commands must support it. Hosts need not.
   FeatureVersion feature_version = kFeatureVersion1;
 };
 

@@ -49,19 +49,6 @@ RpcClient::RpcClient(Runtime& runtime, const RpcClientOptions& options) : state_
 
 RpcClient::~RpcClient() = default;
 
-EncodedRequest RpcClient::EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const {
-  Encoder encoder;
-  encode(encoder);
-  EncodedRequest request{method, encoder.TakeBuffers()};
-  // The server's version is known only once the link is open.
-  if (encoder.has_added_fields() && state_->context.MayUseWireVersion1()) {
-    Encoder old_encoder(Dialect::kWireVersion1);
-    encode(old_encoder);
-    request.wire_version_1_body = std::make_shared<BufferList>(old_encoder.TakeBuffers());
-  }
-  return request;
-}
-
 Task<Result<Buffer>> RpcClient::CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
                                             Duration silence_timeout) {
   return AwaitResponse<Buffer, KeepEncoded>(PrepareCall(address, std::move(request), timeout, silence_timeout));

@@ -7,8 +7,6 @@
 // while calls time out is replaced.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,8 +26,6 @@ Address AddRouteKey(const Address& address, uint32_t route_key);
 struct EncodedRequest {
   Method method{};
   BufferList body;
-  // Set if the request has added fields and may go to a server of wire version 1.
-  std::shared_ptr<const BufferList> wire_version_1_body;
   uint32_t user_id = current_task_user_id;
 };
 
@@ -56,7 +52,7 @@ class RpcClient {
 
   template <typename Request>
   EncodedRequest EncodeRequest(const Request& request) const {
-    return EncodeWith(Request::kMethod, [&](Encoder& encoder) { EncodeValue(encoder, request); });
+    return {Request::kMethod, EncodeToBuffers(request)};
   }
   // Does not refer to `address` after it returns.
   Task<Result<Buffer>> CallEncoded(const Address& address, EncodedRequest request, Duration timeout,
@@ -109,7 +105,6 @@ class RpcClient {
     Duration silence_timeout;
   };
 
-  EncodedRequest EncodeWith(const Method& method, absl::FunctionRef<void(Encoder&)> encode) const;
   PreparedCall PrepareCall(const Address& address, EncodedRequest request, Duration timeout, Duration silence_timeout);
 
   template <typename Response, Result<Response> (*kDecode)(const Buffer&)>

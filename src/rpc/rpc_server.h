@@ -30,7 +30,7 @@ class RpcServer {
   using ReplySizeFunction = size_t (*)(const Buffer& request);
 
   struct SessionInfo {
-    uint64_t link_id = 0;  // Zero for a client of wire version 1.
+    uint64_t link_id = 0;
     PeerIdentity peer;
     // All since the link was opened.
     uint64_t request_count = 0;
@@ -116,7 +116,7 @@ class RpcServer {
   Task<Result<BufferList>> Dispatch(const Handler& handler, const PeerIdentity& peer, Buffer encoded) const {
     const auto encode = [&](const Result<typename Request::Response>& response) -> Result<BufferList> {
       ROWAN_RETURN_IF_ERROR(response);
-      return EncodeToBuffers(*response, GetDialect(peer));
+      return EncodeToBuffers(*response);
     };
     auto call = StartHandler<Request>(handler, peer, encoded);
     ROWAN_CO_RETURN_IF_ERROR(call);

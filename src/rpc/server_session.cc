@@ -11,7 +11,7 @@ constexpr int kChecksPerTimeout = 4;
 constexpr size_t kRequestCost = 32 * kKiB;
 // A request that has waited for long starts only with this much time left, or else every reply would just be too late.
 constexpr Duration kMaxDeadlineMargin = 500ms;
-// For a client of wire version 1, which sends no deadline.
+// The least time that a request gets while its host's frames arrive slowly, because the host then extends its timeouts.
 constexpr Duration kMaxAdmissionWait = 9s;
 // The flows of one client name try for its tokens at random times, so that each gets a share. The jitter is below the
 // throttle's burst, so no token is lost. The maximum bounds the wait after a limit has been raised.
@@ -30,7 +30,7 @@ Buffer EncodeErrorBody(const Status& error) {
 
 PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
   PeerIdentity identity = negotiated.connection->peer();
-  identity.uses_wire_version_1 = negotiated.wire_version == kWireVersion1;
+  identity.runs_previous_release = negotiated.wire_version < kWireVersion;
   const auto& host_name = negotiated.hello.host_name;
   identity.host_name.assign(host_name.begin(), std::ranges::find(host_name, '\0'));
   return identity;
@@ -38,7 +38,7 @@ PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
 
 void CountSession(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
   metrics.GetValue("rpc_server_connections") += change;
-  if (peer.uses_wire_version_1) metrics.GetValue("rpc_server_outdated_connections") += change;
+  if (peer.runs_previous_release) metrics.GetValue("rpc_server_outdated_connections") += change;
 }
 
 }  // namespace
@@ -58,7 +58,8 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
     return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} does not permit {}", peer.name, method.name);
   }
   // Only hosts may lag. A server or a command would act on a topology and on maps without their added fields.
-  if (peer.uses_wire_version_1 && method.required_role > Role::kClient && peers->feature_version > kFeatureVersion1) {
+  if (peer.runs_previous_release && method.required_role > Role::kClient &&
+      peers->feature_version > kMinFeatureVersion) {
     ++*registered.error_count;
     return MakeError(ErrorCode::kNotSupported, "the cluster has feature version {}, so {} needs a newer rowan on {:?}",
                      peers->feature_version, method.name, peer.name);
@@ -137,8 +138,7 @@ void ServerSession::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint no
   request.queue = &queue_;
   request.ticket = queue_.Acquire(*this, size_class << 16 | request.header.method_id, kRequestCost + waiting.byte_count,
                                   waiting.arrival_time, now);
-  const uint32_t user_id = session_.peer().uses_wire_version_1 ? kUnknownUserId : request.header.user_id;
-  const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);
+  const uint32_t previous_user_id = std::exchange(current_task_user_id, request.header.user_id);
   session_.StartRequest(request, std::move(waiting.body));
   current_task_user_id = previous_user_id;
 }
@@ -178,7 +178,7 @@ void ServerSession::CloseLink() {
 }
 
 void ServerSession::RequestReconnect() {
-  if (link_ && !peer().uses_wire_version_1) link_->Send(MakeHeader(FrameType::kReconnect));
+  if (link_) link_->Send(MakeHeader(FrameType::kReconnect));
 }
 
 void ServerSession::PrepareWrite(Link& /*link*/, Lane lane) {
@@ -326,7 +326,7 @@ void ServerSession::SendResponse(const FrameHeader& request, const Result<Buffer
   FrameHeader header = MakeHeader(FrameType::kResponse);
   header.call_id = request.call_id;
   if (!result.ok()) {
-    header.error = ConvertErrorCode(result.code(), GetDialect(peer()));
+    header.error = result.code();
     link_->Send(header, EncodeErrorBody(result.status()));
   } else if (result->size() > kMaxMessageBytes) {
     return SendResponse(request, CheckMessageSize(result->size()));

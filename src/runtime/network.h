@@ -23,7 +23,7 @@ struct PeerIdentity {
   Role role = Role::kClient;
   std::string certificate_serial;
   // Set by the RpcServer for a caller of the previous release, which knows no later alternative or enumerator.
-  bool uses_wire_version_1 = false;
+  bool runs_previous_release = false;
   // Set by the RpcServer to what a host claims. It is not verified, and is only for statistics.
   std::string host_name;
 };

@@ -56,7 +56,7 @@ class VolumeInode final : public TreeInode {
   Task<Result<Pointer>> Create(std::string name, const InodeMetadata& metadata) override {
     const Attributes& expected = metadata.attributes;
     // A later import of another tree to this path ends the import's own mark, so the empty file needs one too.
-    const bool is_open = S_ISREG(expected.mode) && expected.size > 0 && client_.feature_version() >= kFeatureVersion2;
+    const bool is_open = S_ISREG(expected.mode) && expected.size > 0;
     is_modified_ = true;
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
                               co_await client_.Mutate(CreateInode{.directory = id(),

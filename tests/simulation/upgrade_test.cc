@@ -1,5 +1,5 @@
-// Mixed wire versions and the change of the feature version, under load. A node of wire version 1 stands in for the
-// previous release: it gets no added field and reports none. tests/upgrade runs the real one.
+// Mixed wire versions and the change of the feature version, under load. A node of kMinWireVersion stands in for the
+// previous release. tests/upgrade runs the real one.
 #include "rpc/schema/upgrade.h"
 
 #include "node/directory_identity.h"
@@ -31,7 +31,7 @@ class UpgradeTest : public testing::TestWithParam<uint64_t> {
       RestartNode(name, wire_version);
     }
   }
-  Status Upgrade() { return cluster_.Run(cluster_.CallCatalog(UpgradeClusterRequest{kFeatureVersion2})).status(); }
+  Status Upgrade() { return cluster_.Run(cluster_.CallCatalog(UpgradeClusterRequest{kFeatureVersion3})).status(); }
   uint32_t GetDirectoryFormat(const std::string& name) {
     Disk& disk = cluster_.GetHost(name).runtime().disk();
     return cluster_.Run(LoadRecord<DirectoryIdentity>(disk, kDirectoryIdentityPaths[0]))->format_version;
@@ -40,8 +40,8 @@ class UpgradeTest : public testing::TestWithParam<uint64_t> {
   RandomSource random_{GetParam()};
   SimulatedCluster cluster_{
       {.seed = GetParam(), .store_count = 5, .site_count = 2, .configure = [](NodeConfig& config) {
-         SetWireVersion(config, kWireVersion1);
-         config.meta.catalog.initial_feature_version = kFeatureVersion1;
+         SetWireVersion(config, kMinWireVersion);
+         config.meta.catalog.initial_feature_version = kFeatureVersion2;
        }}};
 };
 
@@ -49,17 +49,17 @@ TEST_P(UpgradeTest, RollingUpgradeAndDowngradeGiveNoError) {
   ClusterLoad load(cluster_, {.seed = GetParam(), .uses_default_clients = true});
   load.context().expects_success = true;
   RestartInRandomOrder(kWireVersion);
-  RestartInRandomOrder(kWireVersion1);
+  RestartInRandomOrder(kMinWireVersion);
   RestartInRandomOrder(kWireVersion);
 
-  RestartNode("store-1", kWireVersion1);
-  EXPECT_THAT(Upgrade().message, HasSubstr("too old for feature version 2: store-1;"));
+  RestartNode("store-1", kMinWireVersion);
+  EXPECT_THAT(Upgrade().message, HasSubstr("too old for feature version 3: store-1;"));
   RestartNode("store-1", kWireVersion);
-  EXPECT_EQ(GetDirectoryFormat("meta-0"), 1);
+  EXPECT_EQ(GetDirectoryFormat("meta-0"), 2);
   EXPECT_THAT(Upgrade(), IsOk());
   EXPECT_THAT(Upgrade(), IsOk());
   cluster_.RunFor(5s);
-  for (const std::string& name : cluster_.ListNodes()) EXPECT_EQ(GetDirectoryFormat(name), 2) << name;
+  for (const std::string& name : cluster_.ListNodes()) EXPECT_EQ(GetDirectoryFormat(name), 3) << name;
   load.Finish();
 }
 

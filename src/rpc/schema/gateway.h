@@ -107,7 +107,7 @@ struct ChooseGatewayRequest {
 
   VolumeId volume;
   bool is_new_session = false;
-  Address unused_address;  // Only wire version 1 sets it.
+  Address unused_address;  // Always empty.
 };
 
 // Returns the volume's version, or kSessionExpired.

@@ -15,7 +15,7 @@ Task<> RunSite(Runtime& runtime, Address address, Duration delay, std::vector<En
   RpcServer server(runtime);
   server.Register<ListServersRequest>([&](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
     co_await runtime.Sleep(delay);
-    co_return ServerList{.sites = sites};
+    co_return ServerList{.sites = sites, .feature_version = kLatestFeatureVersion};
   });
   ROWAN_CHECK(server.Listen(address).ok());
   co_await Future<Empty>().Get();

@@ -22,7 +22,7 @@ class ReleaseClientTest : public testing::Test {
   Task<> RunSite(Runtime& runtime) {
     RpcServer server(runtime);
     server.Register<ListServersRequest>([](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
-      co_return ServerList{.sites = {{"site", kSiteAddress}}};
+      co_return ServerList{.sites = {{"site", kSiteAddress}}, .feature_version = kLatestFeatureVersion};
     });
     server.Register<ReadChannelRequest>([&](const PeerIdentity&, ReadChannelRequest) -> Task<Result<ChannelState>> {
       const ChannelState state = state_;

@@ -1,4 +1,4 @@
-// Negotiation, and what wire version 2 adds to a call: skipped fields, deadlines and reconnection.
+// Negotiation, and skipped fields, deadlines and reconnection.
 #include "unit/rpc/rpc_fixture.h"
 
 namespace rowan {
@@ -36,33 +36,37 @@ TEST_F(RpcTest, SkipsUnknownFieldsInBothDirections) {
   EXPECT_EQ(simulator_.Run(client_.Call(kServerAddress, ExtendedMessage{"text", "hint"}, 1s))->text, "text");
 }
 
-TEST_F(RpcTest, SendsNoAddedFieldToAServerOfVersion1) {
-  server_options_.max_wire_version = kWireVersion1;
-  StartServer();
-  server_->RegisterEncoded(OriginalMessage::kMethod,
-                           [](const PeerIdentity&, Buffer request) -> Task<Result<BufferList>> {
-                             EXPECT_EQ(request.view(), EncodeToString(OriginalMessage{"text"}));
-                             co_return BufferList(request);
-                           });
-  EXPECT_EQ(simulator_.Run(client_.Call(kServerAddress, ExtendedMessage{"text", "hint"}, 1s))->text, "text");
-
-  client_.SetPeerDirectory(std::make_shared<PeerDirectory>(PeerDirectory{.feature_version = kFeatureVersion2}));
-  EXPECT_THAT(Call().status().message, HasSubstr("too old for feature version 2"));
+std::shared_ptr<PeerDirectory> MakePeerDirectory(FeatureVersion feature_version) {
+  return std::make_shared<PeerDirectory>(PeerDirectory{.feature_version = feature_version});
 }
 
-TEST_F(RpcTest, SendsNoAddedFieldOrErrorCodeToAClientOfVersion1) {
+TEST_F(RpcTest, RefusesAServerOfThePreviousReleaseAfterTheUpgrade) {
+  server_options_.max_wire_version = kMinWireVersion;
   StartServer();
-  server_->Register<ExtendedMessage>(ExtendHint);
-  RpcClient old_client(simulator_.runtime(), {.max_wire_version = kWireVersion1});
+  client_.SetPeerDirectory(MakePeerDirectory(kFeatureVersion2));
+  EXPECT_TRUE(Call().ok());
+  client_.SetPeerDirectory(MakePeerDirectory(kFeatureVersion3));
+  EXPECT_THAT(Call().status().message, HasSubstr("too old for feature version 3"));
+}
+
+TEST_F(RpcTest, ServesOnlyHostsOfThePreviousReleaseAfterTheUpgrade) {
+  StartServer();
+  RpcClient old_client(simulator_.runtime(), {.max_wire_version = kMinWireVersion});
   const auto call = [&](const auto& request) { return simulator_.Run(old_client.Call(kServerAddress, request, 1s)); };
-  EXPECT_EQ(call(ExtendedMessage{"text"})->hint, "");
-  EXPECT_EQ(call(EchoRequest{.error = MakeError(ErrorCode::kVolumeHeld)}).code(), ErrorCode::kUnavailable);
-  EXPECT_EQ(Call({.error = MakeError(ErrorCode::kVolumeHeld)}).code(), ErrorCode::kVolumeHeld);
+  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion2));
   EXPECT_TRUE(call(PrivilegedRequest<Role::kServer>{}).ok());
 
-  server_->SetPeerDirectory(std::make_shared<PeerDirectory>(PeerDirectory{.feature_version = kFeatureVersion2}));
+  server_->SetPeerDirectory(MakePeerDirectory(kFeatureVersion3));
   EXPECT_EQ(call(PrivilegedRequest<Role::kServer>{}).code(), ErrorCode::kNotSupported);
   EXPECT_TRUE(call(EchoRequest{}).ok());
+  RpcClient new_client(simulator_.runtime());
+  EXPECT_TRUE(simulator_.Run(new_client.Call(kServerAddress, PrivilegedRequest<Role::kServer>{}, 1s)).ok());
+}
+
+TEST_F(RpcTest, RefusesAClientOfWireVersion1) {
+  StartServer();
+  EXPECT_THAT(simulator_.Run(OpenConnection(simulator_.runtime().network(), kServerAddress, {}, 1)).status().message,
+              HasSubstr("peer needs wire version 2"));
 }
 
 TEST_F(RpcTest, OffersItsOwnVersionToALaterClient) {

@@ -1,0 +1,15 @@
+// What a CatalogEntry could contain in the previous release. It changes only when a release begins.
+#pragma once
+
+#include "catalog/catalog_commands.h"
+#include "raft/released_layout.h"
+
+namespace rowan {
+
+using ReleasedCatalogLayout =
+    TypeList<Released<CatalogCommand, 28>, Released<CreateVolumeCommand, 8>, Released<ErrorCode, 35>,
+             Released<Grant, 7>, Released<GrantScope, 2>, Released<NodeKind, 4>, Released<NodeState, 3>,
+             Released<PlacementGroup, 5>, Released<PublishReleaseCommand, 5>, Released<Redundancy, 2>,
+             Released<TopologyChange, 11>>;
+
+}  // namespace rowan
