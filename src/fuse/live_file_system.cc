@@ -281,6 +281,10 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   if (has(FUSE_SET_ATTR_MTIME) && !has(FUSE_SET_ATTR_MTIME_NOW)) {
     change.modification_time = ConvertToWallTime(values.st_mtim);
   }
+  // The later write of a dirty page would replace the time. During a truncation the kernel writes no page.
+  if (has(FUSE_SET_ATTR_MTIME) && !change.size && MayHaveDirtyPages(node)) {
+    co_await session().InvalidateContent(nodes_.GetNode(change.inode));
+  }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
   if (change.size) {

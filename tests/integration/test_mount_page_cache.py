@@ -291,3 +291,13 @@ def test_end_of_a_rotated_log_is_its_current_size(mounts):
         assert os.copy_file_range(file.fileno(), copy.fileno(), 1) == 1
         append_bytes(mounts[1] / "log", b"y" * 10)
         assert file.seek(0, os.SEEK_END) == 20
+
+
+def test_flush_of_a_mapping_keeps_an_explicit_modification_time(mounts):
+    with open(mounts[0] / "file", "w+b", 0) as file:
+        file.truncate(PAGE)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[0] = 1
+            os.utime(file.fileno(), (10**9, 10**9))
+    assert (mounts[1] / "file").stat().st_mtime == 10**9
+    assert (mounts[1] / "file").read_bytes()[0] == 1
