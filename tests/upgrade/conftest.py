@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-sys.path.append(str(Path(__file__).parents[1] / "fault"))
+sys.path += [str(Path(__file__).parents[1] / name) for name in ("fault", "integration")]
 pytest.register_assert_rewrite("workload")
 
 
