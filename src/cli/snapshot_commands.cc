@@ -93,11 +93,7 @@ Status PurgeSnapshot(AdminSession& session, const NamedSnapshots& snapshots) {
   const VolumeInfo& volume = snapshots.volume;
   const RequestId request_id = session.CreateRequestId();
   if (!snapshots.has_live) {
-    if (session.topology().HasFeatureVersion(kFeatureVersion2)) {
-      return session.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
-    }
-    // Feature version 1 purges a snapshot only by its live name. An interruption between the two steps loses nothing.
-    ROWAN_RETURN_IF_ERROR(SetDeleted(session, snapshots, /*is_deleted=*/false));
+    return session.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
   }
   return session.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
 }

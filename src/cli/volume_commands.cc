@@ -150,14 +150,12 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
                              {"Inodes", std::to_string(usage.inode_count)},
                              {"Snapshots", std::to_string(usage.snapshot_count)},
                              {"Sessions", std::to_string(usage.session_count)}});
-  if (session->topology().HasFeatureVersion(kFeatureVersion2)) {
-    if (const auto spaces = FetchVolumeSpaces(*session, {volume.group}); spaces.contains(volume.id)) {
-      json["snapshot_bytes"] = spaces.at(volume.id).snapshot_bytes;
-      table.push_back({"Snapshot space", FormatSize(spaces.at(volume.id).snapshot_bytes)});
-    }
-    ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
-    AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
+  if (const auto spaces = FetchVolumeSpaces(*session, {volume.group}); spaces.contains(volume.id)) {
+    json["snapshot_bytes"] = spaces.at(volume.id).snapshot_bytes;
+    table.push_back({"Snapshot space", FormatSize(spaces.at(volume.id).snapshot_bytes)});
   }
+  ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
+  AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->RunVolumeQuery(volume, ListSnapshotsQuery()));
   PrintResult(options, json, FormatTable(table) + DescribeMirrorSnapshots(volume.name, snapshots));
   return {};

@@ -171,9 +171,7 @@ Task<Result<Version>> ExportTree(PosixRuntime& runtime, VolumeClient& client, Se
   ROWAN_CO_ASSIGN_OR_RETURN(const PathComponents path, SplitVolumePath(client.volume(), options.volume_path));
   View view = client.reader().view();
   if (!view.snapshot) {
-    if (client.feature_version() >= kFeatureVersion2) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await client.reader().RecallLease(LeaseKind::kWriteLease, InodeId()));
-    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await client.reader().RecallLease(LeaseKind::kWriteLease, InodeId()));
     ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult pin, co_await client.Mutate(CreatePin{}));
     view.snapshot = pin.version;
   }

@@ -60,9 +60,7 @@ class MirrorUpdate {
     };
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
     ROWAN_CO_ASSIGN_OR_RETURN(const Topology topology, co_await link_.source.Call(link_.runtime(), read_topology));
-    if (!topology.HasFeatureVersion(kFeatureVersion2)) {
-      co_return MakeError(ErrorCode::kNotSupported, "the source cluster needs `rowan cluster upgrade` first");
-    }
+    ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(topology.feature_version, kMinFeatureVersion, "a mirror's source"));
     ROWAN_CO_ASSIGN_OR_RETURN(const auto channels, co_await link_.CallSource(ListChannelsRequest()));
     recovery_commands_ = ListRecoveryCommands(source_, topology.grants, channels);
     for (std::optional<uint32_t> user_id = 0; user_id && topology.HasFeatureVersion(kFeatureVersion3);) {
