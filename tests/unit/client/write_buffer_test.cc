@@ -21,6 +21,7 @@ class WriteBufferTest : public testing::Test {
  protected:
   void AddWrite(const WriteData& write, std::string_view data) {
     buffer_.AddWrite(write, Buffer::Copy(data), WallTime());
+    buffer_.SendPieces();
     RunReadyTasks();
   }
   void StartFlush() {
