@@ -52,3 +52,19 @@ FUSE gives id 0 to every thread outside the mount's PID namespace. Keying their 
 an open file: one overwrites or consumes the other's record. Never consuming a record is sound (reasoned), but then a reader
 of a file that changes in place fails for as long as it keeps the file open, and only sometimes. So their reads are refused
 from the start, unless the mount has `--allow-split-io`.
+
+## Checking against 4.18
+
+Version 0.2 claimed 4.18 by reasoning alone. Its imported functions and FUSE flags were then compared with the sources of
+RHEL 8.1 and 8.3, and run under a mock of that kernel.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Every notification spun for ever before 5.9 | Without `close_range`, glibc's `closefrom` repeats until `/proc/self/fd` is empty. That is the main thread's table, not the unshared one. | Close each number below the thread's `FDSize`. |
+| Release mounts could not list directories on RHEL 8.1 | ENOSYS for OPENDIR is an error without `FUSE_NO_OPENDIR_SUPPORT`. RHEL 8.3 has that flag. | Answer OPENDIR unless the flag is offered. |
+| Each `execve` took 1 to 5 s | It holds `cred_guard_mutex` from before its path walk, and `/proc/TID/syscall` needs that. Each inspection ran into its timeout. | READ has the handle's flags, with `__FMODE_EXEC`. The kernel neither splits nor splices such reads, so they are not inspected. |
+| Many `execve` calls together could occupy all workers (reasoned) | An inspection of `/proc/TID/stack` that has timed out keeps its worker until the `execve` ends, which may need a worker for a notification. | One such inspection per thread, and 32 in all. |
+| `export` reported success for a file that the disk had refused | `syncfs` ignores errors of write-back before 5.8. | `sync_file_range` with only `WAIT_BEFORE` after it returns each file's error. An `fsync` per file would flush the device each time. |
+
+No file of `/proc` tells without that lock whether a thread is in `execve`. Polling whether the inspecting worker sleeps
+would, but is not needed while lookups inspect only the stack, with a timeout of 5 ms.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "fuse/caller.h"
+
 namespace rowan {
 
 std::vector<size_t> CallLayout::ListPossibleIndexes(ByteRange range) const {
@@ -35,6 +37,8 @@ std::vector<size_t> ComputePartLengths(std::span<const iovec> buffers, size_t re
   }
   return lengths;
 }
+
+bool CallPart::IsOfExecutedProgram() const { return GetRequiredBits(open_flags) == S_IXOTH; }
 
 CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_count) {
   CallLayout layout{ReadSystemCall(thread_id)};

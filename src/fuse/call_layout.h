@@ -16,6 +16,11 @@ struct CallPart {
   InodeId inode;
   uint64_t handle = 0;
   ByteRange range;
+  int open_flags = 0;
+
+  // Whether execve has opened the handle. Only the kernel reads such a handle, and neither splits nor splices a read.
+  // Before Linux 5.7, execve meanwhile holds the lock that InspectCaller needs.
+  bool IsOfExecutedProgram() const;
 };
 
 struct CallLayout {

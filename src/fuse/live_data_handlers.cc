@@ -50,7 +50,8 @@ Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId 
 }
 
 Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
-  const CallPart part{fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), size}};
+  const CallPart part{
+      fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), size}, file.flags};
   // Only a direct read has a lock owner.
   return file.lock_owner != 0 ? ReadDirectly(request, part) : ReadPages(request, part);
 }
@@ -74,7 +75,7 @@ Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
 }
 
 Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
-  const auto [thread_id, inode, handle, range] = part;
+  const auto [thread_id, inode, handle, range, open_flags] = part;
   const auto open_file = FindOpenFile(inode.value());
   if (open_file) {
     open_file->RecordPageFault(thread_id, handle);

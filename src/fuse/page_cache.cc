@@ -26,12 +26,14 @@ bool HasSamePermissions(const Attributes& left, const Attributes& right) {
 }
 
 // Whether the thread that has sent a page read is certain not to get SIGBUS if that fails.
-Task<bool> ToleratesReadError(PosixRuntime& runtime, pid_t thread_id) {
+Task<bool> ToleratesReadError(PosixRuntime& runtime, CallPart read) {
+  const pid_t thread_id = read.thread_id;
   // The call of a preempted thread is not visible.
   for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;)
     co_await runtime.Sleep(ThreadProgress::kPollInterval);
   // A thread that waits for the page, and not for the reply, has sent a read-ahead.
-  co_return IsWaitingForPage(thread_id) || (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
+  if (IsWaitingForPage(thread_id)) co_return true;
+  co_return !read.IsOfExecutedProgram() && (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
 }
 
 bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
@@ -363,12 +365,12 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   // right only for a page without data.
   const bool is_partial_page = end_offset > range.offset && std::cmp_less_equal(range.length, getpagesize());
   const bool may_be_fault =
-      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(runtime, read.thread_id);
+      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(runtime, read);
   const auto may_interfere = [&](const ReplyEffect& effect) {
     return effect.old_size > end_offset || IsShortRead(effect) || (IsLocalChange(effect) && may_exceed_end());
   };
   if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout)) {
-    co_return is_partial_page && !co_await ToleratesReadError(runtime, read.thread_id);
+    co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
   }
   if (!may_exceed_end()) co_return true;
   if (is_repetition() || may_be_fault) {

@@ -55,6 +55,7 @@ SplitReads::Position SplitReads::FindPosition(const CallLayout& layout, const Ca
 }
 
 Task<Result<BufferList>> SplitReads::Read(CallPart part) {
+  if (part.IsOfExecutedProgram()) co_return co_await read_range_(part.inode, part.range);
   const Key key = MakeKey(part, part.range.offset);
   Sequence* const stored_sequence = sequences_.Find(key);
   const bool may_lack_first_part = has_unknown_first_parts_ && stored_sequence == nullptr;
