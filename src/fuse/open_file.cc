@@ -114,7 +114,7 @@ Status OpenFile::CheckAllHandles() const {
 }
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {
-  if (state_.is_unfinished && state_.writers.IsKilledWriter(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (state_.is_unfinished && state_.writers.RecordClose(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {

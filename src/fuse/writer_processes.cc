@@ -56,7 +56,7 @@ void WriterProcesses::AddMapper(pid_t thread_id) {
   AddId(mapper_thread_ids, thread_id);
 }
 
-bool WriterProcesses::IsKilledWriter(pid_t thread_id) {
+bool WriterProcesses::RecordClose(pid_t thread_id) {
   if (samba.RecordClose(thread_id)) return true;
   if (process_ids.empty() || !IsBeingKilled(thread_id)) return false;
   const auto status = ReadProcessStatus(thread_id);

@@ -19,9 +19,9 @@ struct WriterProcesses {
   // For a thread that may have the file mapped for writing. Its process need not have a descriptor any more.
   void AddMapper(pid_t thread_id);
 
-  // Whether `thread_id`, which is closing a descriptor, belongs to a writer that a signal is ending, or to an smbd
-  // whose client has left.
-  bool IsKilledWriter(pid_t thread_id);
+  // Returns whether `thread_id`, which is closing a descriptor, belongs to a writer that a signal is ending, or to an
+  // smbd whose client has left.
+  bool RecordClose(pid_t thread_id);
   // Whether a signal is ending a process that has the file mapped. The kernel names no process when it writes pages.
   bool HasKilledMapper() const;
 
