@@ -1,5 +1,7 @@
 # Permission checks in shared directories
 
+The reuse of a lookup and the claim of absence gave wrong results, and are gone: see [inferences.md](inferences.md).
+
 ## Problem
 
 With `default_permissions` and zero timeouts, the kernel sends a GETATTR for every directory that it passes or changes. The

@@ -41,6 +41,7 @@ enum class RecordKind : uint32_t {
   kDirectoryCookie,
   kPageLimit,
   kMountedVolume,
+  kPendingTruncation,
 };
 
 class RetainedRecord;

@@ -49,6 +49,7 @@ bool Caller::IsInGroup(gid_t group_id) {
 }
 
 bool Caller::HasCapability(int capability, const Attributes& inode) {
+  if (!LoadCredentials().is_known) return user_id_ == 0;
   return (LoadCredentials().capabilities >> capability & 1) != 0 && IsIdMapped(thread_id_, "uid_map", inode.user_id) &&
          IsIdMapped(thread_id_, "gid_map", inode.group_id);
 }

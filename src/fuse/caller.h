@@ -1,5 +1,6 @@
 // The credentials of the thread that sent a FUSE request. The request has its user and group. Supplementary groups and
-// capabilities come from /proc when they are first needed; whatever cannot be read there is not granted.
+// capabilities come from /proc when they are first needed. A caller that /proc does not show has no supplementary
+// groups, and has all capabilities if it is root and otherwise none.
 #pragma once
 
 #include <fuse_lowlevel.h>

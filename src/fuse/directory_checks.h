@@ -18,23 +18,19 @@ class DirectoryChecks {
  public:
   DirectoryChecks(PosixRuntime& runtime, ViewReader& reader);
 
-  // Call it first for every GETATTR. Returns true if `inode` is a directory whose attributes are not leased, and the
-  // request is certain to be a permission check.
+  // Returns true if `inode` is a directory whose attributes are not leased, and the thread's GETATTR of it is certain
+  // to be a permission check.
   Task<bool> IsUnleasedCheck(pid_t thread_id, InodeId inode);
   // The reply to such a request. Only the type, mode and owner are fresh.
-  Task<Result<Attributes>> AnswerCheck(pid_t thread_id, InodeId directory);
+  Task<Result<Attributes>> AnswerCheck(InodeId directory);
   // A GETATTR does not name the type of its inode, so only recorded directories are inspected.
   void RecordDirectory(InodeId directory);
-  // The permissions that the kernel has received for the thread's last GETATTR, if that was a check of `directory`, and
-  // they are still fresh.
-  std::optional<Attributes> FindCheckedPermissions(pid_t thread_id, InodeId directory);
 
  private:
   PosixRuntime& runtime_;
   ViewReader& reader_;
   const bool can_read_stacks_;
   LruCache<InodeId, size_t> check_counts_;
-  LruCache<pid_t, Attributes> last_checks_;
   TaskGroup lease_requests_;
 };
 

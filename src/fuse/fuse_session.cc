@@ -29,6 +29,7 @@ constexpr Duration kShutdownTimeout = 3s;
 // The successor repeats the requests that take longer.
 constexpr Duration kHandoverDrainTimeout = 100ms;
 constexpr Duration kUnmountQueryTimeout = 500ms;
+constexpr const char* kCapabilitiesOptionName = "the FUSE capabilities";
 
 enum class EndCause : uint8_t { kUnmount, kHandover };
 
@@ -37,7 +38,7 @@ std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) 
   return {{"--read-only", fmt::to_string(options.is_read_only)},
           {"SELinux contexts", FormatSelinuxOptions(options.selinux_contexts)},
           {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
-          {"the FUSE capabilities", fmt::to_string(options.capabilities)}};
+          {kCapabilitiesOptionName, fmt::to_string(options.capabilities)}};
 }
 
 // umount(8) examines the mount point first, and ignores an error.
@@ -118,6 +119,10 @@ Status FuseSession::Mount() {
   if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
     for (const auto& [name, value] : *inherited_options) {
       if (fixed_options[name] == value) continue;
+      // A live mount of Rowan 0.2 has one more capability, which the handlers still support.
+      if (name == kCapabilitiesOptionName && value == fmt::to_string(options_.capabilities | FUSE_CAP_ATOMIC_O_TRUNC)) {
+        continue;
+      }
       return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
                        fixed_options[name], options_.mount_point);
     }

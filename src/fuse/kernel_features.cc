@@ -27,7 +27,7 @@ KernelFeatures::KernelFeatures(std::string_view init_request) {
 
 void KernelFeatures::CompleteInitReply(fuse_init_out& reply, unsigned page_limit) const {
   const uint64_t flags = flags_ & (FUSE_MAX_PAGES | FUSE_ABORT_ERROR | FUSE_INIT_EXT | FUSE_PARALLEL_DIROPS |
-                                   kDirectIoAllowMmapFlag | kHasSyncfsFlag);
+                                   FUSE_SETXATTR_EXT | kDirectIoAllowMmapFlag | kHasSyncfsFlag);
   reply.flags |= static_cast<uint32_t>(flags);
   reply.flags2 |= static_cast<uint32_t>(flags >> 32);
   reply.max_write = kMaxIoBytes;
@@ -44,6 +44,19 @@ void TranslateRequest(std::span<char> request) {
   uint32_t& opcode = reinterpret_cast<fuse_in_header*>(request.data())->opcode;
   if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
   if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
+}
+
+// A predecessor may not have negotiated the extension, so the message itself decides: between the basic fields and the
+// value, only the extension puts a zero byte before the one that ends the name.
+std::string TranslateSetXattr(std::string_view request) {
+  constexpr size_t kExtensionOffset = sizeof(fuse_in_header) + FUSE_COMPAT_SETXATTR_IN_SIZE;
+  std::string message(request);
+  auto* const arguments = reinterpret_cast<fuse_setxattr_in*>(&message[sizeof(fuse_in_header)]);
+  if (message.find('\0', kExtensionOffset) + 1 == message.size() - arguments->size) return message;
+  if ((arguments->setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) == 0) arguments->flags |= kKeepsSetgidXattrFlag;
+  message.erase(kExtensionOffset, sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE);
+  reinterpret_cast<fuse_in_header*>(message.data())->len = message.size();
+  return message;
 }
 
 }  // namespace rowan

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace rowan {
@@ -36,5 +37,11 @@ inline constexpr std::string_view kTemporaryFileName = "/";
 // Replaces the opcodes that libfuse 3.14 does not know. TMPFILE becomes CREATE, which has the same layout. SYNCFS
 // becomes BMAP, with undefined arguments: the kernel sends a real BMAP only for a mount of a block device.
 void TranslateRequest(std::span<char> request);
+
+// Among the flags of a SETXATTR handler: the kernel has found that an access ACL need not clear the setgid bit. It says
+// so only with FUSE_SETXATTR_EXT (Linux 5.13).
+inline constexpr int kKeepsSetgidXattrFlag = 1 << 30;
+// Returns a copy of the SETXATTR `request` without the fields of FUSE_SETXATTR_EXT, which libfuse 3.14 does not know.
+std::string TranslateSetXattr(std::string_view request);
 
 }  // namespace rowan

@@ -52,6 +52,7 @@ class LiveFileSystem::PendingHandle {
     if (handle_ != 0) owner_.handle_removals_.Spawn(owner_.RemoveHandle(inode_, handle_));
   }
 
+  uint64_t id() const { return handle_; }
   OpenFile& file() const { return *file_; }
 
   // Replies to CREATE if `has_entry`, and otherwise to OPEN.
@@ -105,61 +106,75 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
     if (created.ok()) {
       PendingHandle handle(*this, created->inode, file.flags);
       if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
-      target_lookups_.RecordNewName(creation.directory);
       privileges_.RecordCreation(*created);
       co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
     }
-    const bool is_exclusive = (file.flags & O_EXCL) != 0;
-    const bool has_existed = created.code() == ErrorCode::kAlreadyExists;
-    if (ConvertToErrno(created.code()) == EIO || creation.is_anonymous || (is_exclusive && has_existed)) {
-      co_return created.status();
-    }
+    if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
 
-    // Another host has created the name since the kernel's lookup, or that lookup has only claimed its absence. An
-    // existing file can be opened even where none may be created.
+    // Another host has created the name since the kernel's lookup.
     const auto existing = co_await client_.reader().RunQuery(LookupQuery{creation.directory, name});
-    if (!existing.ok() && !has_existed) co_return created.status();
     if (existing.code() == ErrorCode::kNotFound) continue;
     ROWAN_CO_RETURN_IF_ERROR(existing);
-    if (is_exclusive) co_return MakeError(ErrorCode::kAlreadyExists);
-    target_lookups_.RecordExistingName(creation.directory);
-    // After ESTALE the kernel repeats the path walk.
+    // After ESTALE the kernel repeats the path walk, but only once.
     if (!S_ISREG(existing->mode)) break;
-    Caller caller = GetCaller(request);
-    ROWAN_CO_RETURN_IF_ERROR(
-        co_await permissions_.CheckOpenInsteadOfCreation(caller, creation.directory, *existing, file.flags));
-    co_return co_await OpenExisting(request, *existing, file.flags, /*has_entry=*/true);
+    co_return co_await OpenInsteadOfCreating(request, creation.directory, *existing, file.flags);
   }
   co_return MakeError(ErrorCode::kStale);
 }
 
-Task<Result<Attributes>> LiveFileSystem::FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags) {
-  if (const auto found = co_await recent_lookups_.FindFileOfCall(thread_id, inode)) co_return *found;
-  // A truncation makes the old size irrelevant.
-  co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/(flags & O_TRUNC) != 0});
+Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags) {
+  Caller caller = GetCaller(request);
+  const bool needs_truncation = (flags & O_TRUNC) != 0 && file.size > 0;
+  if (needs_truncation && caller.thread_id() == 0) co_return MakeError(ErrorCode::kStale);
+  const Status permission = co_await permissions_.CheckOpenInsteadOfCreation(caller, directory, file, flags);
+  // The kernel knows the caller's groups, and decides when it repeats the call.
+  if (permission.code == ErrorCode::kPermissionDenied && !caller.HasKnownGroups())
+    co_return MakeError(ErrorCode::kStale);
+  ROWAN_CO_RETURN_IF_ERROR(permission);
+  kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
+  PendingHandle handle(*this, file.inode, flags);
+  if (needs_truncation) pending_truncations_.Add(caller.thread_id(), file.inode, handle.id());
+  co_return co_await handle.Reply(request, file, flags, /*has_entry=*/true);
 }
 
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
-  Result<Attributes> fetched = co_await FetchAttributesForOpen(caller.thread_id(), InodeId(node), file.flags);
   recent_lookups_.ForgetThread(caller.thread_id());
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, std::move(fetched));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
+                            co_await open_checks_.FetchAttributes(caller.thread_id(), InodeId(node), file.flags));
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, attributes, file.flags));
-  co_return co_await OpenExisting(request, attributes, file.flags, /*has_entry=*/false);
-}
-
-Task<Status> LiveFileSystem::OpenExisting(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
-  PendingHandle handle(*this, attributes.inode, flags);
-  if ((flags & O_TRUNC) != 0) {
-    Caller caller = GetCaller(request);
-    ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, attributes));
-    ROWAN_CO_ASSIGN_OR_RETURN(
-        const MutationResult result,
-        co_await handle.file().Truncate(caller.thread_id(), IsWritable(flags), clears_privilege_bits));
-    attributes = result.attributes.value_or(attributes);
+  PendingHandle handle(*this, attributes.inode, file.flags);
+  // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
+  if ((file.flags & O_TRUNC) != 0) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, handle.id()));
     page_cache_.RecordExactSize(attributes);
   }
-  co_return co_await handle.Reply(request, attributes, flags, has_entry);
+  co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
+}
+
+Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle) {
+  Caller caller = GetCaller(request);
+  const auto open_file = FindOpenFile(file.inode.value());
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, file));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const MutationResult result,
+      co_await open_file->Truncate(caller.thread_id(), open_file->IsWritable(handle), clears_privilege_bits));
+  co_return result.attributes.value_or(file);
+}
+
+Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, SetAttributes change) {
+  const auto open_file = FindOpenFile(change.inode.value());
+  // The SETATTR of O_TRUNC names no handle, and so looks like that of `truncate`. In the latter case the last writer
+  // may close the file meanwhile, and then the removal of this handle finishes it.
+  std::optional<PendingHandle> handle;
+  if (change.size == 0 && !change.is_open_for_writing && open_file && open_file->has_writable_handles()) {
+    handle.emplace(*this, change.inode, O_WRONLY);
+    change.is_open_for_writing = true;
+  }
+  if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
+  if (open_file && change.size == 0) open_file->ClearFailure();
+  co_return attributes;
 }
 
 // FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
@@ -184,6 +199,7 @@ Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_f
 }
 
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
+  pending_truncations_.Remove(handle);
   const auto file = FindOpenFile(inode.value());
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);

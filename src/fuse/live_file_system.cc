@@ -39,9 +39,14 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
       busy_entries_(session.runtime()),
       directory_checks_(session.runtime(), client.reader()),
       recent_lookups_(session.runtime(), client.reader()),
-      repeated_lookups_(session.runtime(), client.reader()),
-      target_lookups_(session.runtime()),
-      permissions_(client.reader(), recent_lookups_),
+      repeated_lookups_(session.runtime(), client.reader(), options.uses_kernel_cache),
+      open_checks_(session.runtime(), client.reader()),
+      pending_truncations_(*client.retained_memory()),
+      permissions_(client.reader(), kernel_permissions_,
+                   [this](InodeId inode) {
+                     const auto file = FindOpenFile(inode.value());
+                     return file && file->has_writable_handles();
+                   }),
       privileges_(client) {
   InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
@@ -112,12 +117,14 @@ std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
 Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
-  const Status permission = co_await permissions_.CheckMutation(caller, operation);
+  const Status permission = co_await permissions_.CheckMutation(caller, operation, client_.feature_version());
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   recent_lookups_.ForgetThread(caller.thread_id());
   Result<MutationResult> result =
       co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
-  if (result.ok()) repeated_lookups_.RecordMutation(operation, *result);
+  if (!result.ok()) co_return result;
+  repeated_lookups_.RecordMutation(operation, *result);
+  kernel_permissions_.RecordMutation(operation, *result);
   co_return result;
 }
 
@@ -140,33 +147,16 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
   co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
 }
 
-// The kernel checks other permissions for an absent name than for one that exists, so both must have the same outcome.
-Task<bool> LiveFileSystem::MayClaimAbsence(Caller& caller, const LookupQuery& lookup) {
-  const pid_t thread_id = caller.thread_id();
-  if (!target_lookups_.InspectsDirectory(lookup.directory) || client_.reader().FindLeasedAttributes(lookup) ||
-      client_.reader().FindLeasedAttributes(GetAttributesQuery{lookup.directory})) {
-    co_return false;
-  }
-  const std::optional<Attributes> directory = directory_checks_.FindCheckedPermissions(thread_id, lookup.directory);
-  if (!directory || !co_await permissions_.MayChangeEntries(caller, *directory)) co_return false;
-  // The sticky bit protects a target. So may a security module, unless it lets the source leave the same directory.
-  const bool allows_rename = ((directory->mode & S_ISVTX) == 0 || directory->user_id == caller.user_id()) &&
-                             recent_lookups_.IsLastLookupIn(thread_id, lookup.directory);
-  co_return co_await target_lookups_.MayClaimAbsence(thread_id, lookup.name, allows_rename);
-}
-
 Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
   std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
   if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  if (!repeated_answer && lookup.name != kSnapshotListName && co_await MayClaimAbsence(caller, lookup)) {
-    recent_lookups_.ForgetName(caller.thread_id(), lookup);
-    co_return MakeError(ErrorCode::kNotFound);
-  }
   Result<Attributes> found =
       repeated_answer ? *std::move(repeated_answer) : co_await repeated_lookups_.RunLookup(caller.thread_id(), lookup);
+  // A write clears setuid and setgid without ending the lease on permissions, and `link` checks them by this reply.
   if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
-      (caller.thread_id() == 0 || client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
+      ((found->mode & (S_ISUID | S_ISGID)) != 0 ||
+       client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
     found = co_await FetchAttributes(found->inode);
   }
   if (recent_lookups_.RecordLookup(caller.thread_id(), lookup, found) &&
@@ -189,6 +179,7 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   }
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
+  kernel_permissions_.RecordReply(*found, open_files_.contains(found->inode));
   // With a cached name, a squashed root would pass the directory unchecked.
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};
@@ -229,32 +220,26 @@ Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, 
 Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
-  // The kernel asks for the ACL when a user other than the owner opens a file.
-  if (name == kAccessAclName &&
-      !client_.reader().FindLeasedAttributes(GetAttributesQuery{InodeId(node), /*is_for_traversal=*/true})) {
-    const auto file = co_await recent_lookups_.FindFileOfCall(caller.thread_id(), InodeId(node));
-    if (file && !file->has_xattrs) co_return MakeError(ErrorCode::kNoAttribute);
-  }
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
 }
 
 Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   kernel_cache_.RecordRequest(request);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  recent_lookups_.ForgetThread(thread_id);
   if (co_await directory_checks_.IsUnleasedCheck(thread_id, InodeId(node))) {
-    recent_lookups_.ForgetThread(thread_id);
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions,
-                              co_await directory_checks_.AnswerCheck(thread_id, InodeId(node)));
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions, co_await directory_checks_.AnswerCheck(InodeId(node)));
+    kernel_permissions_.RecordReply(permissions, /*is_open=*/false);
     co_return ReplyAttributes(request, permissions, nodes_.GetNode(InodeId(node)), 0);
   }
-  recent_lookups_.ForgetEarlierCall(thread_id);
-  std::optional<Attributes> found = co_await recent_lookups_.FindFileOfCall(thread_id, InodeId(node));
-  if (!found) {
-    ROWAN_CO_ASSIGN_OR_RETURN(found, co_await FetchAttributes(InodeId(node)));
-  }
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await FetchAttributes(InodeId(node)));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
-  Attributes& attributes = *found;
-  recent_lookups_.RecordAttributes(thread_id, attributes);
+  if (const auto handle = pending_truncations_.FindHandle(thread_id, attributes.inode)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, *handle));
+    pending_truncations_.Remove(*handle);
+  }
+  kernel_permissions_.RecordReply(attributes, open_files_.contains(attributes.inode));
+  if (S_ISREG(attributes.mode)) open_checks_.RecordAttributes(thread_id, attributes);
   if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);
   page_cache_.RecordWriterReturn(attributes.inode, thread_id);
   // The request has a handle if it is for SEEK_END.
@@ -296,10 +281,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     co_await RecordExtension(node);
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
-  const auto open_file = FindOpenFile(node);
-  if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
-  if (open_file && change.size == 0) open_file->ClearFailure();
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareReply(attributes);
   page_cache_.RecordExactSize(attributes);
@@ -361,7 +343,6 @@ Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_direct
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
     co_return MakeError(ErrorCode::kInvalidArgument);
   }
-  target_lookups_.RecordNewName(InodeId(target_directory));
   const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
                           : flags == RENAME_EXCHANGE ? RenameMode::kExchange
                                                      : RenameMode::kReplace;
@@ -374,7 +355,8 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
   const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
                          : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
                                                         : XattrMode::kSet;
-  return MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode});
+  return MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode,
+                                          /*clears_setgid=*/(flags & kKeepsSetgidXattrFlag) == 0});
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {

@@ -12,15 +12,17 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
 #include "fuse/node_map.h"
+#include "fuse/open_checks.h"
 #include "fuse/open_file.h"
 #include "fuse/page_baselines.h"
 #include "fuse/page_cache.h"
+#include "fuse/pending_truncations.h"
 #include "fuse/permissions.h"
 #include "fuse/privilege_remover.h"
+#include "fuse/recent_lookups.h"
 #include "fuse/repeated_lookups.h"
 #include "fuse/split_reads.h"
 #include "fuse/split_writes.h"
-#include "fuse/target_lookups.h"
 
 namespace rowan {
 
@@ -28,8 +30,9 @@ class SnapshotFileSystem;
 
 class LiveFileSystem final : public FileSystem {
  public:
-  static constexpr unsigned kCapabilities = FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
-                                            FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
+  // FUSE_CAP_ATOMIC_O_TRUNC is left out, because the kernel can refuse an open after the reply to its OPEN (I19).
+  static constexpr unsigned kCapabilities =
+      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
 
   LiveFileSystem(FuseSession& session, VolumeClient& client, NodeMap nodes, SnapshotFileSystem& snapshots,
                  const LiveMountOptions& options);
@@ -64,7 +67,6 @@ class LiveFileSystem final : public FileSystem {
 
   // Names and attributes: live_file_system.cc.
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
-  Task<bool> MayClaimAbsence(Caller& caller, const LookupQuery& lookup);
   Task<Result<Attributes>> FindEntry(Caller& caller, LookupQuery lookup);
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
   Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
@@ -87,9 +89,12 @@ class LiveFileSystem final : public FileSystem {
   void InheritOpenFiles();
   Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
-  // Fresh attributes for an OPEN, at the cost of at most one validation together with the preceding lookup.
-  Task<Result<Attributes>> FetchAttributesForOpen(pid_t thread_id, InodeId inode, int flags);
-  Task<Status> OpenExisting(fuse_req_t request, Attributes attributes, int flags, bool has_entry);
+  // For a CREATE that has found `file` in `directory`.
+  Task<Status> OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags);
+  // Empties `file` for the O_TRUNC of the open that adds `handle`.
+  Task<Result<Attributes>> TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle);
+  // Commits a SETATTR. A truncation of a file that is open for writing makes it unfinished (I17).
+  Task<Result<Attributes>> CommitAttributes(fuse_req_t request, SetAttributes change);
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
   Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
@@ -129,7 +134,9 @@ class LiveFileSystem final : public FileSystem {
   DirectoryChecks directory_checks_;
   RecentLookups recent_lookups_;
   RepeatedLookups repeated_lookups_;
-  TargetLookups target_lookups_;
+  OpenChecks open_checks_;
+  PendingTruncations pending_truncations_;
+  KernelPermissions kernel_permissions_;
   PermissionChecker permissions_;
   PrivilegeRemover privileges_;
   std::optional<SplitReads> split_reads_;

@@ -67,6 +67,18 @@ bool MayChangeOwner(Caller& caller, const Attributes& inode, const SetAttributes
          caller.HasCapability(CAP_CHOWN, inode);
 }
 
+bool RemovesOnlyPrivilegeBits(const Attributes& inode, uint32_t new_mode) {
+  const uint32_t changed_bits = (inode.mode ^ new_mode) & ALLPERMS;
+  return HasAllBits(inode.mode & (S_ISUID | S_ISGID), changed_bits);
+}
+
+// For a change that needs the owner's rights. Another host's chown may commit between the check and the change.
+std::optional<uint32_t> GetRequiredOwner(const Caller& caller, const Attributes& inode,
+                                         FeatureVersion feature_version) {
+  const bool needs_ownership = caller.user_id() != 0 && caller.user_id() == inode.user_id;
+  return needs_ownership && feature_version >= kFeatureVersion3 ? std::optional(inode.user_id) : std::nullopt;
+}
+
 // The kernel decides alone who may use the others.
 bool IsGovernedByMode(std::string_view xattr_name) {
   return !xattr_name.starts_with("security.") && !xattr_name.starts_with("trusted.") &&
@@ -80,6 +92,30 @@ Status RequireAccess(bool is_granted) { return is_granted ? Status{} : MakeError
 
 Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
   return reader_.RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+}
+
+bool PermissionChecker::TrustsKernel(Caller& caller, InodeId inode) {
+  if (caller.is_squashed()) return false;
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  if (entry != nullptr && !entry->has_changed) return true;
+  // Without the caller's groups the mount would refuse their members, so it does that only to enforce a restriction.
+  return !caller.HasKnownGroups() && (entry == nullptr || !entry->has_pending_restriction);
+}
+
+Task<Result<Attributes>> PermissionChecker::GetCheckedPermissions(Caller& caller, InodeId inode) {
+  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  if (entry != nullptr && TrustsKernel(caller, inode)) co_return entry->attributes;
+  co_return co_await GetPermissions(inode);
+}
+
+Task<Result<Attributes>> PermissionChecker::RefreshPermissions(GetAttributesQuery query) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(query));
+  kernel_permissions_.RecordUnsentAttributes(attributes);
+  co_return attributes;
+}
+
+Status PermissionChecker::CheckOwner(Caller& caller, const Attributes& inode) {
+  return RequirePrivilege(TrustsKernel(caller, inode.inode) || caller.MayActAsOwner(inode));
 }
 
 Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode, uint32_t bits) {
@@ -102,17 +138,13 @@ Task<Status> PermissionChecker::CheckBits(Caller& caller, Attributes inode, uint
 }
 
 Task<Status> PermissionChecker::CheckAccess(Caller& caller, InodeId inode, uint32_t bits) {
-  if (!caller.is_squashed()) co_return Status{};
+  if (TrustsKernel(caller, inode)) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetPermissions(inode));
   co_return co_await CheckBits(caller, attributes, bits);
 }
 
-Task<bool> PermissionChecker::MayChangeEntries(Caller& caller, Attributes directory) {
-  co_return (co_await CheckBits(caller, directory, kChangeEntryBits)).ok();
-}
-
 Task<Status> PermissionChecker::CheckOpen(Caller& caller, Attributes file, int flags) {
-  if (!caller.is_squashed()) co_return Status{};
+  if (TrustsKernel(caller, file.inode)) co_return Status{};
   co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
 }
 
@@ -120,6 +152,7 @@ Task<Status> PermissionChecker::CheckOpenInsteadOfCreation(Caller& caller, Inode
                                                            int flags) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
   ROWAN_CO_RETURN_IF_ERROR(RequireAccess(!IsProtected(caller, parent, file)));
+  if ((flags & O_NOATIME) != 0) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(file)));
   co_return co_await CheckBits(caller, file, GetRequiredBits(flags));
 }
 
@@ -128,11 +161,13 @@ Task<Status> PermissionChecker::CheckReadXattr(Caller& caller, InodeId inode, st
   co_return co_await CheckAccess(caller, inode, S_IROTH);
 }
 
-Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation) {
-  // The kernel leaves the setgid bit of these two to the file system.
-  if (auto* change = std::get_if<SetXattr>(&operation)) co_return co_await CheckXattrChange(caller, *change);
-  if (auto* change = std::get_if<SetAttributes>(&operation)) co_return co_await CheckAttributeChange(caller, *change);
-  if (!caller.is_squashed()) co_return Status{};
+Task<Status> PermissionChecker::CheckMutation(Caller& caller, Operation& operation, FeatureVersion feature_version) {
+  if (auto* change = std::get_if<SetXattr>(&operation)) {
+    co_return co_await CheckXattrChange(caller, *change, feature_version);
+  }
+  if (auto* change = std::get_if<SetAttributes>(&operation)) {
+    co_return co_await CheckAttributeChange(caller, *change, feature_version);
+  }
   if (auto* creation = std::get_if<CreateInode>(&operation)) co_return co_await CheckCreation(caller, *creation);
   if (const auto* link = std::get_if<CreateLink>(&operation)) co_return co_await CheckLink(caller, *link);
   if (const auto* removal = std::get_if<RemoveEntry>(&operation)) {
@@ -156,31 +191,25 @@ Task<Status> PermissionChecker::CheckRename(Caller& caller, const RenameEntry& r
   co_return co_await CheckNewParent(caller, rename.target_directory, rename.target_name);
 }
 
-// The kernel has looked the name up in this same call.
-Task<Result<Attributes>> PermissionChecker::FindChild(const Caller& caller, InodeId directory, std::string name) {
-  const LookupQuery lookup = MakePathLookup(directory, std::move(name));
-  if (const Result<Attributes>* recent = recent_lookups_.Find(caller.thread_id(), lookup)) co_return *recent;
-  co_return co_await reader_.RunQuery(lookup);
-}
-
 Task<Status> PermissionChecker::CheckEntryChange(Caller& caller, InodeId directory, std::string name) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(directory));
-  ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetCheckedPermissions(caller, directory));
+  if (!TrustsKernel(caller, directory)) ROWAN_CO_RETURN_IF_ERROR(co_await CheckBits(caller, parent, kChangeEntryBits));
   if ((parent.mode & S_ISVTX) == 0 || parent.user_id == caller.user_id()) co_return Status{};
-  const Result<Attributes> child = co_await FindChild(caller, directory, std::move(name));
+  const Result<Attributes> child = co_await reader_.RunQuery(MakePathLookup(directory, std::move(name)));
   if (child.code() == ErrorCode::kNotFound) co_return Status{};
   ROWAN_CO_RETURN_IF_ERROR(child);
-  co_return RequirePrivilege(caller.MayActAsOwner(*child));
+  co_return CheckOwner(caller, *child);
 }
 
 Task<Status> PermissionChecker::CheckNewParent(Caller& caller, InodeId directory, std::string name) {
-  const Result<Attributes> child = co_await FindChild(caller, directory, std::move(name));
+  const Result<Attributes> child = co_await reader_.RunQuery(MakePathLookup(directory, std::move(name)));
   ROWAN_CO_RETURN_IF_ERROR(child);
-  if (!S_ISDIR(child->mode)) co_return Status{};
+  if (!S_ISDIR(child->mode) || TrustsKernel(caller, child->inode)) co_return Status{};
   co_return co_await CheckBits(caller, *child, S_IWOTH);  // Its entry ".." changes.
 }
 
 Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creation) {
+  if (TrustsKernel(caller, creation.directory)) co_return Status{};
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes parent, co_await GetPermissions(creation.directory));
   if (!S_ISDIR(creation.mode) && HasAllBits(creation.mode, S_ISGID | S_IXGRP) && (parent.mode & S_ISGID) != 0 &&
       !caller.MayKeepSetgid(parent)) {
@@ -191,54 +220,69 @@ Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creat
 
 // The kernel still makes the parts of fs.protected_hardlinks that concern the type and the setuid and setgid bits.
 Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetPermissions(link.inode));
-  if (!caller.MayActAsOwner(source) && ReadProtectionLevel("hardlinks") > 0) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetCheckedPermissions(caller, link.inode));
+  if (!CheckOwner(caller, source).ok() && ReadProtectionLevel("hardlinks") > 0) {
     const Status status = co_await CheckBits(caller, source, kReadWriteBits);
     ROWAN_CO_RETURN_IF_ERROR(status.code == ErrorCode::kPermissionDenied ? RequirePrivilege(false) : status);
   }
   co_return co_await CheckAccess(caller, link.directory, kChangeEntryBits);
 }
 
-Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change) {
+Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttributes& change,
+                                                     FeatureVersion feature_version) {
   const bool changes_owner = change.user_id || change.group_id;
-  if (!caller.is_squashed() && !changes_owner) co_return Status{};
+  const bool changes_times = change.access_time || change.modification_time || change.sets_access_time_to_now ||
+                             (change.sets_modification_time_to_now && !change.size);
+  // A SETATTR without any field is a chown to the ids -1, or precedes a write.
+  const bool is_empty_chown =
+      !changes_owner && !change.mode && !changes_times && !change.size && !is_open_for_writing_(change.inode);
+  const bool is_chown = changes_owner || is_empty_chown;
+  if (!is_chown && !change.mode && !changes_times) co_return Status{};
   // A write clears the setuid bit without ending the lease on permissions.
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await reader_.RunQuery(GetAttributesQuery{
-                                                        change.inode, /*is_for_traversal=*/!changes_owner}));
-  if (changes_owner && !S_ISDIR(inode.mode)) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode,
+                            co_await RefreshPermissions({change.inode, /*is_for_traversal=*/!is_chown}));
+  if (is_chown && !S_ISDIR(inode.mode)) {
     if (const uint32_t bits = GetRemovedPrivilegeBits(caller, inode)) {
+      if (is_empty_chown) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));
       change.mode = change.mode.value_or(inode.mode & ALLPERMS) & ~bits;
     }
   }
-  if (!caller.is_squashed()) co_return Status{};
+  const bool sets_current_times = change.sets_access_time_to_now && change.sets_modification_time_to_now;
+  if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode, feature_version);
+  if (TrustsKernel(caller, change.inode)) co_return Status{};
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
   if (change.mode) {
-    ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));
+    // The kernel sends such a mode in the name of any writer, for example before an allocation.
+    const bool is_for_write = !changes_owner && !caller.is_squashed() && is_open_for_writing_(change.inode) &&
+                              RemovesOnlyPrivilegeBits(inode, *change.mode);
+    ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(is_for_write || caller.MayActAsOwner(inode)));
     Attributes changed = inode;
     changed.group_id = change.group_id.value_or(inode.group_id);
     if ((*change.mode & S_ISGID) != 0 && !caller.MayKeepSetgid(changed)) *change.mode &= ~S_ISGID;
   }
-  const bool sets_now = change.sets_access_time_to_now || (change.sets_modification_time_to_now && !change.size);
-  if ((!sets_now && !change.access_time && !change.modification_time) || caller.MayActAsOwner(inode)) {
-    co_return Status{};
-  }
-  ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(change.sets_access_time_to_now && change.sets_modification_time_to_now));
+  if (!changes_times || caller.MayActAsOwner(inode)) co_return Status{};
+  ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(sets_current_times));
   co_return co_await CheckBits(caller, inode, S_IWOTH);
 }
 
-Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change) {
+Task<Status> PermissionChecker::CheckXattrChange(Caller& caller, SetXattr& change, FeatureVersion feature_version) {
   const bool sets_access_acl = change.name == kAccessAclName && change.mode != XattrMode::kRemove;
-  if (!caller.is_squashed() && !sets_access_acl) co_return Status{};
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode, co_await GetPermissions(change.inode));
-  change.clears_setgid = sets_access_acl && !caller.MayKeepSetgid(inode);
-  if (!caller.is_squashed()) co_return Status{};
-  const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
-  if (change.name.starts_with("system.") || (change.name.starts_with("user.") && is_sticky_directory)) {
-    ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(caller.MayActAsOwner(inode)));
+  change.clears_setgid &= sets_access_acl;
+  const bool is_acl = change.name.starts_with("system.");
+  if (!is_acl && (!IsGovernedByMode(change.name) || TrustsKernel(caller, change.inode))) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes inode,
+                            co_await RefreshPermissions({change.inode, /*is_for_traversal=*/true}));
+  if (sets_access_acl) {
+    change.clears_setgid =
+        (change.clears_setgid || !TrustsKernel(caller, change.inode)) && !caller.MayKeepSetgid(inode);
   }
-  if (!IsGovernedByMode(change.name)) co_return Status{};
-  co_return co_await CheckBits(caller, inode, S_IWOTH);
+  const bool is_sticky_directory = S_ISDIR(inode.mode) && (inode.mode & S_ISVTX) != 0;
+  if (is_acl || (change.name.starts_with("user.") && is_sticky_directory)) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckOwner(caller, inode));
+    change.required_owner_id = GetRequiredOwner(caller, inode, feature_version);
+  }
+  co_return is_acl ? Status{} : co_await CheckBits(caller, inode, S_IWOTH);
 }
 
 }  // namespace rowan

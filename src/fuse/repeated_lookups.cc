@@ -14,8 +14,12 @@ constexpr Duration kAnswerLifetime = 100ms;
 
 }  // namespace
 
-RepeatedLookups::RepeatedLookups(PosixRuntime& runtime, ViewReader& reader)
-    : runtime_(runtime), reader_(reader), max_inodes_(kMaxNameCount), answers_(kMaxThreadCount) {}
+RepeatedLookups::RepeatedLookups(PosixRuntime& runtime, ViewReader& reader, bool uses_kernel_cache)
+    : runtime_(runtime),
+      reader_(reader),
+      uses_kernel_cache_(uses_kernel_cache),
+      max_inodes_(kMaxNameCount),
+      answers_(kMaxThreadCount) {}
 
 std::optional<Result<Attributes>> RepeatedLookups::TakeAnswer(pid_t thread_id, const LookupQuery& lookup) {
   KeptAnswer* const found = answers_.Find(thread_id);
@@ -33,7 +37,7 @@ Task<Result<Attributes>> RepeatedLookups::RunLookup(pid_t thread_id, LookupQuery
   const Result<Attributes> answer = co_await reader_.RunQuery(std::move(lookup));
   if (answer.ok() ? answer->inode <= max_inode : answer.code() != ErrorCode::kNotFound) co_return answer;
   if (answer.ok()) RecordInode(name, answer->inode);
-  if (!max_inode || thread_id == 0) co_return answer;
+  if (!max_inode || thread_id == 0 || uses_kernel_cache_) co_return answer;
   // So that the later lookups of an absent name cost no inspection.
   if (!answer.ok()) max_inodes_.Erase(name);
   if ((co_await FindStackOfDirectoryRequest(runtime_, thread_id)).Contains("fuse_dentry_revalidate")) {

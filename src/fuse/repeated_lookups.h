@@ -1,7 +1,7 @@
 // Spares the second validation of a name that another host has replaced or removed.
 //
 // The kernel revalidates a cached name with a lookup. If that finds no inode or another one, it drops the name and at
-// once looks it up again. Both lookups belong to one call, so the first one's answer is fresh for the second (I5).
+// once looks it up again. Both lookups belong to one call, so the first one's answer is fresh for the second (I19).
 #pragma once
 
 #include <sys/types.h>
@@ -14,7 +14,9 @@ namespace rowan {
 
 class RepeatedLookups {
  public:
-  RepeatedLookups(PosixRuntime& runtime, ViewReader& reader);
+  // With `uses_kernel_cache`, the second lookup is not certain, because another thread's may cache a directory under
+  // the name in between. No answer is kept then.
+  RepeatedLookups(PosixRuntime& runtime, ViewReader& reader, bool uses_kernel_cache);
 
   // Call it first for every LOOKUP. It returns an answer only for one that repeats the thread's previous one.
   std::optional<Result<Attributes>> TakeAnswer(pid_t thread_id, const LookupQuery& lookup);
@@ -35,6 +37,7 @@ class RepeatedLookups {
 
   PosixRuntime& runtime_;
   ViewReader& reader_;
+  const bool uses_kernel_cache_;
   // For a recently used name, no lower than any inode that the kernel may have under it. Inode ids only grow.
   LruCache<Name, InodeId> max_inodes_;
   LruCache<pid_t, KeptAnswer> answers_;

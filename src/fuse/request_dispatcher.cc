@@ -106,7 +106,12 @@ void RequestDispatcher::HandleRequest(RequestSlot& request) {
     // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
     const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;
     const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);
-    ProcessMessage(request.GetMessage());
+    if (header.opcode == FUSE_SETXATTR) {
+      std::string message = TranslateSetXattr({request.GetMessage().data(), header.len});
+      ProcessMessage(message);
+    } else {
+      ProcessMessage(request.GetMessage());
+    }
     current_task_context = previous_context;
     current_task_user_id = previous_user_id;
   }

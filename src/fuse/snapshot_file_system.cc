@@ -100,8 +100,9 @@ Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, 
     co_return Status{};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(id));
-  RecentLookups no_lookups(session().runtime(), *location.reader);
-  co_return co_await PermissionChecker(*location.reader, no_lookups).CheckAccess(caller, location.inode, bits);
+  KernelPermissions no_permissions;
+  co_return co_await PermissionChecker(*location.reader, no_permissions, /*is_open_for_writing=*/nullptr)
+      .CheckAccess(caller, location.inode, bits);
 }
 
 // With a cached name, a squashed root would pass its directory unchecked.

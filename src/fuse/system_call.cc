@@ -33,20 +33,19 @@ SystemCall DescribeTransfer(CallKind kind, const Arguments& arguments, bool is_v
 bool IsOtherPathCall(int64_t number) {
   constexpr int64_t kFchmodat2 = 452;  // Newer than Debian 12's headers.
   static constexpr auto kNumbers = std::to_array<int64_t>({
-      SYS_statfs,     SYS_unlinkat,    SYS_linkat,       SYS_symlinkat,  SYS_mkdirat,   SYS_mknodat,
-      SYS_fchmodat,   kFchmodat2,      SYS_fchownat,     SYS_utimensat,  SYS_truncate,  SYS_bind,
-      SYS_chdir,      SYS_getxattr,    SYS_lgetxattr,    SYS_setxattr,   SYS_lsetxattr, SYS_listxattr,
-      SYS_llistxattr, SYS_removexattr, SYS_lremovexattr, SYS_readlinkat, SYS_faccessat, SYS_faccessat2,
+      SYS_statfs,     SYS_unlinkat,  SYS_linkat,     SYS_symlinkat,  SYS_mkdirat,    SYS_mknodat,     SYS_fchmodat,
+      kFchmodat2,     SYS_fchownat,  SYS_utimensat,  SYS_truncate,   SYS_bind,       SYS_chdir,       SYS_getxattr,
+      SYS_lgetxattr,  SYS_setxattr,  SYS_lsetxattr,  SYS_listxattr,  SYS_llistxattr, SYS_removexattr, SYS_lremovexattr,
+      SYS_readlinkat, SYS_faccessat, SYS_faccessat2, SYS_newfstatat, SYS_statx,
 #ifdef __x86_64__
-      SYS_unlink,     SYS_rmdir,       SYS_link,         SYS_symlink,    SYS_mkdir,     SYS_mknod,
-      SYS_chmod,      SYS_chown,       SYS_lchown,       SYS_readlink,   SYS_access,
+      SYS_unlink,     SYS_rmdir,     SYS_link,       SYS_symlink,    SYS_mkdir,      SYS_mknod,       SYS_chmod,
+      SYS_chown,      SYS_lchown,    SYS_readlink,   SYS_access,     SYS_stat,       SYS_lstat,
 #endif
   });
   return std::ranges::find(kNumbers, number) != kNumbers.end();
 }
 
 SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
-  const auto get_flags = [&](size_t index) { return static_cast<int>(arguments[index]); };
   const auto describe_transfer = [&](int64_t read_number, bool is_vectored, bool has_offset, int flags = 0) {
     return DescribeTransfer(number == read_number ? CallKind::kRead : CallKind::kWrite, arguments, is_vectored,
                             has_offset, flags);
@@ -66,38 +65,27 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
       return describe_transfer(SYS_preadv, /*is_vectored=*/true, /*has_offset=*/true);
     case SYS_preadv2:
     case SYS_pwritev2:
-      return describe_transfer(SYS_preadv2, /*is_vectored=*/true, /*has_offset=*/true, get_flags(5));
+      return describe_transfer(SYS_preadv2, /*is_vectored=*/true, /*has_offset=*/true, static_cast<int>(arguments[5]));
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
       return {CallKind::kSplice};
-    case SYS_newfstatat:
-    case SYS_statx:
-      return {.kind = CallKind::kStat, .address = arguments[1]};
-    case SYS_openat:
-      return {.kind = CallKind::kOpen, .flags = get_flags(2), .address = arguments[1]};
 #ifdef __x86_64__
-    case SYS_stat:
-    case SYS_lstat:
-      return {.kind = CallKind::kStat, .address = arguments[0]};
     case SYS_open:
-      return {.kind = CallKind::kOpen, .flags = get_flags(1), .address = arguments[0]};
     case SYS_creat:
-      return {.kind = CallKind::kOpen, .flags = O_CREAT | O_WRONLY | O_TRUNC, .address = arguments[0]};
+#endif
+    case SYS_openat:
+      return {CallKind::kOpen};
+#ifdef __x86_64__
     // The i386 rename, renameat and renameat2. The 64-bit calls of these numbers have no path.
     case 38:
     case 302:
     case 353:
-      return {CallKind::kRename};
     case SYS_rename:
-      return {.kind = CallKind::kRename, .address = arguments[1], .source_address = arguments[0]};
 #endif
     case SYS_renameat:
     case SYS_renameat2:
-      return {.kind = CallKind::kRename,
-              .flags = number == SYS_renameat2 ? get_flags(4) : 0,
-              .address = arguments[3],
-              .source_address = arguments[1]};
+      return {CallKind::kRename};
     default:
       return {IsOtherPathCall(number) ? CallKind::kOtherPathCall : CallKind::kUnknown};
   }
@@ -162,16 +150,6 @@ std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>
     return std::nullopt;
   }
   return data;
-}
-
-std::string ReadLastComponent(pid_t thread_id, uint64_t address) {
-  std::string path(PATH_MAX, '\0');
-  const iovec source{std::bit_cast<void*>(address), path.size()};
-  const iovec target{path.data(), path.size()};
-  // The read is short if the path is near the end of a mapping.
-  if (process_vm_readv(thread_id, &target, 1, &source, 1, 0) < 0) return {};
-  path.resize(std::min(path.find('\0'), path.size()));
-  return path.substr(path.rfind('/') + 1);
 }
 
 Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout) {

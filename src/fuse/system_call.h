@@ -27,33 +27,29 @@ enum class CallKind : uint8_t {
   kSplice,  // Also sendfile and copy_file_range.
   kOpen,
   kRename,
-  kStat,
-  kOtherPathCall,  // Such as unlink and chmod.
+  kOtherPathCall,  // Such as stat, unlink and chmod.
 };
 
 struct SystemCall {
   CallKind kind = CallKind::kUnknown;
-  int flags = 0;  // O_* for kOpen, RENAME_* for kRename, RWF_* for kRead and kWrite.
-  // Of kRead and kWrite: a buffer and its length, or an array of iovec and its element count. Of kOpen and kStat: the
-  // path. Of kRename: the target path.
+  // The other fields are those of kRead and kWrite.
+  int flags = 0;  // RWF_*
+  // A buffer and its length, or an array of iovec and its element count.
   bool is_vectored = false;
   uint64_t address = 0;
   uint64_t count = 0;
   std::optional<uint64_t> offset;  // Empty if the call uses the file position.
-  uint64_t source_address = 0;     // Of the source path of kRename.
 
   bool operator==(const SystemCall&) const = default;
 };
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These four take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These three take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
 SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
-// The last component of the path at `address`. Empty if it cannot be read.
-std::string ReadLastComponent(pid_t thread_id, uint64_t address);
 
 inline constexpr Duration kInspectionTimeout = 1s;
 

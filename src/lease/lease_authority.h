@@ -30,8 +30,8 @@ class LeaseAuthority {
   // For an answer that was just read from confirmed state. Its keys must have been unchanged for their quiet period.
   std::optional<LeaseGrant> Grant(LeaseHolderId holder, LeaseKeys keys);
   // As Grant for each element, but the keys need not be quiet, because the caller expects no revocation: the holder has
-  // changed them itself and returns them with its next change, or their writer has finished. They must not have been
-  // revoked lately, as they are where several hosts take turns.
+  // changed them itself and returns them with its next change, their writer has finished, or writes leave them alone.
+  // They must not have been revoked lately, as they are where several hosts take turns.
   std::vector<std::optional<LeaseGrant>> GrantAfterChange(LeaseHolderId holder, std::span<const LeaseKeys> requests);
   void HandleReturn(const LeaseReturn& lease_return) { grantor_.HandleReturn(lease_return); }
   Task<Result<LeaseUpdate>> HandleSync(LeaseSync sync) { return grantor_.HandleSync(sync); }

@@ -91,20 +91,25 @@ void AddLeasedAnswers(Shard& shard, LeaseAuthority& leases, LeaseHolderId holder
   }
 }
 
-// A host reads ahead only under a lease. So a large file that its writers have closed is leased at once, without the
-// quiet period, because such files are often read right after they were written. Otherwise as GrantLeases.
-bool LeaseFinishedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
-                        const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
+// As GrantLeases, but without the quiet period, for files that are often read right after they were written. A large
+// file that its writers have closed is leased whole, because a host reads ahead only under a lease. The lookup of any
+// other gets a lease on its name and permissions, which answers several later requests of the same system call.
+bool LeaseChangedFiles(ShardState& state, LeaseAuthority& leases, LeaseHolderId holder,
+                       const std::vector<ViewQuery>& queries, std::vector<VersionedAnswer>& answers) {
   std::vector<VersionedAnswer*> candidates;
   std::vector<LeaseKeys> keys;
   for (size_t index = 0; index < queries.size(); ++index) {
     const ViewQuery& query = queries[index];
     VersionedAnswer& answer = answers[index];
     const Attributes* file = GetAttributes(answer.answer);
-    if (file == nullptr || file->size < kMinStreamedFileBytes) continue;
-    const LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
-    const bool is_leased = answer.lease && answer.lease->keys.subject == file_keys.subject;
-    if (!file_keys.subject || is_leased || !state.queries().IsFinished(query.view.volume, file->inode)) continue;
+    if (file == nullptr || !S_ISREG(file->mode)) continue;
+    LeaseKeys file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/false);
+    const LeaseKey whole_key = file_keys.subject;
+    if (!whole_key || (answer.lease && answer.lease->keys.subject == whole_key)) continue;
+    if (file->size < kMinStreamedFileBytes || !state.queries().IsFinished(query.view.volume, file->inode)) {
+      file_keys = GetAnswerKeys(query, answer.answer, /*is_file_changing=*/true);
+      if (answer.lease || file_keys.subject == whole_key) continue;
+    }
     candidates.push_back(&answer);
     keys.push_back(file_keys);
   }
@@ -420,7 +425,7 @@ Task<Result<ValidateResponse>> ShardService::HandleValidate(const PeerIdentity& 
   Leadership& leadership = *leadership_;
   const LeaseHolderId holder = request.polls_followers ? LeaseHolderId() : request.lease_holder;
   bool is_any_leasable = GrantLeases(*leadership.leases, holder, request.queries, response.answers);
-  is_any_leasable |= LeaseFinishedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
+  is_any_leasable |= LeaseChangedFiles(shard_.state(), *leadership.leases, holder, request.queries, response.answers);
   if (is_any_leasable && holder != request.lease_holder) {
     // A lease saves more than the quorum round that it needs.
     request.polls_followers = false;

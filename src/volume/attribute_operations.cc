@@ -119,6 +119,12 @@ Status ResizeFile(const OperationContext& context, Inode& file, const SetAttribu
   return {};
 }
 
+Status CheckOwner(const Inode& inode, std::optional<uint32_t> required_owner_id) {
+  if (!required_owner_id || *required_owner_id == inode.attributes.user_id) return {};
+  return MakeError(ErrorCode::kNotPermitted, "inode {} belongs to user {}, not {}", inode.id(),
+                   inode.attributes.user_id, *required_owner_id);
+}
+
 }  // namespace
 
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask) {
@@ -136,6 +142,7 @@ void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, u
 
 OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation) {
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * inode, context.volume.LoadInode(operation.inode));
+  ROWAN_RETURN_IF_ERROR(CheckOwner(inode->value, operation.required_owner_id));
   if (operation.size) ROWAN_RETURN_IF_ERROR(ResizeFile(context, inode->value, operation));
   Attributes& attributes = inode->value.attributes;
   if (operation.mode) {
@@ -161,6 +168,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetXattr& 
   LiveVolume& volume = context.volume;
   ROWAN_RETURN_IF_ERROR(ValidateXattr(operation));
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * inode, volume.LoadInode(operation.inode));
+  ROWAN_RETURN_IF_ERROR(CheckOwner(inode->value, operation.required_owner_id));
   if (operation.mode != XattrMode::kRemove) ROWAN_RETURN_IF_ERROR(CheckXattrCapacity(volume, inode->value, operation));
   const bool is_acl = operation.name == kAccessAclName || operation.name == kDefaultAclName;
   ROWAN_RETURN_IF_ERROR(is_acl ? SetAcl(volume, inode->value, operation)

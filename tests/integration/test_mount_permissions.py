@@ -79,11 +79,14 @@ def draw_acl(generator):
                                           for tag, entry_id in entries)
 
 
-def create_tree(root, generator):
+def create_tree(root):
     root.mkdir()
     root.chmod(0o777)
     for name in DIRECTORIES + FILES:
         (root / name).mkdir() if name in DIRECTORIES else (root / name).write_text("content")
+
+
+def set_random_permissions(root, generator):
     for name in DIRECTORIES + FILES:
         os.chown(root / name, generator.choice(USER_IDS), generator.choice(GROUP_IDS))
         os.chmod(root / name, draw_mode(generator))
@@ -159,12 +162,18 @@ def ext4_directory(tmp_path):
     run("umount", tmp_path / "mount")
 
 
-def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory):
+@pytest.mark.parametrize("has_seen_other_permissions", [False, True])
+def test_random_calls_have_the_same_outcome_as_on_ext4(mounts, ext4_directory, has_seen_other_permissions):
+    """A mount that has seen other permissions of an inode repeats the kernel's checks."""
     outcome_counts = collections.Counter()
     for seed in range(SEED_COUNT):
         local_root, root, other_host_root = (parent / str(seed) for parent in (ext4_directory, *mounts))
         for tree_root in (local_root, other_host_root):
-            create_tree(tree_root, random.Random(seed))
+            create_tree(tree_root)
+        if has_seen_other_permissions:
+            describe_tree(root)
+        for tree_root in (local_root, other_host_root):
+            set_random_permissions(tree_root, random.Random(seed))
         generator = random.Random(f"calls {seed}")
         for step in range(STEP_COUNT):
             identity, (description, function) = draw_identity(generator), draw_call(generator)
@@ -308,7 +317,7 @@ def test_protection_settings_and_new_names_behave_as_on_ext4(mounts, ext4_direct
 
 
 def check_calls_find_new_targets(root, other_host_root):
-    """The lookup of a new name in a shared directory may claim that it is absent."""
+    """A create or rename meets a name that another host has just added."""
     def create_file(path, mode=0o666):
         path.write_text("old")
         path.chmod(mode)

@@ -15,8 +15,6 @@ pytestmark = requires_root
 
 ROUND_COUNT = 15
 CREATION_FLAGS = os.O_CREAT | os.O_TRUNC | os.O_WRONLY
-# The validations for a new name. The mount recognizes its lookup by the caller's kernel stack.
-TARGET_COST = 0 if os.path.exists("/proc/self/stack") else 1
 
 
 @pytest.fixture
@@ -43,7 +41,7 @@ def count_round_trips(metrics_url):
     return counts["queries"] - counts["leased_answers"], counts["metadata_mutations"] + counts["writes"]
 
 
-def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(shots_cluster, mounts):
+def test_calls_in_a_shared_directory_need_at_most_two_validations_and_one_commit(shots_cluster, mounts):
     metrics_url = re.search(r"http://\S+/metrics", "\n".join(shots_cluster.read_logs()["gateway-0"]))[0]
     directory, other_host_directory = (mount / "shot/frames" for mount in mounts)
     other_host_directory.mkdir(parents=True)
@@ -51,17 +49,17 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
     acquire_leases((directory / "log").stat)
     descriptors = []
     # The expected validations and commits. The descriptors stay open, because the commit of a close is asynchronous.
-    calls = {"create": (lambda: descriptors.append(os.open(directory / "new", CREATION_FLAGS)), (TARGET_COST, 1)),
+    calls = {"create": (lambda: descriptors.append(os.open(directory / "new", CREATION_FLAGS)), (1, 1)),
              "write": (lambda: os.write(descriptors[-1], b"pixels"), (0, 1)),
              "fsync": (lambda: os.fsync(descriptors[-1]), (0, 0)),
-             "rename": (lambda: os.rename(directory / "new", directory / "frame"), (TARGET_COST, 1)),
+             "rename": (lambda: os.rename(directory / "new", directory / "frame"), (1, 1)),
              "stat": (lambda: os.stat(directory / "log"), (1, 0)),
-             "stat of a new file": (lambda: os.stat(directory / "other"), (1, 0)),
-             "open of a replaced file": (lambda: os.close(os.open(directory / "other", os.O_RDONLY)), (1, 0)),
+             "stat of a new file": (lambda: os.stat(directory / "other"), (2, 0)),
+             "open of a replaced file": (lambda: os.close(os.open(directory / "other", os.O_RDONLY)), (2, 0)),
              "unlink": (lambda: os.unlink(directory / "frame"), (0, 1)),
              "unlink of another host's file": (lambda: os.unlink(directory / "other"), (1, 1)),
              "rename of another host's file": (lambda: os.rename(directory / "other", directory / f"{descriptors[-1]}"),
-                                               (1 + TARGET_COST, 1)),
+                                               (2, 1)),
              "open": (lambda: descriptors.append(os.open(directory / "log", os.O_APPEND | os.O_WRONLY)), (1, 0)),
              "append": (lambda: os.write(descriptors[-1], b"line"), (0, 1))}
     samples = {name: [] for name in calls}
@@ -80,6 +78,21 @@ def test_calls_in_a_shared_directory_need_at_most_one_validation_and_one_commit(
     for name, (_, (max_validation_count, commit_count)) in calls.items():
         medians = [statistics.median(counts) for counts in zip(*samples[name])]
         assert medians[0] <= max_validation_count and medians[1] == commit_count, (name, samples)
+
+
+def test_first_open_of_a_changing_file_by_another_user_needs_two_validations(shots_cluster, mounts):
+    """The kernel asks for the name, the attributes, the ACL and the handle."""
+    metrics_url = re.search(r"http://\S+/metrics", "\n".join(shots_cluster.read_logs()["gateway-0"]))[0]
+    acquire_leases(mounts[0].stat)
+    validation_counts = []
+    for index in range(ROUND_COUNT):
+        with open(mounts[1] / f"log-{index}", "ab", 0) as other_host_log:
+            os.fchown(other_host_log.fileno(), 1001, 1001)
+            old_count, _ = count_round_trips(metrics_url)
+            other_host_log.write(b"line")
+            os.close(os.open(mounts[0] / f"log-{index}", os.O_RDONLY))
+            validation_counts.append(count_round_trips(metrics_url)[0] - old_count)
+    assert statistics.median(validation_counts) <= 2, validation_counts
 
 
 def test_path_walk_costs_three_requests_per_component(shots_cluster, tmp_path):

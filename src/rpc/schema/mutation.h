@@ -132,6 +132,10 @@ struct SetAttributes {
   bool clears_privilege_bits = false;  // As in WriteData, if `size` is set.
   bool closes_file = false;            // Includes a CloseFile.
 
+  static constexpr size_t kBaseFieldCount = 12;
+  // For a change that only the owner may make: kNotPermitted unless this user still owns the inode. Feature version 3.
+  std::optional<uint32_t> required_owner_id;
+
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
             OperationTargets{
@@ -237,6 +241,9 @@ struct SetXattr {
   std::string value;
   XattrMode mode = XattrMode::kSet;
   bool clears_setgid = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::optional<uint32_t> required_owner_id;  // As in SetAttributes.
 
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,

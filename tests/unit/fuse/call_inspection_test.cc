@@ -7,6 +7,7 @@
 
 #include "fuse/busy_entries.h"
 #include "fuse/call_layout.h"
+#include "fuse/kernel_features.h"
 
 namespace rowan {
 namespace {
@@ -28,6 +29,23 @@ TEST(SystemCallTest, PageFaultsRunningThreadsAndIoUringWorkersAreUnknown) {
                                   fmt::format("{} 0x3 0x7f00 0x10 0x0 0x0 0x0 0x0 0x0\n", SYS_read)}) {
     EXPECT_EQ(ParseSystemCall(text).kind, CallKind::kUnknown) << text;
   }
+}
+
+std::string MakeSetXattr(const fuse_setxattr_in& arguments, size_t argument_bytes) {
+  constexpr std::string_view kNameAndValue("user.a\0\0b", 9);
+  const fuse_in_header header{.len = static_cast<uint32_t>(sizeof(header) + argument_bytes + kNameAndValue.size())};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header))
+      .append(reinterpret_cast<const char*>(&arguments), argument_bytes)
+      .append(kNameAndValue);
+}
+
+TEST(TranslateSetXattrTest, AcceptsBothLayouts) {
+  const std::string basic_request = MakeSetXattr({.size = 2, .flags = 1}, FUSE_COMPAT_SETXATTR_IN_SIZE);
+  EXPECT_EQ(TranslateSetXattr(basic_request), basic_request);
+  EXPECT_EQ(TranslateSetXattr(MakeSetXattr({2, 1, FUSE_SETXATTR_ACL_KILL_SGID}, sizeof(fuse_setxattr_in))),
+            basic_request);
+  EXPECT_EQ(TranslateSetXattr(MakeSetXattr({2, 1}, sizeof(fuse_setxattr_in))),
+            MakeSetXattr({2, 1 | kKeepsSetgidXattrFlag}, FUSE_COMPAT_SETXATTR_IN_SIZE));
 }
 
 TEST(CallLayoutTest, RequestEndsAfterItsLastPage) {

@@ -1,0 +1,60 @@
+# What a mount may infer (I19)
+
+## Problem
+
+Four wrong results of 0.2, all reproduced in `test_mount_inferences.py`. Two came from the shortcuts of
+[permissions.md](permissions.md), and two from trusting the kernel.
+
+| Result | Cause |
+|---|---|
+| An `open` that failed with ETXTBSY or EPERM had emptied the file | The lookup claimed that the name was absent, so the kernel made its checks only after a CREATE, which truncated |
+| `stat` through a bind mount had an old size | A lookup of the same name by the same thread was taken for this call's |
+| A file could be opened seconds after another host's `chmod 600` | The kernel discards a GETATTR reply that a write or a notification overtakes, and checks against its old mode |
+| A former owner could `fchmod` | The kernel sends no GETATTR before it |
+
+## The inferences from `/proc`
+
+| Inference | Verdict |
+|---|---|
+| A GETATTR, GETXATTR or OPEN reuses the last LOOKUP if the call's path ends in its name | Deleted. Bind mounts and magic links send no LOOKUP. |
+| A sticky bit check reuses the thread's last LOOKUP of the name | Deleted. With `--kernel-cache` it can be of an earlier call. |
+| The lookup of a new name claims its absence | Deleted. The answer had neither lease nor validation, and made the kernel and security modules skip their checks of the existing file. It costs a create and a rename in a shared directory one validation each. `375f99c` has the code. |
+| A directory's GETATTR is a permission check | Kept: a fact about the request in progress. |
+| A failed revalidation is repeated | Kept, except with `--kernel-cache`, where another thread's lookup can make the second request unnecessary. |
+| Two lookups of one inode belong to a rename | Kept: it answers nothing, and only makes the kernel repeat the call. |
+| Split reads and writes, `RWF_APPEND`, a splice, a lookup that is no revalidation | Kept: facts about the call in progress. |
+| A caller that `/proc` does not show has no capabilities | Wrong for root, whose `setfacl` lost setgid. The kernel now decides that (`FUSE_SETXATTR_EXT`), and an invisible root has all capabilities. |
+
+One is new: a thread that is in `open` has sent a GETATTR of the file in this call, so its OPEN reuses that answer. Without it the
+first open of a changing file takes three validations. It is not used for the ACL's GETXATTR, which `execve` also sends while it
+holds the lock of `/proc/TID/syscall`. The lookup's lease on the permissions answers that one, and now needs no quiet period. A
+name that is replaced again and again gets no lease, so there another user's `open` can take a third validation.
+
+| Validations in a shared directory | Create | Rename | `stat` of a growing file | `stat` of a new file | Open of a replaced file |
+|---|---|---|---|---|---|
+| 0.2 | 0 | 0 | 1 | 1 | 1 |
+| Now, as `test_mount_request_counts.py` limits them | 1 | 1 | 1 | 2 | 2 |
+
+## Truncation
+
+Without `FUSE_ATOMIC_O_TRUNC` the kernel truncates by a SETATTR after all its checks. That request names no handle, so any
+truncation to zero of a file that the host has open for writing makes it unfinished. A mount that 0.2 created keeps the flag.
+
+The hard case is a CREATE that finds its file, because the kernel then never truncates.
+
+| Option | Outcome |
+|---|---|
+| Fail with ESTALE, so that the kernel looks the name up again | Reasoned. It repeats a call only once, so hosts that create and remove one name would see the error. Used for invisible callers. |
+| Truncate if the file is not being executed | Reasoned. A security module or fanotify can still refuse. |
+| Truncate in the GETATTR that follows an accepted CREATE | Chosen. A refused open sends RELEASE first. |
+
+## Permissions
+
+| Option | Outcome |
+|---|---|
+| The mount repeats every check | Reasoned. It reads `/proc` for most lookups, and refuses members of a group whom it cannot see. |
+| Force the attributes into the kernel | Reasoned. Only the replies to SETATTR and creations are never discarded, and the mount cannot cause one without the inode's lock. |
+| Repeat the checks of inodes whose mode or owner the mount has seen change | Chosen. The random comparison with ext4 runs with and without such a change. |
+
+The check and the commit are two steps, and a loop of `fchmod` can win a race against `chown`. So the mutation names the owner that
+it needs.
