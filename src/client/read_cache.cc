@@ -73,9 +73,9 @@ std::optional<uint64_t> ReadCache::GetReadAheadBytes(const Attributes& file, uin
   return std::min({4 * stream->sequential_bytes, kMaxReadAheadBytes, window_bytes_});
 }
 
-void ReadCache::LimitReadAhead(uint64_t window_bytes, bool is_link_slow) {
+void ReadCache::LimitReadAhead(uint64_t window_bytes) {
   window_bytes_ = window_bytes;
-  max_fetch_bytes_ = is_link_slow ? kBlockBytes : kMaxFetchBytes;
+  max_fetch_bytes_ = window_bytes < 4 * kMaxFetchBytes ? kBlockBytes : kMaxFetchBytes;
 }
 
 ReadCache::Block ReadCache::StartBlock(const Attributes& file, const LeaseTicket& ticket, uint64_t index,

@@ -22,9 +22,9 @@ class ReadCache {
 
   ReadCache(size_t capacity_bytes, Fetcher fetcher);
 
-  // Keeps the read-ahead of all streams together within about `window_bytes`. On a slow link, fetches are also short,
+  // Keeps the read-ahead of all streams together within about `window_bytes`. If that is small, fetches are also short,
   // because a read waits for the whole fetch of its block, and for those of other streams that began earlier.
-  void LimitReadAhead(uint64_t window_bytes, bool is_link_slow);
+  void LimitReadAhead(uint64_t window_bytes);
 
   // `file` was fresh, under `ticket`, when the read began. Nothing if the caller should read directly.
   Task<std::optional<BufferList>> Read(Attributes file, LeaseTicket ticket, ByteRange range);

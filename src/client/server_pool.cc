@@ -39,6 +39,7 @@ constexpr Duration kMinHealthyDuration = 10s;
 // A server that runs in bursts is running when its reply arrives, so a probe follows after a random delay.
 constexpr Duration kMinSlownessProbeDelay = 50ms;
 constexpr Duration kSlownessProbeInterval = 500ms;
+constexpr Duration kMinSuspectedSilence = 2 * RpcClientOptions::kPingInterval;
 
 struct RetainedServers {
   std::vector<Endpoint> servers;
@@ -60,9 +61,17 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t spread_bytes)
 
 ServerPool::Attempts::~Attempts() {
   if (is_retrying_) pool_.retry_budget_.RecordSuccess();
-  if (!has_host_io_ || !pool_.options_.allows_failover || GetElapsedTime() < kMinSlowResponseTime) return;
-  pool_.suspected_address_ = address_;
-  if (pool_.slowness_check_.size() == 0) pool_.slowness_check_.Spawn(pool_.CheckSuspectedServers());
+  if (has_host_io_ && GetElapsedTime() >= kMinSlowResponseTime) pool_.SuspectServer(address_);
+}
+
+Task<> ServerPool::Attempts::SuspectSilentServer() {
+  Runtime& runtime = pool_.runtime();
+  while (true) {
+    co_await runtime.Sleep(kMinSuspectedSilence);
+    if (runtime.Now() >= pool_.rpc_client_.GetLastReceiveTime(address_) + kMinSuspectedSilence) {
+      pool_.SuspectServer(address_);
+    }
+  }
 }
 
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
@@ -224,6 +233,12 @@ Task<> ServerPool::ReturnToPreferredServer() {
       interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
     }
   }
+}
+
+void ServerPool::SuspectServer(const Address& address) {
+  if (!options_.allows_failover) return;
+  suspected_address_ = address;
+  if (slowness_check_.size() == 0) slowness_check_.Spawn(CheckSuspectedServers());
 }
 
 Task<> ServerPool::CheckSuspectedServers() {

@@ -59,6 +59,7 @@ class ServerPool {
     template <typename Request>
     Task<Result<typename Request::Response>> Call(const Request& request) {
       has_host_io_ |= Request::kMethod.kind == MethodKind::kHostIo;
+      if (pool_.rpc_client_.IsCongested() && silence_check_.size() == 0) silence_check_.Spawn(SuspectSilentServer());
       return path_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
@@ -67,6 +68,10 @@ class ServerPool {
 
    private:
     static constexpr Duration kAttemptTimeout = 10s;
+
+    // Congestion extends the silence timeout even if only a server's link is saturated. A comparison with another
+    // server then detects a failure sooner.
+    Task<> SuspectSilentServer();
 
     ServerPool& pool_;
     TimePoint start_time_;
@@ -79,6 +84,7 @@ class ServerPool {
     // Other requests, such as long polls, may take long on a fast server.
     bool has_host_io_ = false;
     Backoff backoff_;
+    TaskGroup silence_check_;
   };
 
   ServerPool(RpcClient& rpc_client, ServerPoolOptions options);
@@ -136,6 +142,7 @@ class ServerPool {
   const Address& SelectAddress(size_t path_index) const;
   void AvoidServer(const Address& address);
   Task<> ReturnToPreferredServer();
+  void SuspectServer(const Address& address);
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
   Task<> RunBalancing(VolumeId volume);

@@ -228,7 +228,7 @@ Task<Result<BufferList>> ViewReader::ReadCommitted(InodeId inode, ByteRange rang
   const auto file = leased_ ? leased_->FindAttributes(claim, view_.volume, {inode}) : std::nullopt;
   if (file && S_ISREG(file->first.mode) && range.length <= kMaxIoBytes) {
     if (range.offset == 0) leased_->directories.RecordRead(inode);
-    leased_->blocks.LimitReadAhead(pool_.download_window().GetCapacity(), pool_.download_window().IsLinkSlow());
+    leased_->blocks.LimitReadAhead(pool_.download_window().GetCapacity());
     if (std::optional<BufferList> data = co_await leased_->blocks.Read(file->first, file->second, range)) {
       ++leased_->hit_count;
       co_return *std::move(data);

@@ -40,6 +40,9 @@ bool MayChangeLinkCount(const Operation& operation) {
          std::ranges::count(GetProperties(operation).targets, OperationTarget::kEntry, &OperationTarget::kind) > 0;
 }
 
+// A recall waits for this much, which the host's link carries in about a second.
+size_t GetMaxDirtyBytes(ServerPool& pool) { return std::min(kMaxDirtyBytes, pool.upload_window().GetCapacity()); }
+
 }  // namespace
 
 // Creates the File of an inode if necessary, and keeps it in `files_`.
@@ -97,7 +100,7 @@ bool WriteBackCache::CanBuffer(const File& file) const {
 }
 
 bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, size_t length) const {
-  if (!CanBuffer(file) || length == 0 || length > kMaxIoBytes) return false;
+  if (!CanBuffer(file) || length == 0 || length > std::min(kMaxIoBytes, GetMaxDirtyBytes(pool_))) return false;
   const uint64_t size = file.lease->buffer.attributes().size;
   const uint64_t offset = write.is_append ? size : write.offset;
   // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.
@@ -169,9 +172,11 @@ WriteBackCache::Lease& WriteBackCache::BeginBufferedChange(File& file) {
 }
 
 Task<> WriteBackCache::WaitForMemory(File& file) {
-  while (CanBuffer(file) && (file.lease->buffer.IsFull() || memory_.dirty_bytes >= kMaxDirtyBytes)) {
+  while (CanBuffer(file) && (file.lease->buffer.IsFull() || memory_.dirty_bytes >= GetMaxDirtyBytes(pool_))) {
     for (auto& [inode, other] : files_) {
-      if (other.lease && (&other == &file || memory_.dirty_bytes >= kMaxDirtyBytes)) other.lease->buffer.StartFlush();
+      if (other.lease && (&other == &file || memory_.dirty_bytes >= GetMaxDirtyBytes(pool_))) {
+        other.lease->buffer.StartFlush();
+      }
     }
     co_await memory_.freed.Wait();
   }

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import run_rowan
 from harness.disk_image import DiskImage
 from harness.network import Network, supports_namespaces
 
@@ -37,13 +36,8 @@ def create_networked_cluster(request, create_cluster):
         cluster = create_cluster(is_started=False)
         cluster.network = network
         cluster.command_prefix = network.hosts[-1].command_prefix
-        topology = '[settings]\ncache_size = "128M"\n'
-        for port, (name, host_index) in enumerate(host_indexes.items(), 7100):
-            address = f"{network.get_address(host_index)}:{port}"
-            topology += f'[[nodes]]\nname = "{name}"\nrole = "{name.split("-")[0]}"\naddress = "{address}"\n'
-            cluster.node_command_prefixes[name] = network.hosts[host_index].command_prefix
-        (cluster.root / "topology.toml").write_text(topology)
-        run_rowan("cluster", "init", cluster.root / "topology.toml", cluster.directory)
+        cluster.create_nodes({name: (network.get_address(index), network.hosts[index].command_prefix)
+                              for name, index in host_indexes.items()})
         cluster.disks = {name: move_to_disk_image(request, cluster, name) for name in disk_names}
         for name in cluster.list_nodes():
             cluster.start_node(name)

@@ -91,6 +91,17 @@ class Cluster:
         """Runs `rowan cluster up`, which starts the nodes that are not running and waits until all is healthy."""
         run_rowan("cluster", "up", self.directory, *options)
 
+    def create_nodes(self, hosts_by_node: dict[str, tuple[str, tuple[str, ...]]]) -> None:
+        """Creates the nodes without starting them. Each has the IP address and the command prefix of its host."""
+        topology = '[settings]\ncache_size = "128M"\n'
+        for port, (name, (address, command_prefix)) in enumerate(hosts_by_node.items(), 7100):
+            topology += f'[[nodes]]\nname = "{name}"\nrole = "{name.split("-")[0]}"\naddress = "{address}:{port}"\n'
+            if len(set(hosts_by_node.values())) == 1:
+                topology += f'failure_domain = "{name}"\n'
+            self.node_command_prefixes[name] = command_prefix
+        (self.root / "topology.toml").write_text(topology)
+        run_rowan("cluster", "init", self.root / "topology.toml", self.directory)
+
     def stop(self) -> None:
         run_rowan("cluster", "down", self.directory)
         self._reserve_ports(*self.list_nodes())
