@@ -6,40 +6,67 @@
   prepare  on the first host, before each wave: writes the asset version that the wave will publish
   run      on every machine, with one --start-at: prints its report, for tools/merge_wave_reports.py
   programs on one host, after `prepare`: prints the seconds of the workloads of tools/benchmark_programs.py
+  local    as root: all steps on this machine, with a tenth of a farm slice's hosts and of its servers' bandwidth
 """
 
 import argparse
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 from benchmark_programs import WORKLOADS, Programs, create_user_directory
 from harness import ROWAN_BINARY, CommandError
 from harness.farm import CachedMooseFsMachine, Layout, Machine, MooseFsMachine, RowanMachine
+from harness.local_farm import LocalFarm, RoleSize, Variant
+from harness.machine_counters import MachineCounters
+from harness.processes import find_rowan_processes
+from harness.wave_shapes import SHAPES, merge_options
+from merge_wave_reports import format_report, merge_reports
 
 Report = dict[str, Any]
 
 SYSTEMS: dict[str, type[Machine]] = {"rowan": RowanMachine, "moosefs": MooseFsMachine,
                                      "moosefs-cached": CachedMooseFsMachine}
-SAMPLE_INTERVAL_SECONDS = 0.1
-# Tasks that are running at the end of the duration still finish, so the machines are measured for a little longer.
-MAX_OVERRUN_SECONDS = 4
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+def declare_local_arguments(local: argparse.ArgumentParser) -> None:
+    local.add_argument("variants", nargs="*", default=["rowan", "moosefs-cached"], metavar="VARIANT",
+                       help="SYSTEM[,program=PATH][,mount=OPTIONS][,release=OPTIONS][,set=KEY=VALUE], as in "
+                            "rowan,mount=--write-back,release=--no-prefetch (default: rowan moosefs-cached)")
+    for name, count in [("runs", 1), ("hosts", 32), ("sites", 2), ("stores", 12), ("gateways", 6)]:
+        local.add_argument(f"--{name}", type=int, default=count, metavar="COUNT", help="(default: %(default)s)")
+    local.add_argument("--server-rate", type=float, default=70, metavar="MB_PER_SECOND",
+                       help="what each server may send (default: 70, as for 160 hosts on a site with 700)")
+    local.add_argument("--site-rate", type=float, metavar="MB_PER_SECOND", help="(default: --server-rate)")
+    local.add_argument("--host-rate", type=float, default=100, metavar="MB_PER_SECOND", help="(default: 100)")
+    local.add_argument("--fault", choices=["kill-site", "pause-site", "kill-hosts", "pause-hosts"],
+                       help="of one site or a fifth of the hosts, after a third of the wave")
+    local.add_argument("--data-directory", type=Path, default=Path("/dev/shm"), metavar="DIRECTORY",
+                       help="needs about 12 GiB (default: /dev/shm)")
+    local.add_argument("--log-directory", type=Path, metavar="DIRECTORY", help="keep all logs and reports here")
+    local.add_argument("--calls", action="store_true", help="also print the time per phase and system call")
+    local.add_argument("--json", action="store_true", help="print a line of JSON for each wave")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     steps = parser.add_subparsers(dest="step", required=True)
     init, serve, prepare, run, programs = map(steps.add_parser, ("init", "serve", "prepare", "run", "programs"))
+    declare_local_arguments(local := steps.add_parser("local"))
     for step in (init, serve, prepare, run, programs):
         step.add_argument("directory", type=Path, metavar="DIRECTORY")
     for role in ("meta", "stores", "gateways", "hosts"):
         init.add_argument(f"--{role}", nargs="+", required=True, metavar="ADDRESS")
+    init.add_argument("--sites", nargs="+", metavar="ADDRESS", help="(default: --gateways)")
     init.add_argument("--port", type=int, default=7100, help="the first of Rowan's four ports (default: 7100)")
     init.add_argument("--program", default=str(ROWAN_BINARY), help="the build under test (default: $ROWAN_BINARY)")
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Rowan's nodes")
@@ -49,17 +76,29 @@ def parse_arguments() -> argparse.Namespace:
                           help="moosefs-cached uses the servers of moosefs, with hour-long asset caches")
         step.add_argument("--state-directory", type=Path, required=True, metavar="DIRECTORY",
                           help="for this machine's data; one for Rowan and another for MooseFS")
+    for step in (prepare, run, local):
+        step.add_argument("--shape", choices=SHAPES, default="one-shot", help="(default: one-shot) " + "; ".join(
+            f"{name}: {shape.description}" for name, shape in SHAPES.items()))
+    for step in (run, local):
+        step.add_argument("--duration", type=int, default=30, metavar="SECONDS", help="(default: 30)")
+        step.add_argument("--overrun", type=int, default=5, metavar="SECONDS",
+                          help="how much longer machines are measured, while the last tasks finish (default: 5)")
+        step.add_argument("--tasks-per-host", type=int, default=1, metavar="COUNT", help="(default: 1)")
     run.add_argument("--start-at", type=int, required=True, metavar="UNIX_SECONDS")
-    run.add_argument("--duration", type=int, default=20, metavar="SECONDS")
-    run.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT", help="each has its own mounts")
-    run.add_argument("--tasks-per-host", type=int, default=8, metavar="COUNT")
+    run.add_argument("--hosts-per-machine", type=int, default=1, metavar="COUNT",
+                     help="each has its own mounts; --release-options may contain its {address} and {index}")
+    run.add_argument("--fault", choices=["kill", "pause"],
+                     help="of Rowan's processes in --state-directory, after a third of the wave")
+    run.add_argument("--in-namespace", action="store_true", help="count the CPU time of this network namespace only")
     programs.add_argument("--only", nargs="+", default=list(WORKLOADS), choices=WORKLOADS)
     programs.add_argument("--files", type=int, default=800, metavar="COUNT", help="as in benchmark_programs.py")
-    for step, name, target in [(prepare, "assets", "`rowan bench assets`"), (run, "render", "`rowan bench render`"),
-                               (run, "mount", "the shot mounts"), (run, "release", "the asset mounts"),
-                               (programs, "mount", "both mounts")]:
-        step.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
-                          help=f"more options for {target}, as in --{name}-options='--NAME VALUE'")
+    for name, target, parsers in [("assets", "`rowan bench assets`", [prepare, local]),
+                                  ("render", "`rowan bench render`", [run, local]),
+                                  ("mount", "the shot mounts", [run, programs, local]),
+                                  ("release", "the asset mounts", [run, local])]:
+        for step in parsers:
+            step.add_argument(f"--{name}-options", type=str.split, default=[], metavar="OPTIONS",
+                              help=f"more options for {target}, as in --{name}-options='--NAME VALUE'")
     return parser.parse_args()
 
 
@@ -67,53 +106,113 @@ def sleep_until(unix_seconds: float) -> None:
     time.sleep(max(0, unix_seconds - time.time()))
 
 
-def read_counters() -> dict[str, float]:
-    """Returns the totals of the whole machine. Loopback traffic is left out."""
-    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    # A tunnel or a bond repeats the bytes of the interfaces below it, so the busiest interface counts.
-    received_bytes, sent_bytes = (max((int(fields[index]) for fields in interfaces if fields[0] != "lo"), default=0)
-                                  for index in (1, 9))
-    return {"seconds": time.monotonic(), "received_bytes": received_bytes, "sent_bytes": sent_bytes,
-            "cpu_seconds": (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")}
-
-
 def start_wave(machine: Machine, arguments: argparse.Namespace) -> "subprocess.Popen[bytes]":
     part_index, host_count = machine.layout.hosts.index(machine.address), arguments.hosts_per_machine
+    shape = SHAPES[arguments.shape]
     command = [ROWAN_BINARY, "bench", "render", "--json", "--through-current", "--duration", arguments.duration,
                "--tasks", host_count * arguments.tasks_per_host, "--wave", arguments.start_at, "--part", part_index,
-               "--start-at", arguments.start_at, *arguments.render_options]
-    for _ in range(host_count):
-        mounts = machine.mount_host(arguments.mount_options, arguments.release_options)
+               "--start-at", arguments.start_at, *merge_options(shape.render, arguments.render_options)]
+    release_options = merge_options(shape.release if arguments.system == "rowan" else {}, arguments.release_options)
+    for index in range(host_count):
+        mounts = machine.mount_host(arguments.mount_options,
+                                    [word.format(address=machine.address, index=index) for word in release_options])
         command += ["--assets", mounts.assets, "--shots", mounts.shots, "--compositor", mounts.compositor]
     wave = machine.cleanup.enter_context(subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE))
     machine.cleanup.callback(wave.kill)
     return wave
 
 
+def inject_fault(machine: Machine, fault: str) -> None:
+    """Acts on the servers and mounts in the machine's state directory. Paused ones resume after the wave."""
+    pids = find_rowan_processes(machine.state_directory, Path(machine.layout.program))
+
+    def signal_processes(signal_number: int) -> None:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    # Also before a kill, so that no supervisor restarts its mount's server.
+    signal_processes(signal.SIGSTOP)
+    if fault == "kill":
+        signal_processes(signal.SIGKILL)
+    else:
+        machine.cleanup.callback(signal_processes, signal.SIGCONT)
+
+
+def time_publish(machine: Machine, publish_time: float) -> float:
+    sleep_until(publish_time)
+    machine.publish_assets()
+    return time.time() - publish_time
+
+
+def sample_counters(machine: Machine, arguments: argparse.Namespace) -> list[dict[str, float]]:
+    """Returns the counters' increases since the start of the wave, at intervals. Injects --fault on the way."""
+    sleep_until(arguments.start_at - 1)
+    counters = MachineCounters(arguments.in_namespace)
+    samples = []
+    fault = arguments.fault
+    for index in range(int((arguments.duration + arguments.overrun) / SAMPLE_INTERVAL_SECONDS) + 1):
+        sleep_until(arguments.start_at + index * SAMPLE_INTERVAL_SECONDS)
+        samples.append(counters.read_counters())
+        if fault and index * SAMPLE_INTERVAL_SECONDS >= arguments.duration / 3:
+            inject_fault(machine, fault)
+            fault = None
+    return [{name: round(value - samples[0][name], 3) for name, value in sample.items()} for sample in samples]
+
+
 def run_wave(machine: Machine, arguments: argparse.Namespace) -> Report:
     """A machine that is not a host only measures itself. The first host publishes a release during the wave."""
     report: Report = {"roles": machine.layout.list_roles(machine.address), "start_time": arguments.start_at}
     wave = start_wave(machine, arguments) if "hosts" in report["roles"] else None
-    sleep_until(arguments.start_at)
-    start_counters = read_counters()
-    if machine.address == machine.layout.hosts[0]:
-        publish_time = arguments.start_at + arguments.duration / 10
-        sleep_until(publish_time)
-        machine.publish_assets()
-        report["publish_seconds"] = time.time() - publish_time
-    sleep_until(arguments.start_at + arguments.duration)
-    report["samples"] = []
-    end_time = time.time() + min(arguments.duration / 2, MAX_OVERRUN_SECONDS)
-    while not report["samples"] or time.time() < end_time:
-        report["samples"].append({name: value - start_counters[name] for name, value in read_counters().items()})
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
-    if wave:
+    with ThreadPoolExecutor() as executor:
+        samples = executor.submit(sample_counters, machine, arguments)
+        if machine.address == machine.layout.hosts[0]:
+            report["publish_seconds"] = time_publish(machine, arguments.start_at + arguments.duration / 10)
+        report["samples"] = samples.result()
+    if wave and not arguments.fault:
         output = wave.communicate()[0]
         if not output:
             raise CommandError(f"`rowan bench render` exited with {wave.returncode}")
         report["wave"] = json.loads(output)
     return report
+
+
+def run_local_wave(variant: Variant, arguments: argparse.Namespace) -> Report:
+    """Runs one wave on a new cluster, so that no cache or site knows an earlier one."""
+    sizes = {role: RoleSize(getattr(arguments, role), arguments.server_rate) for role in ("stores", "gateways")}
+    sizes |= {"meta": RoleSize(3, arguments.server_rate),
+              "sites": RoleSize(arguments.sites, arguments.site_rate or arguments.server_rate),
+              "hosts": RoleSize(arguments.hosts, arguments.host_rate)}
+    options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}"
+               for name in ("shape", "duration", "overrun", "tasks_per_host")]
+    for name in ("render", "mount", "release"):
+        words = getattr(arguments, f"{name}_options") + variant.options.get(name, [])
+        options.append(f"--{name}-options={' '.join(words)}")
+    with ExitStack() as cleanup:
+        farm = LocalFarm(arguments.data_directory, sizes, variant, cleanup)
+        if arguments.log_directory:
+            cleanup.callback(farm.copy_logs, arguments.log_directory / farm.directory.name)
+        farm.start_servers()
+        hosts = farm.addresses["hosts"]
+        farm.run_step("prepare", {hosts[0]: [f"--shape={arguments.shape}",
+                                             f"--assets-options={' '.join(arguments.assets_options)}"]})
+        fault, _, target = (arguments.fault or "").partition("-")
+        faulty_addresses = {"site": farm.addresses["sites"][:1], "hosts": hosts[4::5]}.get(target, [])
+        reports = farm.run_wave(options, {address: [f"--fault={fault}"] for address in faulty_addresses})
+    return merge_reports(reports)
+
+
+def compare_locally(arguments: argparse.Namespace) -> None:
+    variants = [Variant.parse(text) for text in arguments.variants]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("farm_wave: received SIGTERM"))
+    failure_count = 0
+    for variant in variants * arguments.runs:
+        report = run_local_wave(variant, arguments)
+        failure_count += report["wrong_answers"] + report["errors"]
+        print(json.dumps({"variant": variant.name} | report) if arguments.json
+              else f"== {variant.name}\n{format_report(report, arguments.calls)}\n", flush=True)
+    if failure_count:
+        raise CommandError(f"{failure_count} wrong answers and errors")
 
 
 def time_programs(machine: Machine, arguments: argparse.Namespace) -> Report:
@@ -131,8 +230,12 @@ def time_programs(machine: Machine, arguments: argparse.Namespace) -> Report:
 
 
 def run_step(arguments: argparse.Namespace) -> None:
+    if arguments.step == "local":
+        compare_locally(arguments)
+        return
     if arguments.step == "init":
-        layout = Layout(arguments.meta, arguments.stores, arguments.gateways, arguments.hosts, arguments.program)
+        layout = Layout(arguments.meta, arguments.stores, arguments.gateways, arguments.sites or arguments.gateways,
+                        arguments.hosts, arguments.program)
         layout.save(arguments.directory, arguments.port, arguments.set)
         return
     with ExitStack() as cleanup:
@@ -141,10 +244,11 @@ def run_step(arguments: argparse.Namespace) -> None:
         if arguments.step == "serve":
             machine.start_servers()
         elif arguments.step == "prepare":
+            options = merge_options(SHAPES[arguments.shape].assets, arguments.assets_options)
             if machine.get_asset_version() == 0:
-                machine.write_next_assets(arguments.assets_options)
+                machine.write_next_assets(options)
                 machine.publish_assets()
-            machine.write_next_assets(arguments.assets_options)
+            machine.write_next_assets(options)
         elif arguments.step == "programs":
             print(json.dumps(time_programs(machine, arguments)))
         else:

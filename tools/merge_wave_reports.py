@@ -10,7 +10,9 @@ from pathlib import Path
 from merge_load_reports import Report, compute_percentiles, read_report
 
 TASK_LATENCIES = ("cold_start", "cold_task", "warm_task")
-MIB = 1 << 20
+ASSET_CALL_PREFIXES = ("small_files.", "texture_headers.", "textures.", "geometry.")
+MAX_PRINTED_FAILURE_COUNT = 10
+MB = 1e6
 
 
 def merge_latencies(waves: list[Report]) -> Report:
@@ -24,13 +26,14 @@ def merge_latencies(waves: list[Report]) -> Report:
 
 
 def sum_role_usage(reports: list[Report], wave_seconds: float) -> Report:
-    """For each role: its machines' CPU seconds and bytes from the start of the wave until its last task ended."""
+    """For each role: its machines' counters from the start of the wave until its last task ended, or their last
+    sample. "seconds" is a sum over the machines too."""
     usage: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
     for report in reports:
         sample = min(report["samples"], key=lambda sample: abs(float(sample["seconds"]) - wave_seconds))
-        for name in ("cpu_seconds", "sent_bytes", "received_bytes"):
-            usage["+".join(report["roles"])][name] += sample[name]
-    return usage
+        for name, value in (sample | {"machines": 1}).items():
+            usage["+".join(report["roles"])][name] += value
+    return dict(sorted(usage.items()))
 
 
 def merge_reports(reports: list[Report]) -> Report:
@@ -42,23 +45,52 @@ def merge_reports(reports: list[Report]) -> Report:
     merged: Report = {key: sum(wave[key] for wave in waves) for key in ("verified_tasks", "wrong_answers", "errors")}
     seconds = max(wave["seconds"] for wave in waves)
     return merged | {
-        "tasks_per_second": merged["verified_tasks"] / seconds,
+        "seconds": seconds, "tasks_per_second": merged["verified_tasks"] / seconds,
+        "distinct_asset_bytes": sum(wave.get("distinct_asset_bytes", 0) for wave in waves),
         "tasks_by_version": sum((Counter(wave["tasks_by_version"]) for wave in waves), Counter()),
         "publish_seconds": max(report.get("publish_seconds", 0) for report in reports),
         "failures": [message for wave in waves for message in wave["first_wrong_answers"] + wave["first_errors"]],
         "roles": sum_role_usage(reports, seconds), "latencies": merge_latencies(waves)}
 
 
-def format_report(report: Report) -> str:
+def format_summary(report: Report) -> list[str]:
+    latencies = report["latencies"]
+    longest_call = max(row["max"] for name, row in latencies.items() if name.startswith(ASSET_CALL_PREFIXES))
+    lines = ["; ".join(f"{name.replace('_', ' ')} p50 {latencies[name]['p50'] / 1000:.2f} s, max "
+                       f"{latencies[name]['max'] / 1000:.2f} s" for name in TASK_LATENCIES),
+             f"longest asset call {longest_call / 1000:.2f} s; create p50 {latencies['frame.create']['p50']:.1f} ms; "
+             f"the last task ended after {report['seconds']:.1f} s"]
+    if report["distinct_asset_bytes"] and "sites" in report["roles"]:
+        lines.append(f"sites sent {report['roles']['sites']['sent_bytes'] / report['distinct_asset_bytes']:.3f} bytes "
+                     f"per distinct byte that each host read, of which a task had "
+                     f"{report['distinct_asset_bytes'] / MB / report['verified_tasks']:.1f} MB")
+    return lines
+
+
+def format_roles(roles: Report, task_count: int) -> list[str]:
+    lines = [f"{'':22}{'per task':-^40}  {'per machine and second':-^48}",
+             f"{'':22}{'CPU ms':>10}{'sent MB':>10}{'recv MB':>10}{'messages':>10}"
+             f"{'cores':>10}{'sent MB':>10}{'recv MB':>10}{'messages':>10}{'resent':>10}{'stolen':>8}"]
+    for role, usage in roles.items():
+        traffic = [usage["sent_bytes"] / MB, usage["received_bytes"] / MB, usage["sent_messages"]]
+        values = [value / task_count for value in (usage["cpu_seconds"] * 1000, *traffic)]
+        values += [value / usage["seconds"] for value in (usage["cpu_seconds"], *traffic, usage["retransmissions"])]
+        stolen_share = usage["stolen_seconds"] / (usage["stolen_seconds"] + usage["machine_cpu_seconds"] or 1)
+        lines.append(f"{usage['machines']:3.0f} {role:18}{''.join(f'{value:10.2f}' for value in values)}"
+                     f"{stolen_share:8.0%}")
+    return lines
+
+
+def format_report(report: Report, includes_calls: bool = True) -> str:
     rate, task_count = report["tasks_per_second"], report["verified_tasks"]
     lines = [f"{rate:.1f} tasks/s, {report['wrong_answers']} wrong answers, {report['errors']} errors; tasks by asset "
              f"version {dict(report['tasks_by_version'])}; publish {report['publish_seconds']:.2f} s",
-             *report["failures"]]
+             *report["failures"][:MAX_PRINTED_FAILURE_COUNT]]
     if task_count == 0:
         return "\n".join(lines)
-    lines += ["", f"{'per task':28}{'CPU ms':>10}{'sent MiB':>10}{'received MiB':>14}"]
-    lines += [f"{role:28}{usage['cpu_seconds'] * 1000 / task_count:10.1f}{usage['sent_bytes'] / MIB / task_count:10.2f}"
-              f"{usage['received_bytes'] / MIB / task_count:14.2f}" for role, usage in report["roles"].items()]
+    lines += [*format_summary(report), *format_roles(report["roles"], task_count)]
+    if not includes_calls:
+        return "\n".join(lines)
     lines += ["", f"{'phase.call':28}{'per task':>10}{'ms/task':>10}{'mean ms':>10}{'p50':>10}{'p99':>10}{'max':>10}"]
     lines += [f"{name:28}{row['count'] / task_count:10.2f}{row['sum'] / task_count:10.1f}"
               f"{row['sum'] / row['count']:10.2f}{row['p50']:10.2f}{row['p99']:10.2f}{row['max']:10.1f}"

@@ -54,7 +54,7 @@ def test_hosts_share_one_wave(create_cluster, fuse):
     for address in servers:
         run_step("serve", address)
     run_step("prepare", hosts[0], f"--assets-options={' '.join(SMALL_ASSETS)}")
-    options = [f"--start-at={time.time() + 20:.0f}", "--duration=2", "--hosts-per-machine=2", "--tasks-per-host=1",
+    options = [f"--start-at={time.time() + 20:.0f}", "--duration=2", "--hosts-per-machine=2", "--shape=light",
                "--render-options=--frame-size 300K --write-size 8K --write-size 1M --log-lines 2 --directory-per host"]
     paths = {address: root / f"{address}.json" for address in [*hosts, servers[0]]}
     with ThreadPoolExecutor() as executor:
@@ -66,7 +66,7 @@ def test_hosts_share_one_wave(create_cluster, fuse):
     assert merged["latencies"]["cold_task"]["count"] == 4
     assert merged["latencies"]["log.write"]["count"] == 2 * task_count
     assert merged["latencies"]["frame.rename"]["count"] == task_count
-    assert merged["roles"].keys() == {"hosts", "meta+stores+gateways"}
+    assert merged["roles"].keys() == {"hosts", "meta+stores+gateways+sites"}
 
 
 def test_load_processes_share_volumes(create_cluster, tmp_path):

@@ -13,18 +13,19 @@ from pathlib import Path
 
 from harness.peers import moosefs
 from harness.peers.releases import create_release_directory, publish_release
-from harness.processes import run_rowan, wait_until
+from harness.processes import CommandError, run_rowan, wait_until
 
 ASSETS_TIMEOUT = 3600
 
 
 @dataclass
 class Layout:
-    """The machines' addresses. A gateway's machine also runs a site, or a MooseFS chunkserver as a store's does."""
+    """The machines' addresses. MooseFS has a chunkserver on the machine of every store, gateway and site."""
 
     meta: list[str]
     stores: list[str]
     gateways: list[str]
+    sites: list[str]
     hosts: list[str]
     # The build under test. The benchmark itself always runs from $ROWAN_BINARY.
     program: str
@@ -46,10 +47,10 @@ class Layout:
         run_command(self.program, "cluster", "init", directory / "topology.toml", directory / "cluster")
 
     def get_node_addresses(self) -> dict[str, list[str]]:
-        return {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.gateways}
+        return {"meta": self.meta, "store": self.stores, "gateway": self.gateways, "site": self.sites}
 
     def list_roles(self, address: str) -> list[str]:
-        return [role for role in ("meta", "stores", "gateways", "hosts") if address in getattr(self, role)]
+        return [role for role in ("meta", "stores", "gateways", "sites", "hosts") if address in getattr(self, role)]
 
 
 @dataclass
@@ -60,7 +61,12 @@ class HostMounts:
 
 
 def run_command(*command: str | Path) -> None:
-    subprocess.run(command, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    # A daemon that the command starts could keep a pipe open.
+    with tempfile.TemporaryFile("w+") as errors:
+        status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=errors)
+        if status != 0:
+            errors.seek(0)
+            raise CommandError(f"`{' '.join(map(str, command))}` exited with {status}: {errors.read().strip()}")
 
 
 class Machine(ABC):
@@ -157,7 +163,7 @@ class MooseFsMachine(Machine):
         if self.address == self.layout.meta[0]:
             clients = [socket.gethostbyname(address) for address in self.layout.hosts]
             self.start_server("master", *moosefs.configure_master(self.state_directory / "master", clients))
-        if self.address in self.layout.stores + self.layout.gateways:
+        if self.address in self.layout.stores + self.layout.gateways + self.layout.sites:
             self.start_server("chunkserver", *moosefs.configure_chunkserver(self.state_directory / "chunkserver",
                                                                             self.address, self.layout.meta[0]))
 

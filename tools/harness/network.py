@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator, Sequence
 
 UNUSED_MAC = "02:00:00:00:00:00"
+MAX_HOST_COUNT = 254
 
 
 def supports_namespaces() -> bool:
@@ -25,15 +26,21 @@ class Namespace:
 
     def __init__(self) -> None:
         self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE,
-                                        stdout=subprocess.PIPE)
+                                        stdout=subprocess.PIPE, start_new_session=True)
         assert self._holder.stdout is not None
-        self._holder.stdout.readline()
+        if not self._holder.stdout.readline():
+            raise PermissionError("`unshare --net` failed: network namespaces need root")
         self.pid = self._holder.pid
         # Unlike `ip netns exec`, this keeps the mount namespace, so that mounts are visible to the test.
         self.command_prefix = ("nsenter", f"--net=/proc/{self.pid}/ns/net")
 
     def run_ip(self, *commands: str) -> None:
         subprocess.run([*self.command_prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+    def limit_egress(self, megabytes_per_second: float) -> None:
+        """The queue is long enough that TCP's own limit per socket bounds it, as on a real interface."""
+        discipline = f"tbf rate {megabytes_per_second * 8:f}mbit burst 256k limit 64m"
+        subprocess.run([*self.command_prefix, *f"tc qdisc replace dev eth0 root {discipline}".split()], check=True)
 
     def destroy(self) -> None:
         self._holder.kill()
@@ -43,12 +50,15 @@ class Namespace:
 class Network:
     """Every host is on one of two bridges. Packets between the bridges are lost without an error."""
 
-    def __init__(self, host_count: int) -> None:
+    def __init__(self, host_count: int, mtu: int = 1500) -> None:
+        if host_count > MAX_HOST_COUNT:
+            raise ValueError(f"host_count {host_count} is above {MAX_HOST_COUNT}")
         self._switch = Namespace()
         self._switch.run_ip("link add main up type bridge", "link add isolated up type bridge")
         self.hosts = [Namespace() for _ in range(host_count)]
         for index, host in enumerate(self.hosts):
-            self._switch.run_ip(f"link add port{index} up master main type veth peer name eth0 netns {host.pid}")
+            self._switch.run_ip(f"link add port{index} up mtu {mtu} master main "
+                                f"type veth peer name eth0 mtu {mtu} netns {host.pid}")
             host.run_ip("link set lo up", f"address add {self.get_address(index)}/24 dev eth0", "link set eth0 up")
 
     @staticmethod

@@ -79,9 +79,9 @@ def find_pid_file_owner(pid_file: Path) -> int | None:
     return None
 
 
-def find_rowan_processes(directory: Path) -> list[int]:
-    """Returns the processes of ROWAN_BINARY that have a path below `directory` as an argument."""
-    programs = {os.fsencode(ROWAN_BINARY), os.fsencode(ROWAN_BINARY.resolve())}
+def find_rowan_processes(directory: Path, binary: Path = ROWAN_BINARY) -> list[int]:
+    """Returns the processes of `binary` that have a path below `directory` as an argument."""
+    programs = {os.fsencode(binary), os.fsencode(binary.resolve())}
     prefix = os.fsencode(directory) + b"/"
     pids = []
     for pid in filter(str.isdigit, os.listdir("/proc")):
