@@ -37,6 +37,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
                  }),
       page_cache_(session, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       busy_entries_(session.runtime()),
+      moved_directories_(session.runtime()),
       directory_checks_(session.runtime(), client.reader()),
       recent_lookups_(session.runtime(), client.reader()),
       repeated_lookups_(session.runtime(), client.reader(), options.uses_kernel_cache),
@@ -125,6 +126,7 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (!result.ok()) co_return result;
   repeated_lookups_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
+  moved_directories_.RecordMutation(operation, *result);
   co_return result;
 }
 
@@ -180,6 +182,10 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
   kernel_permissions_.RecordReply(*found, open_files_.contains(found->inode));
+  if (S_ISDIR(found->mode) &&
+      co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, found->inode)) {
+    co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, *found));
+  }
   // With a cached name, a squashed root would pass the directory unchecked.
   if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
     co_return Status{};

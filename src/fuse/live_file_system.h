@@ -11,6 +11,7 @@
 #include "fuse/file_system.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
+#include "fuse/moved_directories.h"
 #include "fuse/node_map.h"
 #include "fuse/open_checks.h"
 #include "fuse/open_file.h"
@@ -131,6 +132,7 @@ class LiveFileSystem final : public FileSystem {
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
   BusyEntries busy_entries_;
+  MovedDirectories moved_directories_;
   DirectoryChecks directory_checks_;
   RecentLookups recent_lookups_;
   RepeatedLookups repeated_lookups_;

@@ -20,11 +20,15 @@ class NodeMap {
   explicit NodeMap(uint32_t volume_index, InodeId mounted_directory = kRootInode)
       : prefix_(uint64_t{volume_index} << kInodeBitCount), mounted_directory_(mounted_directory) {}
 
-  static uint32_t GetVolumeIndex(uint64_t node) { return node >> kInodeBitCount; }
+  static uint32_t GetVolumeIndex(uint64_t node) { return (node & ~kAliasBit) >> kInodeBitCount; }
   uint64_t GetNode(InodeId inode) const { return prefix_ | ExchangeRoots(inode).value(); }
-  InodeId GetInode(uint64_t node) const { return ExchangeRoots(InodeId(node ^ prefix_)); }
+  // A second node id of `inode`: see MovedDirectories.
+  uint64_t GetAliasNode(InodeId inode) const { return kAliasBit | GetNode(inode); }
+  InodeId GetInode(uint64_t node) const { return ExchangeRoots(InodeId((node & ~kAliasBit) ^ prefix_)); }
 
  private:
+  static constexpr uint64_t kAliasBit = uint64_t{1} << 63;
+
   InodeId ExchangeRoots(InodeId inode) const {
     return inode == mounted_directory_ ? kRootInode : inode == kRootInode ? mounted_directory_ : inode;
   }

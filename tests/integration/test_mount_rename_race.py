@@ -1,12 +1,13 @@
-"""A rename that races with the same rename on another host has one winner, as on a local file system."""
+"""A rename that races with or follows a rename on another host has the same result as on a local file system."""
 
+import errno
 import os
 import random
 import time
 
 import pytest
 
-from mount_support import run_concurrently
+from mount_support import RENAME_EXCHANGE, expect_errno, rename_with_flags, requires_root, run_concurrently
 
 
 @pytest.fixture(params=[[], ["--kernel-cache"]], ids=["default", "kernel-cache"])
@@ -49,3 +50,25 @@ def test_creating_a_name_that_another_host_has_just_renamed_to_reports_that_it_e
     (first / "temporary").rename(first / "final")
     with pytest.raises(FileExistsError):
         create_function(second / "final")
+
+
+@requires_root
+def test_renaming_a_directory_that_another_host_has_moved(mounts):
+    first, second = mounts
+    for path in ("queued", "running", "done", "queued/job", "queued/job/frames"):
+        (first / path).mkdir()
+    inode = (first / "queued/job").stat().st_ino
+    descriptor = os.open(first / "queued/job", os.O_RDONLY)
+    try:
+        for source, destination in (("queued", "queued"), ("queued", "done"), ("done", "queued")):
+            os.rename(second / source / "job", second / "running/job")
+            os.rename(first / "running/job", first / destination / "job")
+        os.rename(second / "queued/job", second / "running/job")
+        with expect_errno(errno.ENOTEMPTY):
+            os.rename(first / "done", first / "running/job")
+        rename_with_flags(first / "done", first / "running/job", RENAME_EXCHANGE)
+        assert (first / "done").stat().st_ino == inode
+        assert os.listdir(descriptor) == ["frames"]
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(first / "done")
+    finally:
+        os.close(descriptor)
