@@ -36,6 +36,7 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterLoadOptions& op
   context_.expects_success = true;
   for (size_t index = 0; index < options.volume_count; ++index) AddVolume(index);
   BackupWorkload* const backups = options.has_backups ? &AddRevertedVolume() : nullptr;
+  if (options.has_quota) AddVolumeWithQuota();
   if (!cluster.ListNodes(NodeKind::kSite).empty()) {
     releases_.emplace(context_);
     release_verifier_ = std::make_unique<SimulatedClient>(cluster, cluster.AddClientHost("release-verifier"));
@@ -102,6 +103,17 @@ BackupWorkload& ClusterLoad::AddRevertedVolume() {
   volume.workloads.push_back(std::move(owner));
   SetUpWorkloads(volume, options_.volume_count);
   return workload;
+}
+
+void ClusterLoad::AddVolumeWithQuota() {
+  const CreateVolumeRequest request{.name = "limited", .quota_bytes = 32 * kKiB};
+  LoadedVolume& volume = volumes_.emplace_back(*cluster_.Run(cluster_.CallCatalog(request)));
+  for (const std::string name : {"compositor-0", "compositor-1"}) {
+    clients_[name] = {DrawClientOptions({"gateway-0", "gateway-1"}), &volume};
+    clients_[name].options.uses_write_back = context_.random().DrawBoolean();
+  }
+  volume.workloads.push_back(MakeRefusalWorkload(context_, request.quota_bytes));
+  SetUpWorkloads(volume, volumes_.size() - 1);
 }
 
 void ClusterLoad::SetUpWorkloads(LoadedVolume& volume, size_t index) {

@@ -18,6 +18,8 @@ struct ClusterLoadOptions {
   bool uses_default_clients = false;
   // Adds a volume with two clients for BackupWorkload.
   bool has_backups = false;
+  // Adds a volume with a quota and two clients for MakeRefusalWorkload.
+  bool has_quota = false;
 };
 
 class ClusterLoad {
@@ -49,6 +51,7 @@ class ClusterLoad {
   SimulatedClientOptions DrawClientOptions(const std::vector<std::string>& server_names);
   void AddVolume(size_t index);
   BackupWorkload& AddRevertedVolume();
+  void AddVolumeWithQuota();
   void SetUpWorkloads(LoadedVolume& volume, size_t index);
   Task<> RunClient(std::string name);
   Task<> RunVolumeWorker(SimulatedClient& client, LoadedVolume& volume);

@@ -81,7 +81,9 @@ constexpr std::array kRareMetrics = {
     "workload_fenced_operations_total",
     "workload_pin_reads_total",
     "workload_publishes_total",
+    "workload_quota_refusals_total",
     "workload_reads_total",
+    "workload_refusals_total",
     "workload_release_reads_total",
     "workload_replaced_file_reads_total",
     "workload_rollbacks_total",
@@ -118,7 +120,8 @@ uint64_t RunSeed(uint64_t seed, Coverage& coverage) {
   ClusterLoad load(cluster, {.seed = ~seed,
                              .volume_count = volume_count,
                              .volume_client_count = random.DrawInteger(3, 4),
-                             .has_backups = seed % 3 == 0});
+                             .has_backups = seed % 3 == 0,
+                             .has_quota = seed % 3 == 1});
   FaultInjector faults(cluster, load, recorder, random.Split());
   if (cluster.simulator().RunUntilComplete(faults.Run(kFaultDuration), 5min)) {
     load.Finish();

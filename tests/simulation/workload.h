@@ -68,6 +68,9 @@ std::unique_ptr<Workload> MakeBufferedAppendWorkload(WorkloadContext& context);
 std::unique_ptr<Workload> MakeCutOrderWorkload(WorkloadContext& context);
 // Counters with one writer each, kept in data, attributes, sizes and names, checked for freshness and order.
 std::unique_ptr<Workload> MakeCounterWorkload(WorkloadContext& context, std::vector<std::string> writer_names);
+// Invalid calls and writes beyond `quota_bytes`, which must change nothing. It needs a volume of its own with that
+// quota.
+std::unique_ptr<Workload> MakeRefusalWorkload(WorkloadContext& context, uint64_t quota_bytes);
 // Slow readers of a file that is replaced by rename.
 std::unique_ptr<Workload> MakeReplacedFileWorkload(WorkloadContext& context);
 
