@@ -103,8 +103,7 @@ class ServerPool {
   // Whether a read or write of `byte_count` bytes should try the direct path to the stores.
   bool MayUseDirectPath(size_t byte_count) const {
     return byte_count >= options_.direct_path.min_transfer_bytes && options_.direct_path.is_enabled &&
-           options_.kind == NodeKind::kGateway && feature_version_ >= kFeatureVersion2 &&
-           !keeps_transfers_on_near_server_;
+           options_.kind == NodeKind::kGateway && !keeps_transfers_on_near_server_;
   }
   StoreLinks& store_links() { return store_links_; }
   TransferWindow& upload_window() { return upload_window_; }

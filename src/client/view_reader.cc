@@ -161,7 +161,7 @@ void ViewReader::PrepareMutation(MutateRequest& request) {
   Mutation& mutation = request.mutation;
   mutation.requests_leases =
       requests_writer_leases_ && GetProperties(mutation.operation).follow_up_leases == FollowUpLeases::kRequested;
-  mutation.accepts_partial_files = mutation.requests_leases && pool_.feature_version() >= kFeatureVersion2;
+  mutation.accepts_partial_files = mutation.requests_leases;
   // A wrong guess only leaves the true child's keys to be revoked.
   const auto find_child = [&](VolumeId volume, const LookupQuery& lookup) {
     const AnswerCache::Entry* entry = leased_->answers.Find(volume, MakePathLookup(lookup.directory, lookup.name));
