@@ -34,11 +34,13 @@ uploads to it have the window but the old timeouts.
 | NBD, all writes at once | 38 s | 21 s | 46 s | 24 s |
 
 With `--write-back` at 2 Mbit/s, 0.2 failed with EIO after 65 s. The new timeouts and heartbeats alone kept the lease, but the
-recall took 19 s, so the buffers follow the window too.
+recall took 19 s, so the buffers follow the window too. It now takes 1.4 s, and 0.8 s at 20 Mbit/s (0.2: 7.3 s).
 
 ## What failed
 
 - Short read-ahead fetches only after congestion was seen: the first four fetches of 1 MiB made one read of 128 KiB take 18 s
   at 2 Mbit/s. With short fetches until the link has proved fast, the longest took 7.5 s (that run used BBR).
+- Limiting the buffers' memory instead of their payload: a piece of 256 KiB occupies 1 MiB, so the window never grew. 40 MiB
+  at 20 Mbit/s took 56 s, against 37 s with 0.2 and 25 s now.
 - Writers at 10 to 50 Mbit/s still try the direct path, and mostly reach 53 to 63% of the link's rate, against 84% at 2 Mbit/s.
   So `--no-direct-path` remains the advice.

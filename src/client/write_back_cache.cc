@@ -40,8 +40,10 @@ bool MayChangeLinkCount(const Operation& operation) {
          std::ranges::count(GetProperties(operation).targets, OperationTarget::kEntry, &OperationTarget::kind) > 0;
 }
 
-// A recall waits for this much, which the host's link carries in about a second.
-size_t GetMaxDirtyBytes(ServerPool& pool) { return std::min(kMaxDirtyBytes, pool.upload_window().GetCapacity()); }
+// A recall waits for the payload, so that is limited to what the host's link carries in about a second.
+bool IsMemoryFull(const WriteMemory& memory, ServerPool& pool) {
+  return memory.dirty_bytes >= kMaxDirtyBytes || memory.dirty_payload_bytes >= pool.upload_window().GetCapacity();
+}
 
 }  // namespace
 
@@ -100,7 +102,8 @@ bool WriteBackCache::CanBuffer(const File& file) const {
 }
 
 bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, size_t length) const {
-  if (!CanBuffer(file) || length == 0 || length > std::min(kMaxIoBytes, GetMaxDirtyBytes(pool_))) return false;
+  if (!CanBuffer(file) || length == 0 || length > std::min(kMaxIoBytes, pool_.upload_window().GetCapacity()))
+    return false;
   const uint64_t size = file.lease->buffer.attributes().size;
   const uint64_t offset = write.is_append ? size : write.offset;
   // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.
@@ -172,9 +175,9 @@ WriteBackCache::Lease& WriteBackCache::BeginBufferedChange(File& file) {
 }
 
 Task<> WriteBackCache::WaitForMemory(File& file) {
-  while (CanBuffer(file) && (file.lease->buffer.IsFull() || memory_.dirty_bytes >= GetMaxDirtyBytes(pool_))) {
+  while (CanBuffer(file) && (file.lease->buffer.IsFull() || IsMemoryFull(memory_, pool_))) {
     for (auto& [inode, other] : files_) {
-      if (other.lease && (&other == &file || memory_.dirty_bytes >= GetMaxDirtyBytes(pool_))) {
+      if (other.lease && (&other == &file || IsMemoryFull(memory_, pool_))) {
         other.lease->buffer.StartFlush();
       }
     }

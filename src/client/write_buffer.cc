@@ -36,6 +36,7 @@ WriteBuffer::WriteBuffer(const Attributes& attributes, Version epoch, WriteMemor
 
 WriteBuffer::~WriteBuffer() {
   memory_.dirty_bytes -= dirty_bytes_;
+  memory_.dirty_payload_bytes -= dirty_payload_bytes_;
   memory_.committed_bytes -= committed_bytes_;
   memory_.freed.NotifyAll();
 }
@@ -76,6 +77,7 @@ ByteRange WriteBuffer::AddWrite(const WriteData& write, Buffer data, WallTime ti
 }
 
 void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
+  const size_t previous_size = piece.size;
   const size_t previous_capacity = piece.storage.size();
   if (piece.size == 0) {
     piece.offset = offset;
@@ -93,6 +95,8 @@ void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
   }
   dirty_bytes_ += piece.storage.size() - previous_capacity;
   memory_.dirty_bytes += piece.storage.size() - previous_capacity;
+  dirty_payload_bytes_ += piece.size - previous_size;
+  memory_.dirty_payload_bytes += piece.size - previous_size;
 }
 
 void WriteBuffer::AddAttributes(const SetAttributes& change, WallTime time) {
@@ -184,6 +188,8 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
     const size_t capacity = GetPiece(committed_index_).storage.size();
     dirty_bytes_ -= capacity;
     memory_.dirty_bytes -= capacity;
+    dirty_payload_bytes_ -= GetPiece(committed_index_).size;
+    memory_.dirty_payload_bytes -= GetPiece(committed_index_).size;
     committed_bytes_ += capacity;
     memory_.committed_bytes += capacity;
   }

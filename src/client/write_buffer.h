@@ -19,6 +19,7 @@ namespace rowan {
 // The memory of all buffers of one client.
 struct WriteMemory {
   size_t dirty_bytes = 0;
+  size_t dirty_payload_bytes = 0;  // The part of `dirty_bytes` that holds data.
   size_t committed_bytes = 0;
   WaitQueue freed;
 };
@@ -131,6 +132,7 @@ class WriteBuffer {
   uint64_t attributes_end_index_ = 0;  // One past the last piece with UnsavedChanges::has_attributes.
   size_t committed_bytes_ = 0;
   size_t dirty_bytes_ = 0;
+  size_t dirty_payload_bytes_ = 0;
   size_t held_back_bytes_ = 0;  // Written since `flush_index_` last advanced.
   size_t in_flight_bytes_ = 0;
   size_t in_flight_count_ = 0;

@@ -106,6 +106,15 @@ TEST_P(SlowLinkTest, RecallOfStreamsIsShort) {
   ExpectNoFailure();
 }
 
+TEST_P(SlowLinkTest, BufferedStreamFillsTheLink) {
+  MountWorkstation({.uses_write_back = true, .direct_path = {.is_enabled = false}});
+  const InodeId file = CreateOpenFile("frame");
+  const TimePoint start_time = GetTime();
+  ASSERT_THAT(Run(WriteFile(*workstation_, file, {0, GetLinkBytes(12s)}, 128 * kKiB)), IsOk());
+  ASSERT_THAT(Run(workstation_->volume().Flush(file)), IsOk());
+  EXPECT_LT(GetTime() - start_time, 16s);
+}
+
 TEST_P(SlowLinkTest, HolderKeepsItsLeaseWhenItsLinkBecomesSlow) {
   workstation_ = &MountVolume({.uses_write_back = true});
   const InodeId file = CreateOpenFile("frame");
