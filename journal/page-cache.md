@@ -73,6 +73,7 @@ What remains, by the source, and was not observed:
   host, which it may begin without asking. That call, another host's truncation and a splice must coincide.
 - A page fault's own read of a partial page cannot be refused, so a simultaneous splice may see its padding.
 - A reply that brings both new permissions and a new size reaches the kernel without a notification, as the one to a seek does.
+  The former now does so only while no page of the file is cached.
 - Threads that `/proc` does not show still get 250 ms.
 
 The kernel must apply the reply to `SEEK_END`, and every notification that drops a page would make it ignore that reply. So a

@@ -49,6 +49,15 @@ Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId 
   co_return co_await privileges_.PrepareChange(caller, *attributes);
 }
 
+Task<Status> LiveFileSystem::RemoveSetgid(fuse_req_t request, InodeId inode) {
+  const std::optional<Attributes> last_attributes = page_cache_.FindLastAttributes(inode);
+  if (last_attributes && (last_attributes->mode & S_ISGID) == 0) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file,
+                            co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
+  Caller caller = GetCaller(request);
+  co_return co_await privileges_.RemoveSetgid(caller, file);
+}
+
 Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
   const CallPart part{
       fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), size}, file.flags};
@@ -138,6 +147,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
         part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
+    if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
   }
   fuse_reply_write(request, part.range.length);
   co_return Status{};
@@ -190,6 +200,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   const auto open_file = FindOpenFile(node);
   co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
+  if (allocation.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, allocation.inode));
   // The kernel would zero a part of a page in place, which would then differ from its baseline.
   if (allocation.punches_hole && open_file->is_page_cached()) {
     co_await session().InvalidateContent(nodes_.GetNode(InodeId(node)), allocation.range);
@@ -218,6 +229,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   if (result.range.length > 0) {
     co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
   }
+  if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
   fuse_reply_write(request, result.range.length);

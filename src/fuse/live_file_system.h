@@ -110,6 +110,8 @@ class LiveFileSystem final : public FileSystem {
   bool MayHaveDirtyPages(fuse_ino_t node) const;
   // As PrivilegeRemover::PrepareChange.
   Task<Result<bool>> RemovePrivileges(fuse_req_t request, InodeId inode);
+  // As PrivilegeRemover::RemoveSetgid.
+  Task<Status> RemoveSetgid(fuse_req_t request, InodeId inode);
   Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
   Task<Status> ReadDirectly(fuse_req_t request, CallPart part);
   Task<Status> ReadPages(fuse_req_t request, CallPart part);

@@ -245,8 +245,8 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
     co_return;
   }
   // No notification may make the kernel ignore a reply by which it checks permissions, or which lowers its size for a
-  // seek.
-  if ((is_for_reply && has_new_permissions) ||
+  // seek. Cached pages take precedence over permissions, whose checks the mount repeats.
+  if ((is_for_reply && has_new_permissions && file->page_end_offset == 0) ||
       (purpose == Purpose::kSeekReply && attributes.size < file->size.max_bytes)) {
     file->size.RecordOffer(attributes.size);
     file->size.may_be_smaller = true;

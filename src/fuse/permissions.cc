@@ -253,9 +253,12 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
   if (change.mode) {
-    // The kernel sends such a mode in the name of any writer, for example before an allocation.
-    const bool is_for_write = !changes_owner && !caller.is_squashed() && is_open_for_writing_(change.inode) &&
-                              RemovesOnlyPrivilegeBits(inode, *change.mode);
+    // The kernel sends such a mode in the name of any writer, for example before an allocation. It is the current mode
+    // if another write has just cleared the bits, but after a restriction that is taken for a former owner's fchmod.
+    const bool is_former_owner_call =
+        *change.mode == (inode.mode & ALLPERMS) && kernel_permissions_.Find(change.inode)->has_pending_restriction;
+    const bool is_for_write = !changes_owner && !is_former_owner_call && !caller.is_squashed() &&
+                              is_open_for_writing_(change.inode) && RemovesOnlyPrivilegeBits(inode, *change.mode);
     ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(is_for_write || caller.MayActAsOwner(inode)));
     Attributes changed = inode;
     changed.group_id = change.group_id.value_or(inode.group_id);

@@ -29,9 +29,10 @@ Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes fi
     checked_versions_.Insert(file.inode, file.content_version);
   }
   if ((file.mode & (S_ISUID | S_ISGID)) == 0) co_return caller.user_id() != 0;
-  if (caller.HasCapability(CAP_FSETID, file)) co_return false;
+  co_return !caller.HasCapability(CAP_FSETID, file);
+}
 
-  // The volume knows nothing of the caller's groups, so it keeps the setgid bit unless the group may execute the file.
+Task<Status> PrivilegeRemover::RemoveSetgid(Caller& caller, Attributes file) {
   const auto needs_removal = [&] {
     return (file.mode & S_IXGRP) == 0 && (GetRemovedPrivilegeBits(caller, file) & S_ISGID) != 0;
   };
@@ -41,7 +42,7 @@ Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes fi
   if (needs_removal()) {
     ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(MakeSetgidRemoval(file.inode))).status()));
   }
-  co_return true;
+  co_return Status{};
 }
 
 }  // namespace rowan

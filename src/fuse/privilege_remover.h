@@ -15,6 +15,9 @@ class PrivilegeRemover {
   // Call it before `caller` changes the data of `file`, whose attributes may be as old as its open. It removes what the
   // change itself cannot, and returns the change's `clears_privilege_bits`. An ordinary file costs no request.
   Task<Result<bool>> PrepareChange(Caller& caller, Attributes file);
+  // The volume knows nothing of the caller's groups, so it keeps the setgid bit unless the group may execute the file.
+  // Such a bit gives no privilege, so call this after a change that a quota may refuse (I19).
+  Task<Status> RemoveSetgid(Caller& caller, Attributes file);
   // For a new file, whose only extended attribute can be an inherited ACL.
   void RecordCreation(const Attributes& file) { checked_versions_.Insert(file.inode, file.content_version); }
 

@@ -30,7 +30,10 @@ std::optional<bool> ThreadProgress::HasAdvanced() {
 }
 
 bool IsWaitingForPage(pid_t thread_id) {
-  return ReadProcessFile(thread_id, "wchan").find("folio_") != std::string::npos;
+  const std::string function_name = ReadProcessFile(thread_id, "wchan");
+  const auto contains = [&](std::string_view text) { return function_name.find(text) != std::string::npos; };
+  // The last two are the names before Linux 5.16.
+  return contains("folio_") || contains("lock_page") || contains("wait_on_page");
 }
 
 }  // namespace rowan

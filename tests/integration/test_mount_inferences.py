@@ -174,6 +174,14 @@ def test_former_owner_cannot_change_an_inode_through_a_descriptor(shots_cluster,
             assert (path.stat(), path.stat().st_ctime_ns) == (expected_status, expected_status.st_ctime_ns)
 
 
+def test_former_owner_that_is_writing_cannot_set_the_same_mode(mounts):
+    with open(mounts[0] / "file", "x") as file:
+        os.fchmod(file.fileno(), 0o644)
+        os.fchown(file.fileno(), USER.user_id, 0)
+        os.chown(mounts[1] / "file", 0, 0)
+        assert call_as(USER, mounts[0], lambda: os.fchmod(file.fileno(), 0o644)) == errno.EPERM
+
+
 def test_fchmod_that_races_with_a_chown_does_not_apply_after_it(mounts):
     script = ("import os, sys\n"
               "descriptor = os.open(sys.argv[1], os.O_RDONLY)\n"

@@ -3,13 +3,14 @@
 import fcntl
 import mmap
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import ROWAN_BINARY, run_rowan
-from mount_support import MIB, requires_root, run
+from mount_support import MIB, requires_root, run, run_concurrently
 
 pytestmark = requires_root
 
@@ -67,6 +68,17 @@ def test_live_mount_notifies_the_kernel_and_is_replaced(old_cluster, options):
             data += b"more"
             assert (reader.path / "frame").stat().st_size == len(data)
             assert os.pread(file.fileno(), 2 * MIB, 0) == data
+
+
+@pytest.mark.parametrize("options", [(), ("--no-leases",)], ids=["default", "no-leases"])
+def test_execve_does_not_wait_for_its_own_lock(old_cluster, tmp_path, options):
+    mount = old_cluster.mount("shots", *options)
+    (mount.path / "tools/1/bin").mkdir(parents=True)
+    program = shutil.copy("/bin/true", mount.path / "tools/1/bin")
+    run(program)
+    mount.start()
+    run_concurrently(*[lambda: run(program)] * 80)
+    assert (tmp_path / "blocked_reads").read_text() == ""
 
 
 def test_import_export_and_shutdown(old_cluster, tmp_path):
