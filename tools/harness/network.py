@@ -82,6 +82,12 @@ class Network:
             for source, target in directions:
                 self.hosts[source].run_ip(f"neighbour delete {self.get_address(target)} dev eth0")
 
+    def limit_link_rate(self, host_index: int, megabits_per_second: int) -> None:
+        """Limits each direction of the host's link, behind a queue of 100 ms. It replaces any earlier limit."""
+        for namespace, device in ((self.hosts[host_index], "eth0"), (self._switch, f"port{host_index}")):
+            subprocess.run([*namespace.command_prefix, "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate",
+                            f"{megabits_per_second}mbit", "burst", "32k", "latency", "100ms"], check=True)
+
     def heal(self) -> None:
         self.partition([])
 

@@ -1,0 +1,27 @@
+# Checking mounts against a model
+
+The history checks looked only at file data, so they missed wrong attributes, permissions, quotas and cuts.
+
+**The model is ext4.** The docs promise its behavior, and a model of ACLs and privilege bits in Python would repeat its
+author's assumptions. Each call runs on a mount and on a reference directory. Only quotas, times, `st_blocks`, cuts and lost
+changes have rules of their own. No zero byte is written, so the reference's content gives the exact usage.
+
+**Uniform random calls were not enough.** On 0.2 they found the faults of quotas, of a mapping's mtime and of a former
+owner's `fchmod`. The truncation by a refused `open`, the `chmod` of a file that is being written and the stale bind mount
+each needed an event that builds the situation. The last also needs a mount point with the file's own name.
+
+**Three first rules were stricter than any promise.** `st_blocks` may count one block for dirty pages, and buffered
+overwrites as new data. Removing an absent ACL may change ctime.
+
+## A directory that another host has moved
+
+After another host had moved a directory to a new parent, every rename of it to a third failed with ESTALE, until a lookup.
+The kernel needs its rename lock to move the old entry, and the rename holds it.
+
+| Option | Result |
+|---|---|
+| Invalidate the old entry | Not built: it needs a lock that the rename may hold, and cannot drop a working directory. |
+| Look the path up from another process between the kernel's two attempts | Not built: it needs the caller's namespaces. |
+| A second node id for the rename's own lookups | The second such rename failed, because that id then had an old entry. |
+| The same, with the parent as its generation | Failed when the directory returned to the same parent. |
+| The same, with a generation that changes at each rename | Chosen. It reads one kernel stack at a directory's first lookup. |
