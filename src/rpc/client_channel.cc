@@ -241,7 +241,8 @@ Task<Result<NegotiatedConnection>> ClientChannel::Connect() {
   silence_monitor.Spawn(internal::StoreResult(WaitForReceive(0s, Duration::max()), has_received));
   Hello hello{.link_id = runtime_.GetRandom() | 1, .previous_link_id = previous_link_id_, .route_key = route_key_};
   options_.host_name.copy(hello.host_name.data(), hello.host_name.size());
-  co_return co_await OpenConnection(runtime_.network(), address_, hello, options_.max_wire_version);
+  co_return co_await OpenConnection(runtime_.network(), address_, hello, options_.max_wire_version,
+                                    options_.server_role);
 }
 
 Status ClientChannel::CheckServer(const PeerIdentity& server, uint16_t wire_version) {
@@ -292,7 +293,7 @@ Task<> ClientChannel::UseLink(NegotiatedConnection primary) {
   }
   TaskGroup tasks;
   tasks.Spawn(MonitorLiveness(*link));
-  tasks.Spawn(AddBulkConnection(*link));
+  if (options_.opens_bulk_connections) tasks.Spawn(AddBulkConnection(*link));
   const Status failure = co_await RunUntilFirstCompletes(link->WaitForFailure(), reconnect_request_.Get());
   active_link_ = nullptr;
   previous_link_id_ = failure.ok() ? link->id() : 0;
@@ -304,8 +305,8 @@ Task<> ClientChannel::AddBulkConnection(Link& link) {
   const Hello hello{.link_id = link.id(), .is_bulk = 1};
   for (Backoff backoff(runtime_, 1s, 1min);; co_await backoff.Wait()) {
     // No call waits for this, and abandoning a connection that the server has adopted would fail the link.
-    auto bulk = co_await RunWithTimeout(runtime_, 1min,
-                                        OpenConnection(runtime_.network(), address_, hello, link.wire_version()));
+    auto bulk = co_await RunWithTimeout(
+        runtime_, 1min, OpenConnection(runtime_.network(), address_, hello, link.wire_version(), options_.server_role));
     if (bulk.ok() && link.AddBulkConnection(*std::move(bulk))) break;
   }
   ++runtime_.metrics().GetValue("rpc_bulk_connections_opened_total");

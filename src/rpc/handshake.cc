@@ -37,8 +37,9 @@ Status CheckMinWireVersion(uint16_t wire_version) {
 }  // namespace
 
 Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address address, Hello hello,
-                                                  uint16_t max_wire_version) {
-  ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<Connection> connection, co_await network.Connect(address));
+                                                  uint16_t max_wire_version, Role server_role) {
+  ROWAN_CO_ASSIGN_OR_RETURN(std::unique_ptr<Connection> connection,
+                            co_await network.ConnectToRole(address, server_role));
   BufferList greeting = CopyBytes(Preamble{.wire_version = max_wire_version});
   greeting.Append(CopyBytes(hello));
   ROWAN_CO_RETURN_IF_ERROR(co_await connection->Write(std::move(greeting)));

@@ -53,7 +53,7 @@ struct NegotiatedConnection {
 
 // The client's part. The caller applies a timeout, and checks the server's identity.
 Task<Result<NegotiatedConnection>> OpenConnection(Network& network, Address address, Hello hello,
-                                                  uint16_t max_wire_version);
+                                                  uint16_t max_wire_version, Role server_role = Role::kServer);
 
 // The server's part, in two steps. The first sets `accepted.wire_version` and `accepted.hello`. It refuses a
 // client below kMinWireVersion.

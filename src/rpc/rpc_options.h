@@ -36,6 +36,10 @@ struct RpcClientOptions {
   std::string host_name;
   // Set by RpcClient::TolerateSlowLink. The clients that are created from that client's options share it.
   std::shared_ptr<CongestionMonitor> congestion_monitor;
+  // The role that the other end must have. Only the members of a cache group listen with another one.
+  Role server_role = Role::kServer;
+  // If false, a link has only its primary connection.
+  bool opens_bulk_connections = true;
 };
 
 struct RpcServerOptions {

@@ -66,9 +66,12 @@ class Network {
   static constexpr Duration kTransportConnectTimeout = 900ms;
 
   virtual ~Network() = default;
-  // Includes the handshake, and fails unless the peer has Role::kServer. It fails if the peer's kernel
+  // Includes the handshake, and fails unless the peer has `role`. It fails if the peer's kernel
   // does not answer within kTransportConnectTimeout; the caller applies a timeout for the peer's process.
-  virtual Task<Result<std::unique_ptr<Connection>>> Connect(Address address) = 0;
+  virtual Task<Result<std::unique_ptr<Connection>>> ConnectToRole(Address address, Role role) = 0;
+  Task<Result<std::unique_ptr<Connection>>> Connect(Address address) {
+    return ConnectToRole(std::move(address), Role::kServer);
+  }
   virtual Result<std::unique_ptr<Listener>> Listen(const Address& address) = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/checksum.h"
+#include "runtime/certificates.h"
 
 namespace rowan::simulator {
 namespace {
@@ -292,7 +293,7 @@ Duration SimulatedNetwork::ReserveBandwidth(SimulatedNetwork& destination, size_
   return std::max(reserve(link_, send_end_time_), reserve(destination.link_, destination.receive_end_time_));
 }
 
-Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address address) {
+Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::ConnectToRole(Address address, Role role) {
   has_power_ = true;
   co_await clock_.Delay(DrawLatency() + DrawLatency());
   const auto misroute = fabric_.misroutes.find(GetHostName(address));
@@ -317,8 +318,8 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::Connect(Address addr
       std::make_unique<SocketConnection>(client_socket, observer, /*is_client=*/true);
   listener->second->Enqueue(std::make_unique<SocketConnection>(server_socket, observer, /*is_client=*/false));
   ROWAN_CO_RETURN_IF_ERROR(co_await client_socket->WaitForHandshake());
-  if (server.identity_.role != Role::kServer) {
-    co_return MakeError(ErrorCode::kPermissionDenied, "{} does not have a server certificate", address);
+  if (server.identity_.role != role) {
+    co_return MakeError(ErrorCode::kPermissionDenied, "{} does not have a {} certificate", address, GetRoleName(role));
   }
   co_return std::move(connection);
 }

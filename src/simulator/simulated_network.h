@@ -36,7 +36,7 @@ class SimulatedNetwork final : public Network {
   ~SimulatedNetwork() override;
 
   // Both turn the power on, for test code that acts as the host without a Program.
-  Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override;
+  Task<Result<std::unique_ptr<Connection>>> ConnectToRole(Address address, Role role) override;
   Result<std::unique_ptr<Listener>> Listen(const Address& address) override;
 
   // Closes every socket and listener. Peers are told only if the host has power.

@@ -95,14 +95,14 @@ class PosixNetwork final : public TlsNetwork {
 
   TlsEnvironment& environment() override { return environment_; }
 
-  Task<Result<std::unique_ptr<Connection>>> Connect(Address address) override {
+  Task<Result<std::unique_ptr<Connection>>> ConnectToRole(Address address, Role role) override {
     ROWAN_CO_ASSIGN_OR_RETURN(const Endpoints endpoints, co_await Resolve(address));
     Status failure;
     for (const addrinfo* endpoint = endpoints.get(); endpoint != nullptr; endpoint = endpoint->ai_next) {
       FileDescriptor socket = CreateSocket(*endpoint);
       const int error_number = socket.is_valid() ? co_await ConnectSocket(socket.get(), *endpoint) : errno;
       if (error_number == 0) {
-        auto connection = CreateTlsConnection(environment_, std::move(socket), TlsSide::kConnecting, address);
+        auto connection = CreateTlsConnection(environment_, std::move(socket), TlsSide::kConnecting, address, role);
         ROWAN_CO_RETURN_IF_ERROR(co_await connection->CompleteHandshake());
         co_return connection;
       }

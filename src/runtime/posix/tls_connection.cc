@@ -100,11 +100,13 @@ class RecordSplitter {
 
 class TlsConnection final : public Connection {
  public:
-  TlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side, Address peer_address)
+  TlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side, Address peer_address,
+                Role server_role)
       : environment_(&environment),
         socket_(std::move(socket)),
         watcher_(environment.loop.Watch(socket_.get())),
         side_(side),
+        server_role_(server_role),
         peer_address_(std::move(peer_address)),
         session_(SSL_new(&environment.context.GetCurrent())) {
     ROWAN_CHECK(session_ != nullptr);
@@ -119,8 +121,9 @@ class TlsConnection final : public Connection {
     if (!identity.ok()) co_return Fail(identity.status().message);
     peer_ = *std::move(identity);
     if (side_ == TlsSide::kAccepting) co_return co_await Write(Buffer::Copy({&kAcceptanceByte, 1}));
-    if (peer_.role != Role::kServer) {
-      co_return Fail(fmt::format("certificate {:?} has role {}, not server", peer_.name, GetRoleName(peer_.role)));
+    if (peer_.role != server_role_) {
+      co_return Fail(fmt::format("certificate {:?} has role {}, not {}", peer_.name, GetRoleName(peer_.role),
+                                 GetRoleName(server_role_)));
     }
     char acceptance = 0;
     ROWAN_CO_RETURN_IF_ERROR(co_await Read({&acceptance, 1}));
@@ -284,6 +287,7 @@ class TlsConnection final : public Connection {
   const FileDescriptor socket_;
   std::unique_ptr<DescriptorWatcher> watcher_;
   const TlsSide side_;
+  const Role server_role_;
   const Address peer_address_;
   Ciphertext ciphertext_;
   const OpenSslPointer<SSL, SSL_free> session_;
@@ -300,8 +304,8 @@ class TlsConnection final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> CreateTlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side,
-                                                Address peer_address) {
-  return std::make_unique<TlsConnection>(environment, std::move(socket), side, std::move(peer_address));
+                                                Address peer_address, Role server_role) {
+  return std::make_unique<TlsConnection>(environment, std::move(socket), side, std::move(peer_address), server_role);
 }
 
 }  // namespace rowan

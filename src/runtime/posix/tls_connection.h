@@ -33,7 +33,8 @@ class TlsNetwork : public Network {
 enum class TlsSide : uint8_t { kConnecting, kAccepting };
 
 // `socket` is connected and non-blocking. The caller completes the handshake. `peer_address` is for error messages.
+// The connecting side requires its peer to have `server_role`.
 std::unique_ptr<Connection> CreateTlsConnection(TlsEnvironment& environment, FileDescriptor socket, TlsSide side,
-                                                Address peer_address);
+                                                Address peer_address, Role server_role = Role::kServer);
 
 }  // namespace rowan
