@@ -10,6 +10,7 @@
 #include "nbd/nbd_server.h"
 #include "rpc/schema/granted_volumes.h"
 #include "rpc/schema/site.h"
+#include "runtime/local_endpoint.h"
 #include "runtime/local_files.h"
 
 namespace rowan {
@@ -179,6 +180,7 @@ struct ReleaseMountArguments {
   ClientServiceArguments service;
   std::optional<ByteSize> disk_cache_size;
   bool disables_prefetching = false;
+  std::optional<std::string> share_address;
 
   void Declare(Command& command) {
     command.AddParameter("CHANNEL", mount.source_name, "The channel");
@@ -187,6 +189,11 @@ struct ReleaseMountArguments {
     command.AddParameter("--disk-cache-size SIZE", disk_cache_size,
                          "File data kept in the state directory (default 10G, at most a tenth of its file system)");
     command.AddFlag("--no-prefetch", disables_prefetching, "Fetch only the file data that is read");
+    command.AddFlag("--share-cache", mount.shares_cache,
+                    "Exchange file data with the channel's other hosts; opens a port");
+    command.AddParameter(
+        "--share-address HOST:PORT", share_address,
+        "Where other hosts reach this one (default: its address towards the site, and a port from 7900)");
     command.AddFlag("--allow-other", mount.allows_other_users, "Let other users access the mount");
     DeclareSelinuxContexts(command, mount.selinux_contexts);
   }
@@ -195,6 +202,13 @@ struct ReleaseMountArguments {
 Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
   ReleaseMountOptions mount = arguments.mount;
   mount.prefetches = !arguments.disables_prefetching;
+  if (arguments.share_address) {
+    if (!mount.shares_cache) return MakeError(ErrorCode::kInvalidArgument, "--share-address needs --share-cache");
+    if (const Status status = ValidateReachableAddress(*arguments.share_address); !status.ok()) {
+      return MakeError(status.code, "--share-address: {}", status);
+    }
+    mount.share_address = *arguments.share_address;
+  }
   ROWAN_RETURN_IF_ERROR(ValidateName("channel", mount.source_name));
   ROWAN_RETURN_IF_ERROR(ValidateSelinuxContexts(mount.selinux_contexts));
   mount.mount_point = MakeAbsolutePath(mount.mount_point);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/cache_group/cache_group.h"
+
 namespace rowan {
 namespace {
 
@@ -26,6 +28,9 @@ constexpr size_t kMinRequestCostBytes = 16 * kKiB;
 constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kFetchSilenceTimeout = 250ms;
 constexpr Duration kFailedSourceDelay = 5s;
+// A guess that the cache group lacks costs a message, and so a part of its credit. It is not repeated at once.
+constexpr uint64_t kMissedGuessRefundPercent = 88;
+constexpr Duration kMissedGuessDelay = 500ms;
 
 uint64_t GetBlockOffset(uint64_t offset) { return offset - offset % ReleaseContent::kBlockBytes; }
 
@@ -35,6 +40,16 @@ ByteRange ClipToBlock(uint64_t offset, uint64_t end_offset) {
 }
 
 }  // namespace
+
+Task<Result<BufferList>> ConcatenateReads(std::vector<Task<Result<BufferList>>> reads) {
+  if (reads.size() == 1) co_return co_await reads.front();
+  BufferList data;
+  for (const Result<BufferList>& part : co_await RunAll(std::move(reads))) {
+    ROWAN_CO_RETURN_IF_ERROR(part);
+    data.Append(*part);
+  }
+  co_return data;
+}
 
 ReleaseContent::ReleaseContent(ServerPool& sites, DiskCache& disk_cache)
     : sites_(sites),
@@ -84,14 +99,7 @@ Task<Result<BufferList>> ReleaseContent::Read(ReleasedFile file, ByteRange range
     offset += part.length;
   }
   read_missing();
-
-  if (reads.size() == 1) co_return co_await reads.front();
-  BufferList data;
-  for (const Result<BufferList>& part : co_await RunAll(std::move(reads))) {
-    ROWAN_CO_RETURN_IF_ERROR(part);
-    data.Append(*part);
-  }
-  co_return data;
+  co_return co_await ConcatenateReads(std::move(reads));
 }
 
 Task<Result<BufferList>> ReleaseContent::ReadFromBlock(ReleasedFile file, ByteRange range,
@@ -103,13 +111,23 @@ Task<Result<BufferList>> ReleaseContent::ReadFromBlock(ReleasedFile file, ByteRa
 
 Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, ByteRange range) {
   if (std::optional<BufferList> data = co_await disk_cache_.Read(file.content, range)) co_return *std::move(data);
-  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await file.reader->Read(file.content.inode, range));
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await ReadFromGroupOrSite(file, range));
   if (data.size() != range.length) {
     co_return MakeError(ErrorCode::kCorrupt, "a site returned {} of the {} bytes at offset {} of inode {}", data.size(),
                         range.length, range.offset, file.content.inode);
   }
   AddCredit(range.length * kMissCreditPercent / 100);
   disk_cache_.Insert(file.content, range.offset, data);
+  co_return data;
+}
+
+Task<Result<BufferList>> ReleaseContent::ReadFromGroupOrSite(ReleasedFile file, ByteRange range) {
+  Result<BufferList> data;
+  if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, range, /*is_guess=*/false);
+  if (data.ok()) co_return data;
+  const TimePoint start_time = runtime_.Now();
+  data = co_await file.reader->Read(file.content.inode, range);
+  if (cache_group_ != nullptr) cache_group_->RecordSiteRead(start_time);
   co_return data;
 }
 
@@ -162,7 +180,7 @@ Task<> ReleaseContent::RunQueue() {
     const auto block = blocks_.Insert({file.content, offset}, std::make_shared<Block>());
     block->unread_bytes = cost;
     window_bytes_ += std::max(range.length, kMinRequestCostBytes);
-    fetches_.Spawn(FetchBlock(file, range, block));
+    fetches_.Spawn(FetchBlock(file, range, kind, block));
   }
 }
 
@@ -179,7 +197,8 @@ Address ReleaseContent::ChooseSource() {
   return *best;
 }
 
-Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block) {
+Task<Result<BufferList>> ReleaseContent::FetchFromSite(ReleasedFile file, ByteRange range) {
+  const TimePoint start_time = runtime_.Now();
   const Address address = ChooseSource();
   Source& source = sources_[address];
   source.in_flight_bytes += range.length;
@@ -191,10 +210,7 @@ Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::share
       co_await sites_.rpc_client().Call(address, request, timeout, kFetchSilenceTimeout);
   if (response.ok()) transfer.Finish(response->data.size());
   source.in_flight_bytes -= range.length;
-  window_bytes_ -= std::max(range.length, kMinRequestCostBytes);
-  queue_or_window_changed_.NotifyAll();
-  block->is_in_flight = false;
-  block->arrived.NotifyAll();
+  if (cache_group_ != nullptr) cache_group_->RecordSiteRead(start_time);
   if (!response.ok() || response->data.size() != range.length) {
     // The site may be overloaded, and guesses are the first work to drop.
     source.resume_time = runtime_.Now() + kFailedSourceDelay;
@@ -202,12 +218,28 @@ Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, std::share
       queue_runner_.Cancel();
       queue_.clear();
     }
-    AddCredit(std::exchange(block->unread_bytes, 0));
+    co_return MakeError(ErrorCode::kUnavailable);
+  }
+  co_return response->data;
+}
+
+Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, PrefetchKind kind, std::shared_ptr<Block> block) {
+  Result<BufferList> data;
+  if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, range, kind != PrefetchKind::kStream);
+  if (data.code() == ErrorCode::kUnavailable) data = co_await FetchFromSite(file, range);
+  window_bytes_ -= std::max(range.length, kMinRequestCostBytes);
+  queue_or_window_changed_.NotifyAll();
+  block->is_in_flight = false;
+  block->arrived.NotifyAll();
+  if (!data.ok()) {
+    const bool is_missed_guess = data.code() == ErrorCode::kNotFound;
+    AddCredit(std::exchange(block->unread_bytes, 0) * (is_missed_guess ? kMissedGuessRefundPercent : 100) / 100);
+    if (is_missed_guess) co_await runtime_.Sleep(kMissedGuessDelay);
     blocks_.Erase({file.content, range.offset});
     co_return;
   }
   // A short slice would keep the whole receive buffer alive.
-  block->data = range.length < kBlockBytes ? BufferList(Buffer::Copy(response->data.Flatten().view())) : response->data;
+  block->data = range.length < kBlockBytes ? BufferList(Buffer::Copy(data->Flatten().view())) : *data;
   block->arrival_time = runtime_.Now();
   prefetched_bytes_ += range.length;
   disk_cache_.Insert(file.content, range.offset, block->data);

@@ -1,4 +1,4 @@
-// The file data of releases on one host: prefetched blocks in memory, then the disk cache, then a site.
+// The file data of releases on one host: prefetched blocks in memory, then the disk cache, the cache group and a site.
 //
 // Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed blocks
 // spend it, and reads earn it. A failed prefetch is invisible, because the read then asks the pool's site itself.
@@ -12,6 +12,8 @@
 #include "client/view_reader.h"
 
 namespace rowan {
+
+class CacheGroup;
 
 struct ReleasedFile {
   ReleasedFile(std::shared_ptr<ViewReader> tree_reader, const Attributes& attributes)
@@ -30,11 +32,17 @@ enum class PrefetchKind : uint8_t {
   kBackground,  // A less urgent guess. It waits for the other kinds, and leaves most of the window to them.
 };
 
+// Runs `reads` concurrently. Returns their data in order, or the first error.
+Task<Result<BufferList>> ConcatenateReads(std::vector<Task<Result<BufferList>>> reads);
+
 class ReleaseContent {
  public:
   static constexpr uint64_t kBlockBytes = 128 * kKiB;
 
   ReleaseContent(ServerPool& sites, DiskCache& disk_cache);
+
+  // Makes fetches try `group` before a site. It must outlive this object.
+  void SetCacheGroup(CacheGroup& group) { cache_group_ = &group; }
 
   // `range` lies within the file.
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
@@ -76,18 +84,21 @@ class ReleaseContent {
   std::shared_ptr<Block> FindBlock(const ReleasedFile& file, uint64_t offset);
   Task<Result<BufferList>> ReadFromBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
   Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
+  Task<Result<BufferList>> ReadFromGroupOrSite(ReleasedFile file, ByteRange range);
   void AddCredit(uint64_t bytes);
 
   size_t GetWindowLimit(PrefetchKind kind) const;
   Task<> RunQueue();
   Address ChooseSource();
-  Task<> FetchBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
+  Task<> FetchBlock(ReleasedFile file, ByteRange range, PrefetchKind kind, std::shared_ptr<Block> block);
+  Task<Result<BufferList>> FetchFromSite(ReleasedFile file, ByteRange range);
   void EvictOldestBlock();
   Task<> RunExpiry();
 
   ServerPool& sites_;
   Runtime& runtime_;
   DiskCache& disk_cache_;
+  CacheGroup* cache_group_ = nullptr;
   uint64_t& prefetched_bytes_ = runtime_.metrics().GetValue("client_prefetched_bytes_total");
   uint64_t credit_bytes_;
   // Also has evicted blocks, so that they are not fetched again, and earn credit when the disk cache serves them.

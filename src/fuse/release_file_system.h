@@ -25,6 +25,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   void EnablePrefetching(std::string channel) {
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
+  void SetCacheGroup(CacheGroup& group) { content_.SetCacheGroup(group); }
   fuse_lowlevel_ops GetOperations() const override;
   bool HasConcurrentLookups() const override { return true; }
   std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,

@@ -20,6 +20,10 @@ struct ReleaseMountOptions {
   SelinuxContexts selinux_contexts;
   bool prefetches = true;
   DiskCacheOptions disk_cache;
+  // Divides what a site sends to hosts that read the same files by up to the size of their cache group. It is off
+  // because it opens a port. Turn it on for render hosts (journal/cache-groups.md).
+  bool shares_cache = false;
+  Address share_address;  // As CacheGroupOptions::address.
 };
 
 // Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller closes `client` afterwards.

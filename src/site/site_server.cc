@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "payload/block_checksums.h"
+#include "rpc/peer_directory.h"
 #include "rpc/schema/gateway.h"
+#include "site/cache_group_table.h"
 #include "site/channel_reader.h"
 #include "site/read_advisor.h"
 #include "site/site_storage.h"
@@ -78,6 +80,17 @@ struct SiteServer::State {
     co_return advice;
   }
 
+  Task<Result<CacheGroupAssignment>> HandleJoinCacheGroup(const PeerIdentity& peer, JoinCacheGroupRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.channel));
+    if (!context.cluster.HasCatalogContact()) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} cannot confirm grants without the catalog",
+                          context.cluster.self().name);
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(auto members, cache_groups.JoinGroup(peer, request, context.runtime.Now()));
+    co_return CacheGroupAssignment{std::move(members), shared.proof_signer.public_key(), cache_groups.CountMembers(),
+                                   context.cluster.topology().revoked_certificate_serials.size()};
+  }
+
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity&, SyncClientLeasesRequest request) {
     return channels.leases().HandleSync(request.sync);
   }
@@ -142,6 +155,9 @@ struct SiteServer::State {
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
   ReadAdvisor advisor;
+  CacheGroupTable cache_groups{[this](const PeerIdentity& host, const std::string& channel) {
+    return !context.rpc_client.peer_directory().IsRevoked(host) && CheckChannelAccess(host, channel).ok();
+  }};
   SiteStorage storage;
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
   const SiteWorker::Shared shared{options, storage_receiver.remote(), storage.view_change_count(),
@@ -168,6 +184,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleGetRelease);
   server.Register(state_.get(), &State::HandleReportHost);
   server.Register(state_.get(), &State::HandleAdviseReads);
+  server.Register(state_.get(), &State::HandleJoinCacheGroup);
   server.Register(state_.get(), &State::HandleSyncLeases);
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);

@@ -22,14 +22,20 @@ SiteWorker::SiteWorker(NodeContext context, const Shared& shared)
   LoadMeter& load_meter = context.cluster.load_meter();
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleQuery);
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleRead);
+  load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleReadProvenPages);
+}
+
+const std::vector<std::string>* SiteWorker::FindCachedChannels(View view) {
+  const uint64_t change_count = shared_.view_change_count;
+  if (std::exchange(view_change_count_, change_count) != change_count) channels_by_view_.clear();
+  const auto cached = channels_by_view_.find(view);
+  return cached != channels_by_view_.end() ? &cached->second : nullptr;
 }
 
 template <typename T>
 Task<Result<T>> SiteWorker::RunIfPermitted(const PeerIdentity& peer, View view, Task<Result<T>> task) {
-  const uint64_t change_count = shared_.view_change_count;
-  if (std::exchange(view_change_count_, change_count) != change_count) channels_by_view_.clear();
-  const auto cached = channels_by_view_.find(view);
-  if (cached != channels_by_view_.end() && CheckAccess(peer, cached->second).ok()) return task;
+  const std::vector<std::string>* cached = FindCachedChannels(view);
+  if (cached != nullptr && CheckAccess(peer, *cached).ok()) return task;
   const auto check_and_run = [](SiteWorker& worker, const PeerIdentity& caller, View requested_view,
                                 Task<Result<T>> permitted_task) -> Task<Result<T>> {
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<std::string> channels, co_await worker.LoadChannels(requested_view));
@@ -47,6 +53,21 @@ Task<Result<VersionedAnswer>> SiteWorker::HandleQuery(const PeerIdentity& peer, 
 
 Task<Result<ReadResponse>> SiteWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {
   return RunIfPermitted(peer, request.view, file_reader_.Read(*this, request));
+}
+
+// The owner passes the pages to any host of `request.channel`, so its own grants on other channels do not count (I20).
+Task<Result<ProvenPages>> SiteWorker::HandleReadProvenPages(const PeerIdentity& peer, ReadProvenPagesRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckAccess(peer, {request.channel}));
+  const View view{request.block.volume, request.snapshot};
+  const std::vector<std::string>* cached = FindCachedChannels(view);
+  if (cached == nullptr || std::ranges::count(*cached, request.channel) == 0) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<std::string> channels, co_await LoadChannels(view));
+    if (std::ranges::count(channels, request.channel) == 0) {
+      co_return MakeError(ErrorCode::kPermissionDenied, "no release of channel {:?} has snapshot {} of volume {}",
+                          request.channel, view.snapshot, view.volume);
+    }
+  }
+  co_return co_await block_prover_.ReadPages(std::move(request));
 }
 
 Task<Result<std::vector<std::string>>> SiteWorker::LoadChannels(View view) {

@@ -9,6 +9,7 @@
 #include "cluster/worker_group.h"
 #include "reader/file_reader.h"
 #include "runtime/batcher.h"
+#include "site/block_prover.h"
 #include "site/site_options.h"
 #include "store_client/cached_reader.h"
 #include "store_client/replica_reader.h"
@@ -25,6 +26,7 @@ class SiteWorker final : public Worker, private MapSource {
     Remote<SiteStorage> storage;
     const std::atomic<uint64_t>& view_change_count;  // As in SiteStorage.
     std::shared_ptr<SharedBlockCache> block_cache;
+    ProofSigner proof_signer;
   };
 
   // Registers the handlers.
@@ -33,9 +35,12 @@ class SiteWorker final : public Worker, private MapSource {
  private:
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<ProvenPages>> HandleReadProvenPages(const PeerIdentity& peer, ReadProvenPagesRequest request);
   // Runs `task` if `view` is staged, and `peer` may read one of its channels.
   template <typename T>
   Task<Result<T>> RunIfPermitted(const PeerIdentity& peer, View view, Task<Result<T>> task);
+  // Null if the channels of `view` are not cached.
+  const std::vector<std::string>* FindCachedChannels(View view);
   Task<Result<std::vector<std::string>>> LoadChannels(View view);
   Status CheckAccess(const PeerIdentity& peer, const std::vector<std::string>& channels) const;
 
@@ -55,6 +60,7 @@ class SiteWorker final : public Worker, private MapSource {
   ReplicaReader stores_;
   CachedReader payload_;
   FileReader file_reader_;
+  BlockProver block_prover_{context_.runtime, shared_.proof_signer, *this, file_reader_};
 };
 
 }  // namespace rowan

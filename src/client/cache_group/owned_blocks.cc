@@ -1,0 +1,115 @@
+#include "client/cache_group/owned_blocks.h"
+
+#include "rpc/schema/gateway.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kCapacityBytes = 256 * kMiB;
+// A Block with its proof.
+constexpr size_t kBlockOverheadBytes = 3 * kKiB;
+constexpr Duration kIdleTimeout = 10min;
+constexpr int kPopularCallerCount = 4;
+constexpr uint64_t kMaxFetchingBytes = 16 * kMiB;
+// Beyond this, only the pages that readers wait for are fetched.
+constexpr uint64_t kMaxGuessingBytes = 1 * kMiB;
+// A fetch that takes this much longer than the shortest round trip has waited in a queue, and stops guesses for a
+// while.
+constexpr Duration kMaxQueueingDelay = 40ms;
+constexpr Duration kGuessPause = 100ms;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kSilenceTimeout = 400ms;
+// Members meanwhile ask the site themselves, and so fail over if it is down.
+constexpr Duration kFailedSiteDelay = 500ms;
+
+}  // namespace
+
+OwnedBlocks::OwnedBlocks(Runtime& runtime, const RpcClientOptions& rpc_options, std::string channel)
+    : runtime_(runtime), rpc_client_(runtime, rpc_options), channel_(std::move(channel)), blocks_(kCapacityBytes) {}
+
+void OwnedBlocks::SetMembership(const Membership& membership) {
+  rpc_client_.SetPeerDirectory(membership.directory);
+  site_ = membership.site;
+  if (std::exchange(key_id_, membership.self.key_id) == membership.self.key_id) return;
+  blocks_.Clear();
+  fetch_resume_time_ = TimePoint::min();
+  // Opens the link, so that no read waits for the handshake.
+  rpc_client_.Send(site_, ListServersRequest{});
+}
+
+Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(request.block.CheckPages(request.pages));
+  last_read_time_ = runtime_.Now();
+  if (expiry_.size() == 0) expiry_.Spawn(DropBlocksWhenIdle());
+  const std::shared_ptr<Block>* cached = blocks_.Find(request.block);
+  const std::shared_ptr<Block> block =
+      cached != nullptr ? *cached : blocks_.Insert(request.block, std::make_shared<Block>(), kBlockOverheadBytes);
+  block->caller_bits |= uint64_t{1} << request.caller.member_id % 64;
+
+  SharedPages response;
+  const TimePoint deadline = last_read_time_ + ReadSharedPagesRequest::kMaxWait;
+  while ((request.pages & ~block->present_pages) != 0) {
+    if (!block->is_fetching) {
+      const PageMask pages = response.fetched_bytes == 0 ? ChoosePagesToFetch(request, *block) : 0;
+      if (pages == 0) co_return SharedPages();
+      response.fetched_bytes = request.block.CountBytes(pages);
+      fetching_bytes_ += response.fetched_bytes;
+      block->is_fetching = true;
+      const bool needs_proof = block->present_pages == 0;
+      fetches_.Spawn(FetchPages({channel_, request.snapshot, request.block, pages, needs_proof, key_id_}, block));
+    }
+    if (!co_await WaitUntil(runtime_, block->fetch_ended, deadline)) co_return SharedPages();
+  }
+  for (PageMask remaining = request.pages; remaining != 0; remaining &= remaining - 1) {
+    response.pages.data.Append(block->pages[std::countr_zero(remaining)]);
+  }
+  response.pages.proof = block->proof;
+  co_return response;
+}
+
+PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) const {
+  const TimePoint now = runtime_.Now();
+  if (request.caller.key_id != key_id_ || now < fetch_resume_time_ || fetching_bytes_ >= kMaxFetchingBytes) return 0;
+  if (std::popcount(block.caller_bits) >= kPopularCallerCount && now >= guess_resume_time_ &&
+      fetching_bytes_ < kMaxGuessingBytes) {
+    return request.block.GetAllPages() & ~block.present_pages;
+  }
+  return request.is_guess ? 0 : request.pages & ~block.present_pages;
+}
+
+Task<> OwnedBlocks::FetchPages(ReadProvenPagesRequest request, std::shared_ptr<Block> block) {
+  const uint64_t byte_count = request.block.CountBytes(request.pages);
+  const uint64_t initial_key_id = key_id_;
+  const TimePoint start_time = runtime_.Now();
+  Result<ProvenPages> response = co_await rpc_client_.Call(site_, request, kFetchTimeout, kSilenceTimeout);
+  fetching_bytes_ -= byte_count;
+  block->is_fetching = false;
+  block->fetch_ended.NotifyAll();
+  if (key_id_ != initial_key_id) co_return;
+
+  const TimePoint now = runtime_.Now();
+  if (IsRetryable(response.code())) fetch_resume_time_ = now + kFailedSiteDelay;
+  if (now - start_time > rpc_client_.GetRoundTripTime(site_) + kMaxQueueingDelay)
+    guess_resume_time_ = now + kGuessPause;
+  if (!response.ok() || response->data.size() != byte_count) co_return;
+
+  // A slice would keep the whole receive buffer alive.
+  const Buffer data = Buffer::Copy(response->data.Flatten().view());
+  uint64_t offset = 0;
+  for (PageMask remaining = request.pages; remaining != 0; remaining &= remaining - 1, offset += kSharedPageBytes) {
+    block->pages[std::countr_zero(remaining)] = data.Slice(offset, std::min(kSharedPageBytes, byte_count - offset));
+  }
+  if (request.needs_proof) block->proof = std::move(response->proof);
+  block->present_pages |= request.pages;
+  fetched_bytes_ += byte_count;
+  blocks_.Insert(request.block, block, kBlockOverheadBytes + request.block.CountBytes(block->present_pages));
+}
+
+Task<> OwnedBlocks::DropBlocksWhenIdle() {
+  while (runtime_.Now() < last_read_time_ + kIdleTimeout) {
+    co_await runtime_.Sleep(last_read_time_ + kIdleTimeout - runtime_.Now());
+  }
+  blocks_.Clear();
+}
+
+}  // namespace rowan

@@ -1,0 +1,153 @@
+#include "client/cache_group/peer_set.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kReadTimeout = ReadSharedPagesRequest::kMaxWait + 200ms;
+constexpr Duration kSilenceTimeout = 300ms;
+// Includes the handshake.
+constexpr Duration kFirstProbeTimeout = 2s;
+// Bounds the handshakes that compete with the mount's requests.
+constexpr size_t kMaxFirstProbeCount = 8;
+constexpr Duration kMinGroupProbeInterval = 5s;
+constexpr Duration kMinSuspension = 500ms;
+constexpr Duration kMaxSuspension = 1min;
+constexpr Duration kWrongBytesSuspension = 10min;
+// A response is slow if it exceeds both this time and this multiple of the median.
+constexpr Duration kMinSlowPeerTime = 100ms;
+constexpr int kSlowPeerFactor = 8;
+constexpr int kMaxSlowResponseCount = 3;
+// Each response moves the estimate of the median by this fraction of it.
+constexpr int kMedianStepDivisor = 16;
+
+}  // namespace
+
+PeerSet::Peer::Peer(Runtime& runtime, const CacheGroupMember& group_member)
+    : member(group_member),
+      rpc_client(runtime, {.server_role = member.role, .opens_bulk_connections = false}),
+      resume_time(runtime.Now()) {}
+
+PeerSet::PeerSet(Runtime& runtime) : runtime_(runtime), probe_permits_(kMaxFirstProbeCount) {}
+
+void PeerSet::SetMembership(const Membership& membership, std::string_view public_key) {
+  if (!verifier_ || membership.self.key_id != self_.key_id) verifier_ = std::make_unique<ProofVerifier>(public_key);
+  self_ = membership.self;
+  std::erase_if(peers_, [&](const auto& entry) {
+    const auto listed = membership.peers.find(entry.first);
+    return listed == membership.peers.end() || listed->second != entry.second->member;
+  });
+  for (const auto& [member_id, member] : membership.peers) {
+    std::shared_ptr<Peer>& peer = peers_[member_id];
+    if (!peer) peer = std::make_shared<Peer>(runtime_, member);
+    if (peer->rpc_client.SharePeerDirectory() != membership.directory) {
+      peer->rpc_client.SetPeerDirectory(membership.directory);
+    }
+  }
+  // Each host starts with another peer, so that none gets the handshakes of the whole group at once.
+  for (const bool is_higher : {true, false}) {
+    for (const auto& [member_id, peer] : peers_) {
+      if ((member_id > self_.member_id) == is_higher && !peer->is_usable) StartProbe(*peer);
+    }
+  }
+}
+
+std::optional<uint64_t> PeerSet::FindOwner(uint64_t placement_hash) const {
+  const auto get_rank = [&](uint64_t member_id) {
+    return std::pair(ComputeChecksum({reinterpret_cast<const char*>(&member_id), sizeof(member_id)}, placement_hash),
+                     member_id);
+  };
+  std::optional<std::pair<uint64_t, uint64_t>> best;
+  for (const auto& [member_id, peer] : peers_) {
+    if (peer->is_usable) best = std::max(best, std::optional(get_rank(member_id)));
+  }
+  if (!best) return std::nullopt;
+  return std::max(*best, get_rank(self_.member_id)).second;
+}
+
+Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest request) {
+  const auto found = peers_.find(member_id);
+  if (found == peers_.end()) co_return {};
+  const std::shared_ptr<Peer> peer = found->second;
+  const TimePoint start_time = runtime_.Now();
+  Result<SharedPages> response =
+      co_await peer->rpc_client.Call(peer->member.address, request, kReadTimeout, kSilenceTimeout);
+  if (request.caller.key_id != self_.key_id) co_return {};
+  if (!response.ok()) {
+    LogDebug("cache group member {:?} has failed: {:?}", peer->member.address, response.status().ToString());
+    if (peer->is_usable) SuspendPeer(*peer, kMinSuspension);
+    // Hosts often fail together. One round of probes finds them all, where reads would wait for each in turn.
+    if (runtime_.Now() >= std::max(next_group_probe_time_, start_time + kSilenceTimeout)) {
+      next_group_probe_time_ = runtime_.Now() + kMinGroupProbeInterval;
+      for (const auto& [other_id, other] : peers_) StartProbe(*other);
+    }
+    co_return {};
+  }
+  const bool has_data = !response->pages.data.empty();
+  if (has_data && !verifier_->VerifyPages(request.block, request.pages, response->pages)) {
+    if (peer->suspension < kWrongBytesSuspension) {
+      LogWarning("ignoring client {:?} at {:?}: its bytes of block {} of inode {} do not match the site's signature",
+                 peer->member.name, peer->member.address, request.block.index, request.block.inode);
+    }
+    ++runtime_.metrics().GetValue("cache_group_wrong_responses_total");
+    peer->probe.Cancel();
+    SuspendPeer(*peer, kWrongBytesSuspension);
+    co_return {};
+  }
+  received_bytes_ += response->pages.data.size();
+  RecordResponse(*peer, start_time, /*has_failed=*/!has_data && !request.is_guess);
+  co_return *std::move(response);
+}
+
+bool PeerSet::IsSlow(Duration response_time) const {
+  return response_time > std::max(kMinSlowPeerTime, kSlowPeerFactor * median_response_time_);
+}
+
+void PeerSet::RecordResponse(Peer& peer, TimePoint start_time, bool has_failed) {
+  const TimePoint now = runtime_.Now();
+  const Duration response_time = now - start_time;
+  const Duration step = median_response_time_ / kMedianStepDivisor;
+  median_response_time_ += response_time > median_response_time_ ? step + 1us : -step;
+  if (!has_failed && !IsSlow(response_time)) {
+    peer.slow_response_count = 0;
+  } else if (start_time >= peer.last_slow_response_time) {
+    peer.last_slow_response_time = now;
+    if (++peer.slow_response_count >= kMaxSlowResponseCount && peer.is_usable) SuspendPeer(peer, kMinSuspension);
+  }
+}
+
+// The duration doubles for a peer that keeps failing.
+void PeerSet::SuspendPeer(Peer& peer, Duration min_duration) {
+  const TimePoint now = runtime_.Now();
+  if (std::exchange(peer.is_usable, false)) ++runtime_.metrics().GetValue("cache_group_suspensions_total");
+  if (now > peer.resume_time + kMaxSuspension) peer.suspension = {};
+  peer.suspension = std::max(std::min(2 * peer.suspension, kMaxSuspension), min_duration);
+  peer.resume_time = now + peer.suspension;
+  StartProbe(peer);
+}
+
+void PeerSet::StartProbe(Peer& peer) {
+  if (peer.probe.size() == 0) peer.probe.Spawn(ProbeUntilUsable(peer));
+}
+
+Task<> PeerSet::ProbeUntilUsable(Peer& peer) {
+  do {
+    if (runtime_.Now() < peer.resume_time) co_await runtime_.Sleep(peer.resume_time - runtime_.Now());
+    Semaphore::Permit permit;
+    if (!peer.is_usable) permit = co_await probe_permits_.Acquire();
+    const TimePoint start_time = runtime_.Now();
+    const Result<Empty> response =
+        co_await peer.rpc_client.Call(peer.member.address, ProbeMemberRequest{self_}, kFirstProbeTimeout,
+                                      peer.is_usable ? kSilenceTimeout : Duration::max());
+    const bool is_still_slow = peer.slow_response_count >= kMaxSlowResponseCount && IsSlow(runtime_.Now() - start_time);
+    if (response.ok() && !is_still_slow) {
+      peer.is_usable = runtime_.Now() >= peer.resume_time;
+    } else {
+      SuspendPeer(peer, kMinSuspension);
+    }
+  } while (!peer.is_usable);
+}
+
+}  // namespace rowan

@@ -1,0 +1,33 @@
+// Decides which blocks a host asks its cache group for. A peer costs a hop and a verification, which pay only if the
+// site is short of capacity and the members read the same bytes (journal/cache-groups.md).
+#pragma once
+
+#include "base/units.h"
+
+namespace rowan {
+
+class SharingPolicy {
+ public:
+  // So many hosts saturate their site when they start together, before any of them could measure it.
+  static constexpr uint64_t kCrowdedSiteMemberCount = 32;
+
+  // `placement_hash` is the same on all hosts.
+  bool ShouldShare(uint64_t placement_hash, TimePoint now) const;
+
+  void SetSiteMemberCount(uint64_t count) { is_site_crowded_ = count >= kCrowdedSiteMemberCount; }
+  void RecordSiteRead(Duration response_time, Duration round_trip_time, TimePoint now);
+  // The host has received `received_bytes`, for which the site has sent `fetched_bytes` to the owner.
+  void RecordSharedRead(uint64_t received_bytes, uint64_t fetched_bytes);
+
+ private:
+  // A cold group saves nothing at first. This lets each member spend four times as many bytes on filling it.
+  static constexpr int64_t kMaxBalanceBytes = 8 * kMiB;
+
+  bool is_site_crowded_ = false;
+  int slow_read_count_ = 0;
+  TimePoint congestion_end_time_ = TimePoint::min();
+  // What the group has lately saved the site, beyond the least that is worth its costs.
+  int64_t balance_bytes_ = kMaxBalanceBytes;
+};
+
+}  // namespace rowan
