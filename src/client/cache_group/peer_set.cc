@@ -115,6 +115,8 @@ void PeerSet::RecordResponse(Peer& peer, TimePoint start_time, bool has_failed) 
   } else if (start_time >= peer.last_slow_response_time) {
     peer.last_slow_response_time = now;
     if (++peer.slow_response_count >= kMaxSlowResponseCount && peer.is_usable) SuspendPeer(peer, kMinSuspension);
+    // The peer may only have waited for the site, which a probe does not.
+    StartProbe(peer);
   }
 }
 
@@ -141,7 +143,7 @@ Task<> PeerSet::ProbeUntilUsable(Peer& peer) {
     const Result<Empty> response =
         co_await peer.rpc_client.Call(peer.member.address, ProbeMemberRequest{self_}, kFirstProbeTimeout,
                                       peer.is_usable ? kSilenceTimeout : Duration::max());
-    const bool is_still_slow = peer.slow_response_count >= kMaxSlowResponseCount && IsSlow(runtime_.Now() - start_time);
+    const bool is_still_slow = peer.slow_response_count > 0 && IsSlow(runtime_.Now() - start_time);
     if (response.ok() && !is_still_slow) {
       peer.is_usable = runtime_.Now() >= peer.resume_time;
     } else {
