@@ -148,7 +148,7 @@ def time_publish(machine: Machine, publish_time: float) -> float:
 def sample_counters(machine: Machine, arguments: argparse.Namespace) -> list[dict[str, float]]:
     """Returns the counters' increases since the start of the wave, at intervals. Injects --fault on the way."""
     sleep_until(arguments.start_at - 1)
-    counters = MachineCounters(arguments.in_namespace)
+    counters = MachineCounters(machine.address, arguments.in_namespace)
     samples = []
     fault = arguments.fault
     for index in range(int((arguments.duration + arguments.overrun) / SAMPLE_INTERVAL_SECONDS) + 1):

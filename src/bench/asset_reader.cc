@@ -22,7 +22,8 @@ bool StatPath(const std::string& path, struct stat& attributes) {
 
 }  // namespace
 
-Result<AssetReader> AssetReader::Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor) {
+Result<AssetReader> AssetReader::Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor,
+                                      DistinctBytes& distinct_bytes) {
   const uint64_t floor = release_floor.Get();
   AssetReader reader;
   std::error_code error;
@@ -30,6 +31,7 @@ Result<AssetReader> AssetReader::Open(const std::string& directory, bool is_pinn
   if (error) return MakeSystemError(error.value(), "resolve " + directory);
   reader.is_pinned_ = is_pinned;
   reader.release_floor_ = &release_floor;
+  reader.distinct_bytes_ = &distinct_bytes;
   ROWAN_ASSIGN_OR_RETURN(reader.manifest_, ReadAssetManifest(reader.directory_));
   if (reader.manifest_.version < floor) {
     return MakeWrongAnswer("stale release: {} has version {} after version {} was seen", directory,
@@ -55,16 +57,21 @@ Status AssetReader::LoadSmallFile(uint32_t index) const {
   if (file.version() <= manifest_.version && std::cmp_not_equal(attributes.st_size, size)) {
     return MakeWrongAnswer("stat {} gives size {}, expected {}", path, attributes.st_size, size);
   }
-  return file.CheckRemainder(size);
+  return CheckRemainder(asset, file);
 }
 
-Status AssetReader::SampleTexture(uint32_t index, size_t tile_count, RandomGenerator& random) const {
-  const Asset asset{AssetKind::kTexture, index};
-  ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kTextureHeaderBytes));
+Result<VersionedFileReader> AssetReader::OpenTexture(uint32_t index) const {
+  return OpenAsset({AssetKind::kTexture, index}, kTextureHeaderBytes);
+}
+
+Status AssetReader::SampleTexture(const VersionedFileReader& texture, size_t tile_count,
+                                  RandomGenerator& random) const {
+  const uint64_t size = Asset{AssetKind::kTexture}.GetSize(texture.version());
   for (size_t tile_index = 0; tile_index < tile_count; ++tile_index) {
     const size_t length = DrawUniform(random, kMinTileBytes, kMaxTileBytes);
-    const uint64_t offset = DrawUniform(random, kTextureHeaderBytes, asset.GetSize(file.version()) - length);
-    ROWAN_RETURN_IF_ERROR(file.CheckRange(offset, length));
+    const uint64_t offset = DrawUniform(random, kTextureHeaderBytes, size - length);
+    ROWAN_RETURN_IF_ERROR(texture.CheckRange(offset, length));
+    distinct_bytes_->RecordRead(texture.GetContentId(), offset, length);
   }
   return {};
 }
@@ -72,7 +79,13 @@ Status AssetReader::SampleTexture(uint32_t index, size_t tile_count, RandomGener
 Status AssetReader::StreamGeometry(uint32_t index) const {
   const Asset asset{AssetKind::kGeometry, index};
   ROWAN_ASSIGN_OR_RETURN(const VersionedFileReader file, OpenAsset(asset, kFirstReadBytes));
-  return file.CheckRemainder(asset.GetSize(file.version()));
+  return CheckRemainder(asset, file);
+}
+
+Status AssetReader::CheckRemainder(const Asset& asset, const VersionedFileReader& file) const {
+  const uint64_t size = asset.GetSize(file.version());
+  distinct_bytes_->RecordRead(file.GetContentId(), 0, size);
+  return file.CheckRemainder(size);
 }
 
 Result<VersionedFileReader> AssetReader::OpenAsset(const Asset& asset, size_t header_size) const {
@@ -85,6 +98,7 @@ Result<VersionedFileReader> AssetReader::OpenAsset(const Asset& asset, size_t he
                            tree_version, expected_version);
   }
   release_floor_->Raise(tree_version);
+  distinct_bytes_->RecordRead(file.GetContentId(), 0, std::min<uint64_t>(header_size, asset.GetSize(file.version())));
   return file;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "bench/asset_tree.h"
+#include "bench/distinct_bytes.h"
 #include "bench/version_floor.h"
 #include "bench/versioned_file.h"
 #include "bench/zipf_distribution.h"
@@ -14,22 +15,27 @@ namespace rowan {
 class AssetReader {
  public:
   // If `is_pinned`, the symlinks in `directory` are resolved once, now; otherwise by every call.
-  static Result<AssetReader> Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor);
+  static Result<AssetReader> Open(const std::string& directory, bool is_pinned, VersionFloor& release_floor,
+                                  DistinctBytes& distinct_bytes);
 
   // Probes the search paths in order, and reads the file from the one that has it.
   Status LoadSmallFile(uint32_t index) const;
-  // Reads the header and `tile_count` unaligned tiles.
-  Status SampleTexture(uint32_t index, size_t tile_count, RandomGenerator& random) const;
+  // Reads the header.
+  Result<VersionedFileReader> OpenTexture(uint32_t index) const;
+  // Reads `tile_count` unaligned tiles.
+  Status SampleTexture(const VersionedFileReader& texture, size_t tile_count, RandomGenerator& random) const;
   Status StreamGeometry(uint32_t index) const;
 
   const AssetManifest& manifest() const { return manifest_; }
 
  private:
   Result<VersionedFileReader> OpenAsset(const Asset& asset, size_t header_size) const;
+  Status CheckRemainder(const Asset& asset, const VersionedFileReader& file) const;
 
   std::string directory_;
   bool is_pinned_ = true;
   VersionFloor* release_floor_ = nullptr;
+  DistinctBytes* distinct_bytes_ = nullptr;
   AssetManifest manifest_;
 };
 

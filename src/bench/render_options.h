@@ -24,6 +24,9 @@ struct RenderOptions {
   Duration duration = 20s;
   uint64_t max_task_count = std::numeric_limits<uint64_t>::max();
 
+  // The hosts take turns among this many shots. A shot has its own part of the assets, and shares a tenth of its reads.
+  uint32_t shot_count = 1;
+
   // Per task.
   uint32_t small_file_count = 50;
   uint32_t texture_count = 16;

@@ -9,6 +9,7 @@
 
 #include "bench/asset_reader.h"
 #include "bench/shot_directory.h"
+#include "runtime/descriptor_limit.h"
 
 namespace rowan {
 namespace {
@@ -17,6 +18,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kTilesPerTexture = 8;
 constexpr double kZipfExponent = 0.99;
+// Of a task's small files and textures, this fraction are those of the first shot.
+constexpr double kSharedReadFraction = 0.1;
 constexpr Duration kLiveCacheInterval = 100ms;
 // Keeps a dead mount, whose calls fail at once, from being polled in a busy loop.
 constexpr Duration kFailureDelay = 10ms;
@@ -54,8 +57,9 @@ class RenderWave {
   RenderWave(const RenderOptions& options, const AssetManifest& manifest, ShotDirectory& shots)
       : options_(options),
         shots_(shots),
-        small_files_(manifest.small_file_count, kZipfExponent),
-        textures_(manifest.texture_count, kZipfExponent),
+        small_files_(CountAssetsPerShot(manifest.small_file_count), kZipfExponent),
+        textures_(CountAssetsPerShot(manifest.texture_count), kZipfExponent),
+        distinct_bytes_(options.asset_directories.size()),
         start_barrier_(options.concurrent_task_count) {}
 
   RenderReport Run(CpuMeter& cpu_meter) {
@@ -75,6 +79,7 @@ class RenderWave {
     }
     for (size_t index = 0; index < shots_.host_count(); ++index) failures_.Record(shots_.CheckLog(index));
     failures_.Record(shots_.Remove());
+    for (const DistinctBytes& bytes : distinct_bytes_) report_.distinct_asset_bytes += bytes.GetByteCount();
     report_.failures = failures_.GetFailures();
     return report_;
   }
@@ -119,23 +124,9 @@ class RenderWave {
   Result<uint32_t> RunTask(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
                            CallProfile& profile) {
     const Clock::time_point start_time = Clock::now();
-    std::optional<PhaseTimer> timer(std::in_place, profile, "small_files");
-    const std::string& directory = options_.asset_directories[worker_index % options_.asset_directories.size()];
-    ROWAN_ASSIGN_OR_RETURN(const AssetReader assets,
-                           AssetReader::Open(directory, !options_.opens_through_current, release_floor_));
-    for (size_t index = 0; index < options_.small_file_count; ++index) {
-      ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(small_files_.DrawRank(random) % assets.manifest().small_file_count));
-    }
-    if (is_cold) RecordLatency(report_.cold_starts, start_time);
-
-    timer.emplace(profile, "textures");
-    for (size_t index = 0; index < options_.texture_count; ++index) {
-      const uint32_t texture_index = textures_.DrawRank(random) % assets.manifest().texture_count;
-      ROWAN_RETURN_IF_ERROR(assets.SampleTexture(texture_index, kTilesPerTexture, random));
-    }
-    timer.emplace(profile, "geometry");
-    ROWAN_RETURN_IF_ERROR(assets.StreamGeometry(frame_number % assets.manifest().geometry_count));
-    timer.emplace(profile, "live_cache");
+    ROWAN_ASSIGN_OR_RETURN(const uint32_t asset_version,
+                           ReadAssets(worker_index, frame_number, is_cold, random, profile));
+    std::optional<PhaseTimer> timer(std::in_place, profile, "live_cache");
     const Status cache_status = shots_.CheckLiveCache(worker_index);
 
     // A task with a stale input still writes its frame, as it would on a farm.
@@ -148,10 +139,52 @@ class RenderWave {
     timer.reset();
     RecordLatency(report_.task_latencies, start_time);
     RecordLatency(is_cold ? report_.cold_task_latencies : report_.warm_task_latencies, start_time);
-    if (cache_status.ok()) return assets.manifest().version;
+    if (cache_status.ok()) return asset_version;
     failures_.Record(shots_.ConsumeFrame(worker_index, frame_number));
     return cache_status;
   }
+
+  // Returns the asset version.
+  Result<uint32_t> ReadAssets(size_t worker_index, uint64_t frame_number, bool is_cold, RandomGenerator& random,
+                              CallProfile& profile) {
+    const Clock::time_point start_time = Clock::now();
+    const size_t host_count = options_.asset_directories.size();
+    const size_t host_index = worker_index % host_count;
+    const size_t shot_index = (options_.part_index * host_count + host_index) % options_.shot_count;
+    const auto get_asset_index = [&](size_t owner_index, uint64_t rank, uint32_t asset_count) -> uint32_t {
+      return (owner_index * CountAssetsPerShot(asset_count) + rank % CountAssetsPerShot(asset_count)) % asset_count;
+    };
+    const auto draw_asset_index = [&](const ZipfDistribution& distribution, uint32_t asset_count) {
+      const size_t owner_index = DrawFraction(random) < kSharedReadFraction ? 0 : shot_index;
+      return get_asset_index(owner_index, distribution.DrawRank(random), asset_count);
+    };
+
+    std::optional<PhaseTimer> timer(std::in_place, profile, "small_files");
+    ROWAN_ASSIGN_OR_RETURN(const AssetReader assets,
+                           AssetReader::Open(options_.asset_directories[host_index], !options_.opens_through_current,
+                                             release_floor_, distinct_bytes_[host_index]));
+    const AssetManifest& manifest = assets.manifest();
+    for (size_t index = 0; index < options_.small_file_count; ++index) {
+      ROWAN_RETURN_IF_ERROR(assets.LoadSmallFile(draw_asset_index(small_files_, manifest.small_file_count)));
+    }
+    timer.emplace(profile, "texture_headers");
+    std::vector<VersionedFileReader> textures(options_.texture_count);
+    for (VersionedFileReader& texture : textures) {
+      ROWAN_ASSIGN_OR_RETURN(texture, assets.OpenTexture(draw_asset_index(textures_, manifest.texture_count)));
+    }
+    if (is_cold) RecordLatency(report_.cold_starts, start_time);
+
+    timer.emplace(profile, "textures");
+    for (; !textures.empty(); textures.pop_back()) {
+      ROWAN_RETURN_IF_ERROR(assets.SampleTexture(textures.back(), kTilesPerTexture, random));
+    }
+    timer.emplace(profile, "geometry");
+    ROWAN_RETURN_IF_ERROR(assets.StreamGeometry(
+        get_asset_index(shot_index, options_.part_index + frame_number, manifest.geometry_count)));
+    return manifest.version;
+  }
+
+  uint32_t CountAssetsPerShot(uint32_t asset_count) const { return std::max(asset_count / options_.shot_count, 1U); }
 
   void CompositeFrame(size_t worker_index, uint64_t frame_number, uint32_t asset_version, CallProfile& profile) {
     const PhaseTimer timer(profile, "composite");
@@ -174,6 +207,7 @@ class RenderWave {
   ShotDirectory& shots_;
   const ZipfDistribution small_files_;
   const ZipfDistribution textures_;
+  std::vector<DistinctBytes> distinct_bytes_;  // By host.
   std::latch start_barrier_;
   Clock::time_point deadline_;
   std::atomic<uint64_t> next_frame_number_ = 0;
@@ -191,6 +225,7 @@ Status ValidateOptions(const RenderOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "--tasks {} is not between 1 and {}", options.concurrent_task_count,
                      kMaxConcurrentTaskCount);
   }
+  if (options.shot_count == 0) return MakeError(ErrorCode::kInvalidArgument, "--shot-count 0 is below 1");
   if (options.frame_bytes < kMinFrameBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "--frame-size {} is below {}", options.frame_bytes, kMinFrameBytes);
   }
@@ -229,6 +264,7 @@ uint64_t RenderReport::CountVerifiedTasks() const {
 Result<RenderReport> RunRenderWave(const RenderOptions& options) {
   ROWAN_RETURN_IF_ERROR(ValidateOptions(options));
   ROWAN_ASSIGN_OR_RETURN(CpuMeter cpu_meter, CpuMeter::Create(options.cluster_directory));
+  RaiseDescriptorLimit();  // Each task keeps its textures open.
   Result<AssetManifest> manifest;
   for (const std::string& directory : options.asset_directories) {
     manifest = ReadAssetManifest(directory);

@@ -18,12 +18,14 @@ struct RenderReport {
   Duration elapsed_time{};
   // Verified tasks, by the asset version that they started on.
   std::map<uint32_t, uint64_t> task_counts;
-  // Until the small files are loaded, for the first task of each thread.
+  // Until the small files and texture headers are read, for the first task of each thread.
   LatencyHistogram cold_starts;
   // Whole tasks without the compositor: all of them, the first of each thread, and the later ones.
   LatencyHistogram task_latencies;
   LatencyHistogram cold_task_latencies;
   LatencyHistogram warm_task_latencies;
+  // The sum over the hosts.
+  uint64_t distinct_asset_bytes = 0;
   CallProfile profile;
   Failures failures;
   CpuUsage cpu_usage;

@@ -122,6 +122,7 @@ Json ConvertToJson(const RenderReport& report) {
                {"seconds", seconds},
                {"tasks_per_second", task_count / seconds},
                {"tasks_by_version", Json::object()},
+               {"distinct_asset_bytes", report.distinct_asset_bytes},
                {"cold_start_ms", ConvertToMergeableJson(report.cold_starts)},
                {"task_ms", ConvertToMergeableJson(report.task_latencies)},
                {"cold_task_ms", ConvertToMergeableJson(report.cold_task_latencies)},

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "bench/content.h"
 #include "runtime/file_descriptor.h"
 
 namespace rowan {
@@ -38,6 +39,8 @@ class VersionedFileReader {
   static Result<VersionedFileReader> Open(std::string path, uint64_t file_id, size_t header_size);
 
   uint64_t version() const { return version_; }
+  // Differs between files, and between versions of a file.
+  uint64_t GetContentId() const { return CombineSeeds(file_id_, version_); }
   // One read of a range after the version, inside the file.
   Status CheckRange(uint64_t offset, size_t length) const;
   // Streams what follows the header, and checks that the file ends at `expected_size`.

@@ -70,6 +70,8 @@ struct RenderArguments {
     command.AddParameter("--small-files COUNT", render.small_file_count,
                          "That each task searches for and reads (default: 50)");
     command.AddParameter("--textures COUNT", render.texture_count, "That each task samples (default: 16)");
+    command.AddParameter("--shot-count COUNT", render.shot_count,
+                         "Divide the hosts and assets among shots with little overlap (default: 1)");
     command.AddParameter("--log-lines COUNT", render.log_line_count, "That each task appends (default: 1)");
     command.AddParameter("--directory-per SCOPE", output_sharing,
                          "One output directory per wave, host or task (default: wave)");

@@ -2,7 +2,6 @@
 
 #include <openssl/rand.h>
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <array>
 #include <list>
@@ -11,6 +10,7 @@
 
 #include "base/codec.h"
 #include "runtime/cross_loop.h"
+#include "runtime/descriptor_limit.h"
 #include "runtime/posix/event_loop.h"
 #include "runtime/posix/poll_policy.h"
 #include "runtime/posix/posix_disk.h"
@@ -23,14 +23,6 @@ namespace {
 constexpr size_t kMaxBlockingThreadCount = 64;
 constexpr size_t kMaxThreadNameLength = 15;
 constexpr Duration kMetricsTimeout = 1s;
-
-// The usual soft limit of 1,024 is below a node's connection count.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Cryptographically secure, because secrets come from it, and peers see its other values as ids.
 class RandomGenerator {

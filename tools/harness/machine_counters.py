@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -19,30 +21,32 @@ def list_namespace_pids(member_pid: int) -> list[int]:
     return pids
 
 
-def read_tcp_counters() -> dict[str, int]:
-    lines = [line.split()[1:] for name in ("snmp", "netstat")
-             for line in Path("/proc/net", name).read_text().splitlines() if line.startswith("Tcp")]
-    return {name: int(value) for names, values in zip(lines[::2], lines[1::2]) for name, value in zip(names, values)}
+def count_tcp_retransmissions() -> int:
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    return int(values[names.index("RetransSegs")])
+
+
+def find_interface(address: str) -> str:
+    command = ["ip", "-oneline", "address", "show", "to", socket.gethostbyname(address)]
+    words = subprocess.check_output(command, text=True).split()
+    return words[1] if words else "lo"
 
 
 class MachineCounters:
-    def __init__(self, is_namespace: bool) -> None:
+    def __init__(self, address: str, is_namespace: bool) -> None:
         """If `is_namespace`, CPU time is that of the processes that are in this network namespace now."""
+        self.interface = find_interface(address)
         self.ticks_by_pid = dict.fromkeys(list_namespace_pids(os.getpid()), 0) if is_namespace else {}
 
     def read_counters(self) -> dict[str, float]:
-        """A message is a TCP segment with new data, so it has at most the MTU's size. Bytes leave out loopback."""
+        """A message is a packet before segmentation offload: up to 64 KiB, or only a TCP acknowledgement."""
         user, nice, system, _, _, irq, soft_irq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
         ticks = machine_ticks = user + nice + system + irq + soft_irq
         if self.ticks_by_pid:
             ticks = self.read_process_ticks()
-        interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-        # A tunnel or a bond repeats the bytes of the interfaces below it, so the busiest interface counts.
-        received_bytes, sent_bytes = (max((int(fields[index]) for fields in interfaces if fields[0] != "lo"), default=0)
-                                      for index in (1, 9))
-        tcp_counters = read_tcp_counters()
-        return {"seconds": time.monotonic(), "received_bytes": received_bytes, "sent_bytes": sent_bytes,
-                "sent_messages": tcp_counters["TCPOrigDataSent"], "retransmissions": tcp_counters["RetransSegs"],
+        traffic = Path("/proc/net/dev").read_text().replace("\n", " ").partition(f" {self.interface}:")[2].split()
+        return {"seconds": time.monotonic(), "received_bytes": int(traffic[0]), "sent_bytes": int(traffic[8]),
+                "sent_messages": int(traffic[9]), "retransmissions": count_tcp_retransmissions(),
                 "cpu_seconds": ticks / TICKS_PER_SECOND, "machine_cpu_seconds": machine_ticks / TICKS_PER_SECOND,
                 "stolen_seconds": steal / TICKS_PER_SECOND}
 

@@ -28,10 +28,13 @@ class RenderChecksTest : public testing::Test {
     fs::remove(root_ / "current");
     fs::create_directory_symlink(name, root_ / "current");
   }
-  Result<AssetReader> OpenCurrent(bool is_pinned) { return AssetReader::Open(root_ / "current", is_pinned, floor_); }
+  Result<AssetReader> OpenCurrent(bool is_pinned) {
+    return AssetReader::Open(root_ / "current", is_pinned, floor_, distinct_bytes_);
+  }
 
   const fs::path root_ = fs::temp_directory_path() / fmt::format("rowan-render-{:x}", CreateRandomSeed());
   VersionFloor floor_;
+  DistinctBytes distinct_bytes_;
 };
 
 TEST(ContentTest, DependsOnSeedAndOffsetAtEveryAlignment) {
@@ -43,6 +46,18 @@ TEST(ContentTest, DependsOnSeedAndOffsetAtEveryAlignment) {
     EXPECT_FALSE(MatchesContent(7, offset + 8, range));
     EXPECT_FALSE(MatchesContent(8, offset, range));
   }
+}
+
+TEST(DistinctBytesTest, CountsOverlappingRangesOnce) {
+  DistinctBytes bytes;
+  bytes.RecordRead(1, 10, 10);
+  bytes.RecordRead(1, 30, 10);
+  bytes.RecordRead(1, 32, 2);
+  EXPECT_EQ(bytes.GetByteCount(), 20);
+  bytes.RecordRead(1, 15, 20);
+  EXPECT_EQ(bytes.GetByteCount(), 30);
+  bytes.RecordRead(2, 15, 20);
+  EXPECT_EQ(bytes.GetByteCount(), 50);
 }
 
 TEST_F(RenderChecksTest, AnUpdateWritesOnlyChangedFiles) {
@@ -67,7 +82,7 @@ TEST_F(RenderChecksTest, DetectsWrongTruncatedAndSpuriousFiles) {
   RandomGenerator random(1);
   fs::resize_file(root_ / "1/textures/texture-1.tx", 4096);
   fs::resize_file(root_ / "1/textures/texture-1.tx", 2 << 20);
-  EXPECT_THAT(reader.SampleTexture(1, 1, random).message, HasSubstr("are not those of version 1"));
+  EXPECT_THAT(reader.SampleTexture(*reader.OpenTexture(1), 1, random).message, HasSubstr("are not those of version 1"));
 
   fs::copy(root_ / "1" / kChangingAsset.GetPath(), root_ / "1" / kChangingAsset.GetCandidatePath(0));
   EXPECT_THAT(reader.LoadSmallFile(kChangingAsset.index).message, HasSubstr("expected ENOENT"));

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 
@@ -9,7 +10,12 @@ def create_release_directory(root: Path, version: int) -> Path:
     """Returns the directory of `version`, which starts as a copy of the version before."""
     directory = root / f"release-{version}"
     if version > 1:
-        shutil.copytree(root / f"release-{version - 1}", directory, copy_function=os.link)
+        with ThreadPoolExecutor(16) as executor:
+            links = []
+            shutil.copytree(root / f"release-{version - 1}", directory,
+                            copy_function=lambda source, target: links.append(executor.submit(os.link, source, target)))
+        for link in links:
+            link.result()
     return directory
 
 
