@@ -63,14 +63,20 @@ Task<> ClientLeases::Close() {
 }
 
 Task<Result<LeaseUpdate>> ClientLeases::Send(LeaseSync sync, Duration timeout) {
-  if (sync.kind == LeaseSyncKind::kRenew) grantor_address_ = pool_.current_address();
-  return pool_.rpc_client().Call(grantor_address_, SyncClientLeasesRequest{volume_, sync}, timeout);
+  // Until another server has answered a renewal, the watch and the acknowledgements still belong to the previous one.
+  const bool is_renewal = sync.kind == LeaseSyncKind::kRenew;
+  const Address address = is_renewal ? pool_.current_address() : grantor_address_;
+  Result<LeaseUpdate> update =
+      co_await pool_.rpc_client().Call(address, SyncClientLeasesRequest{volume_, sync}, timeout);
+  if (is_renewal && update.ok()) grantor_address_ = address;
+  co_return update;
 }
 
 // Renewals do not wait for admission. At an overloaded server, those that save no request must not crowd out the work.
 Duration ClientLeases::GetRenewalInterval() const {
   if (has_answered_ || external_cache_ != nullptr) return kRenewalInterval;
-  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(grantor_address_), kRenewalInterval, kMaxRenewalInterval);
+  return std::clamp(8 * pool_.rpc_client().GetQueueingDelay(pool_.current_address()), kRenewalInterval,
+                    kMaxRenewalInterval);
 }
 
 Task<> ClientLeases::RunRenewals() {
@@ -83,8 +89,9 @@ Task<> ClientLeases::RunRenewals() {
     const Address previous_address = grantor_address_;
     const LeaseHolderId previous_id = holder_.id();
     if ((co_await holder_.Renew()).ok()) expiry_ = renewal.Extend(kUsableLeaseDuration);
-    // The previous server's leases have been dropped. Its revocations would otherwise wait until they expire.
-    if (previous_id && holder_.id() != previous_id && grantor_address_ != previous_address) {
+    // The leases of the previous server or worker have been dropped. Its revocations would otherwise wait until they
+    // expire.
+    if (previous_id && holder_.id() != previous_id) {
       co_await DropFromExternalCache({kAllLeaseKeys});
       pool_.rpc_client().Send(previous_address, SyncClientLeasesRequest{volume_, {LeaseSyncKind::kClose, previous_id}});
     }

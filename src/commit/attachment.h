@@ -19,7 +19,8 @@ namespace rowan {
 
 struct AttachmentOptions {
   Duration renewal_interval = 1s;
-  BatcherOptions commits{.max_in_flight = 4, .max_batch_cost = 2048};
+  // A commit waits at the leader until the leases on its keys are revoked, which can take their whole duration.
+  BatcherOptions commits{.max_in_flight = 4, .max_batch_cost = 2048, .slot_timeout = 20ms};
 };
 
 class Attachment {

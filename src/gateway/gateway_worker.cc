@@ -62,8 +62,19 @@ std::shared_ptr<GenerationState> GatewayWorker::Shared::GetGenerationState(Group
   return generation_states.try_emplace(group, std::make_shared<GenerationState>()).first->second;
 }
 
+void GatewayWorker::Shared::AddWorker(Remote<GatewayWorker> worker) {
+  const std::lock_guard lock(mutex);
+  workers.push_back(std::move(worker));
+}
+
+std::vector<Remote<GatewayWorker>> GatewayWorker::Shared::ListWorkers() {
+  const std::lock_guard lock(mutex);
+  return workers;
+}
+
 GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
-    : validator(worker.context_, group, worker.shared_.options.validation),
+    : group(group),
+      validator(worker.context_, group, worker.shared_.options.validation),
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
                  worker.GetAttachFunction(group)),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
@@ -79,6 +90,7 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
       answers_(GetMapCacheBytes(shared.options, index) / 4),
       file_reader_(context.runtime, payload_, GetMapCacheBytes(shared.options, index) / 4 * 3, "gateway") {
   if (index == 0) shared.main_worker = receiver_.remote();
+  shared.AddWorker(receiver_.remote());
   RpcServer& server = context.rpc_server;
   LoadMeter& load_meter = context.cluster.load_meter();
   server.Register(this, &GatewayWorker::HandleGetGeneration);
@@ -217,7 +229,23 @@ Task<Result<Version>> GatewayWorker::HandleRenewSession(const PeerIdentity& peer
 
 Task<Result<LeaseUpdate>> GatewayWorker::HandleSyncLeases(const PeerIdentity& peer, SyncClientLeasesRequest request) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route, co_await ResolveRoute(peer, request.volume, Access::kRead));
-  co_return co_await route.link->validator.leases().HandleSync(request.sync);
+  Result<LeaseUpdate> update = co_await route.link->validator.leases().HandleSync(request.sync);
+  if (update.code() != ErrorCode::kStale || request.sync.kind == LeaseSyncKind::kRenew) co_return update;
+  // The session may have moved here from the worker that granted its leases. Every revocation of that worker would wait
+  // until they expire, if the client could no longer reach it (journal/create-queue.md).
+  const auto forward = [group = route.link->group, sync = request.sync](GatewayWorker& worker) {
+    return worker.HandleForwardedSync(group, sync);
+  };
+  for (const Remote<GatewayWorker>& worker : shared_.ListWorkers()) {
+    if (update.code() == ErrorCode::kStale) update = co_await worker.Call(context_.runtime, forward);
+  }
+  co_return update;
+}
+
+Task<Result<LeaseUpdate>> GatewayWorker::HandleForwardedSync(GroupId group, LeaseSync sync) {
+  const auto link = links_.find(group);
+  if (link == links_.end()) co_return MakeError(ErrorCode::kStale, "no lease holder for shard {}", group);
+  co_return co_await link->second.validator.leases().HandleSync(sync);
 }
 
 Task<Result<RecallNotice>> GatewayWorker::HandleWatchRecalls(const PeerIdentity& peer, WatchRecallsRequest request) {

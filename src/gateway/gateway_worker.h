@@ -20,6 +20,8 @@ class GatewayWorker final : public Worker {
   // What all workers use. It outlives them.
   struct Shared {
     std::shared_ptr<GenerationState> GetGenerationState(GroupId group);
+    void AddWorker(Remote<GatewayWorker> worker);
+    std::vector<Remote<GatewayWorker>> ListWorkers();
 
     const GatewayOptions& options;
     Remote<SessionBalancer> balancer;
@@ -27,8 +29,9 @@ class GatewayWorker final : public Worker {
     // Set by the main loop's worker, before any other exists.
     std::optional<Remote<GatewayWorker>> main_worker;
     UploadTable uploads;
-    std::mutex mutex;  // Guards `generation_states`.
+    std::mutex mutex;  // Guards the following members.
     std::map<GroupId, std::shared_ptr<GenerationState>> generation_states;
+    std::vector<Remote<GatewayWorker>> workers;
   };
 
   // Registers the handlers.
@@ -40,6 +43,7 @@ class GatewayWorker final : public Worker {
   struct ShardLink {
     ShardLink(GatewayWorker& worker, GroupId group);
 
+    const GroupId group;
     Validator validator;
     Attachment attachment;
     WritePipeline writes;
@@ -67,6 +71,7 @@ class GatewayWorker final : public Worker {
   ShardLink& GetLink(GroupId group) { return links_.try_emplace(group, *this, group).first->second; }
   Attachment::AttachFunction GetAttachFunction(GroupId group);
   Task<> ReportFailureUntilAttached(Attachment& attachment);
+  Task<Result<LeaseUpdate>> HandleForwardedSync(GroupId group, LeaseSync sync);
   // Both check the peer's grant, and find the volume's shard.
   Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
   Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);

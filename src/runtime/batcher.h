@@ -20,6 +20,9 @@ struct BatcherOptions {
   Duration timeout = 1500ms;
   // The least time between the starts of two batches.
   Duration min_interval{};
+  // If not zero, a batch that has been in flight for this long no longer counts against `max_in_flight`. So batches
+  // that wait for something of their own do not stop the others, and the message rate stays bounded.
+  Duration slot_timeout{};
 };
 
 // `Outcome` is constructible from the Status with which a whole batch fails.
@@ -65,7 +68,7 @@ class Batcher {
 
   Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
     co_await runtime_.WaitForEndOfTurn();
-    const Semaphore::Permit slot = co_await slots_.Acquire();
+    Semaphore::Permit slot = co_await slots_.Acquire();
     // A full batch does not wait, so that the interval cannot limit the throughput.
     while (open_batch_ == batch && runtime_.Now() < last_start_time_ + options_.min_interval) {
       co_await runtime_.Sleep(last_start_time_ + options_.min_interval - runtime_.Now());
@@ -74,6 +77,8 @@ class Batcher {
     const size_t item_count = last_item_count_ = batch->items.size();
     const TimePoint start_time = last_start_time_ = runtime_.Now();
     if (const Duration remaining = deadline - start_time; remaining > Duration::zero()) {
+      TaskGroup slot_expiry;
+      if (options_.slot_timeout > Duration::zero()) slot_expiry.Spawn(ExpireSlot(slot));
       batch->outcomes = co_await sender_(std::move(batch->items), remaining);
     } else {
       batch->outcomes = MakeError(ErrorCode::kUnavailable, "request timed out in a queue");
@@ -83,6 +88,11 @@ class Batcher {
           MakeError(ErrorCode::kOutcomeUnknown, "{} outcomes for {} items", batch->outcomes->size(), item_count);
     }
     batch->completed.NotifyAll();
+  }
+
+  Task<> ExpireSlot(Semaphore::Permit& slot) {
+    co_await runtime_.Sleep(options_.slot_timeout);
+    slot = {};
   }
 
   Runtime& runtime_;

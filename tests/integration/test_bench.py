@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import run_rowan
+from harness.network import supports_namespaces
 
 SMALL_ASSETS = ["--small-files", "50", "--textures", "2", "--geometry-caches", "1"]
 SMALL_LOAD = ["--size", "2M", "--threads", "2", "--sessions", "6", "--depth", "16", "--warmup", "0"]
@@ -67,6 +68,21 @@ def test_hosts_share_one_wave(create_cluster, fuse):
     assert merged["latencies"]["log.write"]["count"] == 2 * task_count
     assert merged["latencies"]["frame.rename"]["count"] == task_count
     assert merged["roles"].keys() == {"hosts", "meta+stores+gateways+sites"}
+
+
+def test_local_farm_survives_a_killed_site(fuse, tmp_path):
+    if not supports_namespaces():
+        pytest.skip("network namespaces need root")
+    output = subprocess.check_output(
+        [FARM_SCRIPT, "local", "rowan,release=--no-prefetch", "--json", "--shape=light", "--hosts=2", "--stores=3",
+         "--gateways=1", "--duration=3", "--overrun=0", "--fault=kill-site", "--data-directory", tmp_path,
+         f"--assets-options={' '.join(SMALL_ASSETS)}", "--render-options=--frame-size 300K --shot-count 2"])
+    report = json.loads(output)
+    assert (report["wrong_answers"], report["errors"], report["latencies"]["cold_start"]["count"]) == (0, 0, 2)
+    assert report["roles"]["sites"]["sent_bytes"] > 0
+    assert report["roles"]["hosts"]["sent_messages"] > 0
+    assert report["distinct_asset_bytes"] > 2 * (4 << 20)
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_load_processes_share_volumes(create_cluster, tmp_path):

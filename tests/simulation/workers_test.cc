@@ -18,6 +18,17 @@ class WorkersTest : public ScenarioTest {
     }
   }
 
+  // Each client gets a lease on its own file.
+  void LeaseFiles() {
+    for (int round = 0; round < 5; ++round) {
+      for (size_t index = 0; index < kWorkerCount; ++index) ASSERT_THAT(Read(*writers_[index], files_[index]), IsOk());
+      cluster_->RunFor(100ms);
+    }
+    for (SimulatedClient* reader : writers_) {
+      ASSERT_GT(cluster_->GetMetric("client_leased_answers_total", reader->host().name()), 0U);
+    }
+  }
+
   // Each write must be visible at once to another client.
   Task<Status> WriteAndCheck(size_t index, Duration duration) {
     const TimePoint end_time = cluster_->runtime().Now() + duration;
@@ -90,18 +101,44 @@ TEST_F(WorkersTest, LightSessionHasItsOwnWorkerWhileTheGatewayIsSaturated) {
   EXPECT_EQ(cluster_->GetMetric("client_failovers_total"), 0U);
 }
 
+TEST_F(WorkersTest, MovedSessionDelaysNoWriter) {
+  StartGateway({.machine_node_count = 1000, .saturated_utilization = 0.02});
+  cluster_->RunFor(3s);
+  ASSERT_NO_FATAL_FAILURE(LeaseFiles());
+  std::vector<Future<Status>> results;
+  for (int index = 0; index < 64; ++index) results.push_back(Start(ReadRepeatedly(0, 5ms)));
+  results.push_back(Start(ReadRepeatedly(1, 50ms)));
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetMetric("node_light_sessions") > 0; }, 3s));
+  const TimePoint start_time = cluster_->runtime().Now();
+  EXPECT_THAT(Run(writers_[0]->WritePattern(files_[1], kRange, 2)), IsOk());
+  EXPECT_LT(cluster_->runtime().Now() - start_time, 100ms);  // Virtual time, far below a lease's duration.
+  EXPECT_THAT(Read(*writers_[1], files_[1]), IsOkAndHolds(2));
+  for (const Future<Status>& result : results) EXPECT_THAT(Run(result.Get()), IsOk());
+}
+
+TEST_F(WorkersTest, CommitsThatWaitForALeaseDelayNoOtherCommit) {
+  StartGateway({.max_count = 1});
+  cluster_->RunFor(3s);
+  ASSERT_NO_FATAL_FAILURE(LeaseFiles());
+  writers_[1]->host().Pause(/*freezes_clock=*/false);
+  std::vector<Future<Result<MutationResult>>> results;
+  for (int index = 0; index < 8; ++index) {
+    results.push_back(Start(writers_[0]->WritePattern(files_[1], kRange, 2)));
+    cluster_->RunFor(10ms);
+  }
+  const TimePoint start_time = cluster_->runtime().Now();
+  EXPECT_THAT(Run(writers_[2]->WritePattern(files_[2], kRange, 2)), IsOk());
+  EXPECT_LT(cluster_->runtime().Now() - start_time, 100ms);
+  for (const auto& result : results) EXPECT_THAT(Run(result.Get()), IsOk());
+  writers_[1]->host().Resume();
+}
+
 TEST_F(WorkersTest, PlannedStopReturnsTheLeasesOfEveryWorker) {
   StartGateway();
   const std::string other_gateway = Run(cluster_->AddNode(NodeKind::kGateway));
   cluster_->RunFor(5s);
   SimulatedClient& writer = MountVolume({.preferred_server = other_gateway});
-  for (int round = 0; round < 5; ++round) {
-    for (size_t index = 0; index < kWorkerCount; ++index) ASSERT_THAT(Read(*writers_[index], files_[index]), IsOk());
-    cluster_->RunFor(100ms);
-  }
-  for (SimulatedClient* reader : writers_) {
-    ASSERT_GT(cluster_->GetMetric("client_leased_answers_total", reader->host().name()), 0U);
-  }
+  ASSERT_NO_FATAL_FAILURE(LeaseFiles());
   ASSERT_THAT(Run(cluster_->StopNode("gateway-0")), IsOk());
   const TimePoint start_time = cluster_->runtime().Now();
   for (const InodeId file : files_) EXPECT_THAT(Run(writer.WritePattern(file, kRange, 2)), IsOk());

@@ -95,7 +95,7 @@ class LocalFarm:
         for role, size in self.sizes.items():
             for address in self.addresses[role]:
                 self.namespaces[address].limit_egress(size.megabytes_per_second)
-        mount_seconds = 6 + len(self.addresses["hosts"]) / 4
+        mount_seconds = 12 + len(self.addresses["hosts"]) / 8
         options = [*options, "--in-namespace", f"--start-at={time.time() + mount_seconds:.0f}"]
         outputs = self.run_step("run", {address: options + more_options_by_address.get(address, [])
                                         for address in self.namespaces})
