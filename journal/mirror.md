@@ -76,3 +76,27 @@ version before any such byte arrives, so a process that takes over cannot finish
 
 A reader cannot tell lost data from an outage, since both end in a timeout. So the mirror passes a version only if the live range
 can be read and the old one then fails again.
+
+## Failback
+
+A resync is a revert of the old source to the last common snapshot, after which it is an ordinary mirror. A demotion is a revert
+to the volume's own content, because that already saves buffered writes and stops later ones. Neither needed a new copy path. In
+the drill, 200,000 changed bytes of more than 20 MB sent exactly 200,000 bytes of data. Larger sizes have not been timed.
+
+A mirror uses its source's inode numbers, and both sides allocate after they diverge. A host with an unsent file open would then
+read another file. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Require that the old volume has no session | A host whose session has expired reconnects and keeps its inodes |
+| Give the old volume a new id | Every key has the id, so it copies all metadata |
+| Skip 2^24 numbers at a promotion, and check that at the resync | Chosen. 2^40 would end `stat` in 32-bit programs at once. |
+
+The first version did not pass the skipped range back. A second promotion without a new file in between then began at the same
+number, and the check of the direction accepted a resync that it should refuse. The drill found that.
+
+## The mirror grant
+
+The grant goes through gateways, like `--snapshot`, so meta servers still accept no clients. A round's data are ordinary writes.
+Relying on the mirror's session being read-only was not enough: a client whose write grant is replaced keeps its writing session.
+So the gateway marks each such write, and the shard applies it only within a round.

@@ -1,5 +1,7 @@
 #include "admin/admin_thread.h"
 
+#include "admin/delegable_session.h"
+
 namespace rowan {
 
 Result<std::unique_ptr<AdminThread>> AdminThread::Start(const ConnectionOptions& options,
@@ -23,9 +25,9 @@ AdminThread::~AdminThread() {
 }
 
 Status AdminThread::Run(const ConnectionOptions& options, const ServerPoolOptions& pool_options) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
   ROWAN_ASSIGN_OR_RETURN(const auto pool, session->connection().ConnectPool(pool_options));
-  ClusterAccess access{session->groups(), *pool};
+  ClusterAccess access{session->groups(), *pool, session->IsClient()};
   const CallReceiver receiver(session->runtime(), access);
   Future<Empty> stop_requested;
   remote_ = receiver.remote();

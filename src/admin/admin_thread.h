@@ -14,6 +14,7 @@ namespace rowan {
 struct ClusterAccess {
   GroupDirectory& groups;
   ServerPool& gateways;
+  bool is_client = false;  // As AdminSession::IsClient: `groups` cannot be used.
 };
 
 class AdminThread {

@@ -95,6 +95,11 @@ Task<Result<Empty>> AdminHandlers::HandlePublish(const PeerIdentity& peer, Reque
 }
 
 Task<Result<VolumeInfo>> AdminHandlers::HandleCreateVolume(const PeerIdentity& peer, CreateVolumeRequest request) {
+  // A gateway creates mirrors for clients with a mirror grant.
+  if (peer.role != Role::kAdmin && !request.mirror_source) {
+    co_return MakeError(ErrorCode::kPermissionDenied, "the role of {:?} permits only the creation of mirrors",
+                        peer.name);
+  }
   request.redundancy = request.redundancy.value_or(Redundancy::kAuto);
   ROWAN_CO_RETURN_IF_ERROR(CheckRedundancy(*request.redundancy));
   co_return co_await HandleVolumeMutation(peer, std::move(request));

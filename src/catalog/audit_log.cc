@@ -39,7 +39,8 @@ std::string DescribeRequest(const SetGrantRequest& request) {
   const Grant& grant = request.grant;
   return fmt::format("grant {:?} {} access to {} {:?}{}{}{}", grant.client_name, grant.is_writable ? "write" : "read",
                      GetScopeName(grant.scope), grant.target_name, grant.squashes_root ? " with root squash" : "",
-                     grant.may_snapshot ? ", and snapshots" : "", grant.may_publish ? ", and publishing" : "");
+                     grant.may_snapshot ? ", and snapshots" : (grant.may_mirror ? ", and mirroring" : ""),
+                     grant.may_publish ? ", and publishing" : "");
 }
 
 std::string DescribeRequest(const RemoveGrantRequest& request) {

@@ -103,6 +103,7 @@ Json ConvertToJson(const Grant& grant) {
   if (grant.may_snapshot || grant.may_publish) {
     json[grant.may_snapshot ? "snapshot" : "publish"] = true;
   }
+  if (grant.may_mirror) json["mirror"] = true;
   return json;
 }
 
@@ -113,6 +114,7 @@ struct GrantArguments {
   bool squashes_root = false;
   bool may_snapshot = false;
   bool may_publish = false;
+  bool may_mirror = false;
 
   void Declare(Command& command) {
     command.AddParameter("NAME", client_name, "The name in the client's certificate");
@@ -121,6 +123,8 @@ struct GrantArguments {
     command.AddFlag("--root-squash", squashes_root, "Treat the client's root user as nobody");
     command.AddFlag("--snapshot", may_snapshot, "Allow creating snapshots of the volume, and deleting those");
     command.AddFlag("--publish", may_publish, "Allow publishing the channel, from volumes that the client may read");
+    command.AddFlag("--mirror", may_mirror,
+                    "Allow `rowan mirror` to read the volume, or to create and update it as a mirror");
   }
 };
 
@@ -190,6 +194,7 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.squashes_root = arguments.squashes_root;
   grant.may_snapshot = arguments.may_snapshot;
   grant.may_publish = arguments.may_publish;
+  grant.may_mirror = arguments.may_mirror;
   ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_RETURN_IF_ERROR(CheckGranteeRole(session->connection().config, grant.client_name));

@@ -68,10 +68,10 @@ Status RunRevert(const GlobalOptions& options, const RevertArguments& arguments)
   return {};
 }
 
-struct PromoteArguments {
+struct VolumeArguments {
   std::string name;
 
-  void Declare(Command& command) { command.AddParameter("NAME", name, "A mirror in this cluster"); }
+  void Declare(Command& command) { command.AddParameter("NAME", name, "The volume"); }
 };
 
 // `reference` is VOLUME@SNAPSHOT.
@@ -104,7 +104,18 @@ Status DisableUnusableCommands(AdminSession& session, std::vector<std::string>& 
   return {};
 }
 
-Status RunPromote(const GlobalOptions& options, const PromoteArguments& arguments) {
+Status RunDemote(const GlobalOptions& options, const VolumeArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  const DemoteVolumeRequest request{volume.group, volume.id, session->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  PrintResult(options, {{"name", volume.name}, {"version", status.version.value()}},
+              fmt::format("Volume {0} is read-only. `rowan volume promote {0}` undoes this.", volume.name));
+  return {};
+}
+
+Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
   const PromoteMirrorRequest request{volume.group, volume.id, session->CreateRequestId()};
@@ -112,8 +123,11 @@ Status RunPromote(const GlobalOptions& options, const PromoteArguments& argument
   ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*session, volume));
   ROWAN_RETURN_IF_ERROR(DisableUnusableCommands(*session, status.recovery_commands));
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
-  std::string text = fmt::format("Volume {} is writable. It continues from version {} of its source, from {}.",
-                                 volume.name, mirror.source_version, FormatTime(mirror.source_time));
+  std::string text = fmt::format("Volume {} is writable.", volume.name);
+  if (status.mirror) {
+    text += fmt::format(" It continues from version {} of its source, from {}.", mirror.source_version,
+                        FormatTime(mirror.source_time));
+  }
   if (!status.recovery_commands.empty()) {
     text += fmt::format("\nThese commands bring back its grants and channels:\n{}",
                         fmt::join(status.recovery_commands, "\n"));
@@ -171,7 +185,10 @@ Status RunSchedule(const GlobalOptions& options, const ScheduleArguments& argume
 void AddBackupCommands(Command& root) {
   Command& volume = root.AddGroup("volume", "");
   volume.AddCommand("revert", "Give a volume the content of a snapshot; what it replaces becomes another", RunRevert);
-  volume.AddCommand("promote", "Make a mirror writable; `rowan mirror` can then no longer update it", RunPromote);
+  volume.AddCommand(
+      "promote", "Make a mirror or a demoted volume writable; `rowan mirror` can then no longer update it", RunPromote);
+  volume.AddCommand("demote", "Save a volume's buffered writes and make it read-only, before its mirror takes over",
+                    RunDemote);
   root.AddGroup("snapshot", "").AddCommand("schedule", "Have the cluster take and expire snapshots", RunSchedule);
 }
 

@@ -22,7 +22,8 @@ std::string DescribeMirrorSnapshots(const std::string& volume_name, const std::v
 }
 
 void AddBackupStatus(const BackupStatus& status, WallTime now, Json& json, Table& table) {
-  json.update({{"reverting", status.is_reverting}, {"mirror", nullptr}});
+  json.update({{"reverting", status.is_reverting}, {"demoted", status.is_demoted}, {"mirror", nullptr}});
+  if (status.is_demoted) table.push_back({"Demoted", "read-only"});
   if (status.snapshot_keep_count > 0) {
     table.push_back({"Schedule", DescribeSchedule(status)});
   }

@@ -1,5 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "admin/delegable_session.h"
+#include "admin/mirror/resync.h"
 #include "admin/mirror/volume_mirror.h"
 #include "base/log.h"
 #include "cli/commands.h"
@@ -21,15 +23,21 @@ struct MirrorArguments {
   std::optional<Duration> interval;
   ByteSize rate_limit;
   bool detaches = false;
+  bool resyncs = false;
+  bool is_forced = false;
 
   void Declare(Command& command) {
     command.AddParameter("VOLUME", volume_names, "Volumes of this cluster");
-    command.AddParameter("--to FILE", target.config_path, "The admin.toml of the cluster that keeps the mirrors");
+    command.AddParameter("--to FILE", target.config_path,
+                         "The admin.toml or client.toml of the cluster that keeps the mirrors");
     command.AddParameter("--every DURATION", interval,
                          "Keep running, and update the mirrors this often (default: once)");
     command.AddParameter("--rate-limit SIZE", rate_limit, "Bytes per second, for all volumes (default: unlimited)");
     command.AddFlag("--detach", detaches,
                     "Free what this cluster keeps for the mirrors in --to, or for all; they can no longer be updated");
+    command.AddFlag("--resync", resyncs,
+                    "First turn each volume in --to, from which this one was promoted, into its mirror");
+    command.AddFlag("--force", is_forced, "With --resync: go on although inode numbers may repeat in --to");
   }
 };
 
@@ -174,15 +182,15 @@ Result<std::vector<VolumeInfo>> FindVolumes(AdminSession& session, const std::ve
 
 // Tells a deleted volume, which must not stop the mirrors of the others, from a mistyped name: only the former has a
 // mirror. Returns the id of that mirror's source, so that the updates resume if the volume is restored.
-Result<VolumeId> FindDeletedSource(AdminSession& target, const std::string& name) {
-  const Result<VolumeInfo> volume = target.FindVolume(name);
+Task<Result<VolumeId>> FindDeletedSource(MirrorLink& link, std::string name) {
+  const Result<VolumeInfo> volume = co_await link.CallTarget(LookUpVolumeRequest{.name = name});
   if (volume.code() != ErrorCode::kNotFound) {
-    ROWAN_RETURN_IF_ERROR(volume);
-    ROWAN_ASSIGN_OR_RETURN(const BackupStatus status,
-                           target.CallVolume(GetBackupStatusRequest{volume->group, volume->id}));
-    if (status.mirror) return status.mirror->source_volume;
+    ROWAN_CO_RETURN_IF_ERROR(volume);
+    ROWAN_CO_ASSIGN_OR_RETURN(const BackupStatus status,
+                              co_await link.CallTarget(GetBackupStatusRequest{volume->group, volume->id}));
+    if (status.mirror) co_return status.mirror->source_volume;
   }
-  return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
+  co_return MakeError(ErrorCode::kNotFound, "volume {:?} does not exist", name);
 }
 
 // `target_cluster` is as in MakeMirrorSnapshotPrefix.
@@ -205,28 +213,51 @@ Status DetachMirrors(const GlobalOptions& options, AdminSession& session, const 
   return {};
 }
 
+// All volumes are converted before any is copied, so that the former sources stop taking writes at once.
+Status ResyncVolumes(const GlobalOptions& options, PosixRuntime& runtime, MirrorLink& link,
+                     const std::vector<VolumeInfo>& volumes, const ResyncOptions& resync_options) {
+  for (const VolumeInfo& volume : volumes) {
+    const auto result = runtime.Run(ResyncVolume(link, volume, resync_options));
+    if (!result.ok()) return MakeError(result.code(), "cannot resync volume {:?}: {}", volume.name, result.status());
+    if (!*result) continue;
+    const std::string& backup_name = (*result)->backup_name;
+    fmt::print(options.is_json ? stderr : stdout, "Volume {} in --to is now a mirror, from its content of {}. {}\n",
+               volume.name, FormatTime((*result)->common_time),
+               backup_name.empty()
+                   ? "It had no later changes."
+                   : fmt::format("Its later changes are kept there in the snapshot {}@{}.", volume.name, backup_name));
+  }
+  return {};
+}
+
 Status DescribeTargetError(const Status& error) { return MakeError(error.code, "--to: {}", error); }
 
-Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& arguments, std::vector<VolumeInfo> volumes) {
+Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& arguments, ClusterId source_cluster,
+                     std::vector<VolumeInfo> volumes) {
   // Leases gain nothing, because nothing is read twice. The direct path would send parity over the link as well.
   const ServerPoolOptions pool_options{.uses_leases = false, .direct_path = {.is_enabled = false}};
   // Lost data shows only as a timeout, and an update's other calls do not wait longer either.
   ServerPoolOptions source_options = pool_options;
   source_options.io_timeout = AdminSession::kCallTimeout;
   ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, source_options));
-  const auto session = AdminSession::Open(arguments.target);
+  const auto session =
+      arguments.resyncs ? AdminSession::Open(arguments.target) : OpenDelegableSession(arguments.target);
   const auto pool = session.ok() ? (*session)->connection().ConnectPool(pool_options) : session.status();
   if (!pool.ok()) {
     return DescribeTargetError(pool.status());
   }
   AdminSession& target = **session;
+  MirrorLink link(source->remote(), {target.groups(), **pool, target.IsClient()}, target.connection().config.cluster_id,
+                  arguments.rate_limit.bytes);
   for (VolumeInfo& volume : volumes) {
     if (!volume.id) {
-      ROWAN_ASSIGN_OR_RETURN(volume.id, FindDeletedSource(target, volume.name));
+      ROWAN_ASSIGN_OR_RETURN(volume.id, target.runtime().Run(FindDeletedSource(link, volume.name)));
     }
   }
-  MirrorLink link(source->remote(), {target.groups(), **pool}, target.connection().config.cluster_id,
-                  arguments.rate_limit.bytes);
+  if (arguments.resyncs) {
+    ROWAN_RETURN_IF_ERROR(
+        ResyncVolumes(options, target.runtime(), link, volumes, {source_cluster, arguments.is_forced}));
+  }
   MirrorProcess process(options, arguments, link);
   return target.runtime().Run(RunUntilFirstCompletes(process.Run(std::move(volumes)),
                                                      WaitForStop(target.runtime(), arguments.interval.has_value())));
@@ -240,6 +271,12 @@ Status ValidateArguments(const MirrorArguments& arguments) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "pass --to with the admin.toml of the cluster that keeps the mirrors");
   }
+  // A service that restarts must not repeat a resync after the next promotion.
+  if (arguments.resyncs && (arguments.interval || arguments.detaches)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--resync takes neither --every nor --detach");
+  }
+  if (arguments.is_forced && !arguments.resyncs)
+    return MakeError(ErrorCode::kInvalidArgument, "--force needs --resync");
   if (arguments.interval == Duration::zero()) {
     return MakeError(ErrorCode::kInvalidArgument, "--every: the duration must not be 0");
   }
@@ -250,24 +287,31 @@ Status RunMirror(const GlobalOptions& options, const MirrorArguments& arguments)
   ROWAN_RETURN_IF_ERROR(ValidateArguments(arguments));
   ClusterId target_cluster;
   if (!arguments.target.config_path.empty()) {
-    const Result<ClientConfig> config = LoadAdminConfig(arguments.target);
+    const Result<ClientConfig> config = LoadClientConfig(arguments.target);
     if (!config.ok()) {
       return DescribeTargetError(config.status());
     }
     target_cluster = config->cluster_id;
   }
-  ROWAN_ASSIGN_OR_RETURN(auto session, AdminSession::Open(options));
-  if (session->connection().config.cluster_id == target_cluster) {
+  ROWAN_ASSIGN_OR_RETURN(auto session,
+                         arguments.detaches ? AdminSession::Open(options) : OpenDelegableSession(options));
+  const ClusterId source_cluster = session->connection().config.cluster_id;
+  if (source_cluster == target_cluster) {
     return MakeError(ErrorCode::kInvalidArgument, "--to: {:?} names the same cluster as --config",
                      arguments.target.config_path);
   }
-  ROWAN_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes,
-                         FindVolumes(*session, arguments.volume_names, /*allows_missing=*/!arguments.detaches));
+  ROWAN_ASSIGN_OR_RETURN(
+      std::vector<VolumeInfo> volumes,
+      FindVolumes(*session, arguments.volume_names, /*allows_missing=*/!arguments.detaches && !arguments.resyncs));
   if (arguments.detaches) {
     return DetachMirrors(options, *session, volumes, target_cluster);
   }
   session.reset();  // A thread runs one event loop.
-  return UpdateMirrors(options, arguments, std::move(volumes));
+  if (arguments.resyncs) {
+    ROWAN_RETURN_IF_ERROR(
+        ConfirmAction("Make the volumes in --to read-only mirrors? Their present content becomes a snapshot.", false));
+  }
+  return UpdateMirrors(options, arguments, source_cluster, std::move(volumes));
 }
 
 }  // namespace

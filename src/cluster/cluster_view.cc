@@ -437,6 +437,11 @@ bool ClusterView::IsRootSquashed(const PeerIdentity& peer, const std::string& vo
   return grant == nullptr || grant->squashes_root;
 }
 
+bool ClusterView::HasMirrorGrant(const PeerIdentity& peer, const std::string& volume_name) const {
+  const Grant* grant = state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name);
+  return grant != nullptr && grant->may_mirror;
+}
+
 void ClusterView::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {
   state_->ObserveCommitPoint(group, commit_point);
 }

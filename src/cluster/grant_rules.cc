@@ -26,7 +26,7 @@ bool HasPrecedence(const Grant& grant, const Grant& other) {
   const auto make_sort_key = [](const Grant& ranked) {
     const std::string_view target = ranked.target_name;
     return std::tuple(HasPattern(ranked), std::ranges::count(target, '*') - std::ssize(target), ranked.is_writable,
-                      !ranked.squashes_root, ranked.may_snapshot, ranked.may_publish, target);
+                      !ranked.squashes_root, ranked.may_snapshot, ranked.may_publish, ranked.may_mirror, target);
   };
   return make_sort_key(grant) < make_sort_key(other);
 }
@@ -51,6 +51,11 @@ Status ValidateGrant(const Grant& grant) {
                               : MakeError(ErrorCode::kInvalidArgument,
                                           "invalid pattern {:?}: expected a {} name with '*' as its only wildcard",
                                           grant.target_name.substr(0, 128), GetScopeName(grant.scope));
+  }
+  if (grant.may_mirror &&
+      (grant.scope != GrantScope::kVolume || grant.is_writable || grant.squashes_root || grant.may_snapshot)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--mirror applies to a volume, without --write, --root-squash or --snapshot");
   }
   if (grant.scope == GrantScope::kVolume) {
     return grant.may_publish ? MakeError(ErrorCode::kInvalidArgument, "--publish applies to a channel, not to a volume")
@@ -81,8 +86,9 @@ Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string
 std::string GetScopeName(GrantScope scope) { return scope == GrantScope::kVolume ? "volume" : "channel"; }
 
 std::string DescribeRights(const Grant& grant) {
-  return fmt::format("{}{}{}{}", grant.is_writable ? "write" : "read", grant.squashes_root ? ", root squashed" : "",
-                     grant.may_snapshot ? ", snapshot" : "", grant.may_publish ? ", publish" : "");
+  return fmt::format("{}{}{}{}{}", grant.is_writable ? "write" : "read", grant.squashes_root ? ", root squashed" : "",
+                     grant.may_snapshot ? ", snapshot" : "", grant.may_publish ? ", publish" : "",
+                     grant.may_mirror ? ", mirror" : "");
 }
 
 }  // namespace rowan

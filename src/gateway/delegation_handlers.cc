@@ -2,7 +2,13 @@
 
 #include "cluster/grant_rules.h"
 #include "cluster/name_rules.h"
+#include "cluster/recovery_commands.h"
+#include "rpc/schema/backup.h"
+#include "rpc/schema/catalog.h"
+#include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/delegation.h"
+#include "rpc/schema/mirror_delegation.h"
+#include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
 namespace {
@@ -20,6 +26,30 @@ Status CheckRequestId(Runtime& runtime, RequestId id) {
                    ConvertToSeconds(kMaxClockLead));
 }
 
+Status CheckVolumeRight(ClusterView& cluster, const PeerIdentity& peer, const std::string& volume_name,
+                        bool Grant::* right) {
+  ROWAN_RETURN_IF_ERROR(cluster.CheckAccess(peer, GrantScope::kVolume, volume_name, Access::kRead));
+  const Grant* grant = FindGrant(cluster.topology().grants, peer.name, GrantScope::kVolume, volume_name);
+  if (grant != nullptr && grant->*right) return {};
+  return MakeError(cluster.HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+                   "client {:?} has no {} grant for volume {:?}; ask an administrator", peer.name,
+                   right == &Grant::may_mirror ? "mirror" : "snapshot", volume_name);
+}
+
+// Forwards `request` to the shard of its volume if the grant of `peer` has `right`.
+template <typename Request>
+Task<Result<typename Request::Response>> CallShardWithRight(ClusterView& cluster, const PeerIdentity& peer,
+                                                            Request request, bool Grant::* right) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(request.volume));
+  ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(cluster, peer, volume.name, right));
+  request.group = volume.group;
+  auto response = co_await cluster.GetGroupClient(volume.group).Call(request, kForwardTimeout);
+  if (response.code() == ErrorCode::kVolumeMoved) {
+    cluster.ForgetVolume(volume.id);
+  }
+  co_return response;
+}
+
 // These copy only the fields that a client may choose.
 CreateSnapshotRequest RestrictRequest(const CreateSnapshotRequest& request) {
   return {.volume = request.volume, .name = request.name, .request_id = request.request_id};
@@ -34,25 +64,11 @@ SetSnapshotDeletedRequest RestrictRequest(const SetSnapshotDeletedRequest& reque
 template <SnapshotRequest Request>
 Task<Result<typename Request::Response>> ForwardRequest(NodeContext context, const PeerIdentity& peer,
                                                         Request request) {
-  ClusterView& cluster = context.cluster;
   ROWAN_CO_RETURN_IF_ERROR(ValidateName("snapshot", request.name));
   ROWAN_CO_RETURN_IF_ERROR(CheckRequestId(context.runtime, request.request_id));
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await cluster.FindVolume(request.volume));
-  ROWAN_CO_RETURN_IF_ERROR(cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, Access::kRead));
-  if (const Grant* grant = FindGrant(cluster.topology().grants, peer.name, GrantScope::kVolume, volume.name);
-      grant == nullptr || !grant->may_snapshot) {
-    co_return MakeError(cluster.HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
-                        "client {:?} has no snapshot grant for volume {:?}; ask an administrator", peer.name,
-                        volume.name);
-  }
   Request restricted = RestrictRequest(request);
-  restricted.group = volume.group;
   restricted.client_name = peer.name;
-  auto response = co_await cluster.GetGroupClient(volume.group).Call(restricted, kForwardTimeout);
-  if (response.code() == ErrorCode::kVolumeMoved) {
-    cluster.ForgetVolume(volume.id);
-  }
-  co_return response;
+  co_return co_await CallShardWithRight(context.cluster, peer, std::move(restricted), &Grant::may_snapshot);
 }
 
 template <PublisherRequest Request>
@@ -63,6 +79,60 @@ Task<Result<typename Request::Response>> ForwardRequest(NodeContext context, con
   }
   const ForwardedRequest<Request> forwarded{peer.name, std::move(request)};
   co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(forwarded, kForwardTimeout);
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ForwardMirrorRequest(NodeContext context, const PeerIdentity& peer,
+                                                              Request request) {
+  if constexpr (std::same_as<Request, CreateSnapshotRequest> || std::same_as<Request, DeleteSnapshotRequest>) {
+    ROWAN_CO_RETURN_IF_ERROR(CheckRequestId(context.runtime, request.request_id));
+    if (!request.name.starts_with(kMirrorSnapshotPrefix) || request.attempt) {
+      co_return MakeError(ErrorCode::kPermissionDenied, "a mirror grant does not cover snapshot {:?}", request.name);
+    }
+  }
+  if constexpr (requires { request.client_name; }) request.client_name = peer.name;
+  co_return co_await CallShardWithRight(context.cluster, peer, std::move(request), &Grant::may_mirror);
+}
+
+Task<Result<VolumeInfo>> ForwardMirrorRequest(NodeContext context, const PeerIdentity& peer,
+                                              LookUpVolumeRequest request) {
+  // The grant is checked first, so that a refusal does not reveal whether the volume exists.
+  if (!request.volume)
+    ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(context.cluster, peer, request.name, &Grant::may_mirror));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume,
+                            co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout));
+  ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(context.cluster, peer, volume.name, &Grant::may_mirror));
+  co_return volume;
+}
+
+Task<Result<VolumeInfo>> ForwardMirrorRequest(NodeContext context, const PeerIdentity& peer,
+                                              CreateVolumeRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckRequestId(context.runtime, request.request_id));
+  ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(context.cluster, peer, request.name, &Grant::may_mirror));
+  co_return co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout);
+}
+
+Task<Result<std::vector<std::string>>> HandleListRecoveryCommands(NodeContext context, const PeerIdentity& peer,
+                                                                  VolumeId id) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume,
+                            co_await ForwardMirrorRequest(context, peer, LookUpVolumeRequest{id}));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const auto channels,
+      co_await context.cluster.GetGroupClient(kCatalogGroup).Call(ListChannelsRequest(), kForwardTimeout));
+  co_return ListRecoveryCommands(volume, context.cluster.topology().grants, channels);
+}
+
+template <typename... Requests>
+void RegisterMirrorHandlers(NodeContext context) {
+  (context.rpc_server.Register<MirrorClientRequest<Requests>>(
+       [context](const PeerIdentity& peer, MirrorClientRequest<Requests> wrapped) {
+         return ForwardMirrorRequest(context, peer, std::move(wrapped.request));
+       }),
+   ...);
+  context.rpc_server.Register<ListRecoveryCommandsRequest>(
+      [context](const PeerIdentity& peer, ListRecoveryCommandsRequest request) {
+        return HandleListRecoveryCommands(context, peer, request.volume);
+      });
 }
 
 template <typename Request>
@@ -83,6 +153,9 @@ void RegisterDelegationHandlers(NodeContext context) {
   RegisterHandler<CancelPublishRequest>(context);
   RegisterHandler<GetPublishStatusRequest>(context);
   RegisterHandler<ListChannelsRequest>(context);
+  RegisterMirrorHandlers<LookUpVolumeRequest, CreateVolumeRequest, GetBackupStatusRequest, ReadMirrorPageRequest,
+                         UpdateMirrorRequest, CreateSnapshotRequest, DeleteSnapshotRequest, ListUserQuotasRequest>(
+      context);
 }
 
 }  // namespace rowan

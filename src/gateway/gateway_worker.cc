@@ -17,8 +17,15 @@ constexpr Duration kAttachRetryInterval = 5s;
 
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
-Access GetRequiredAccess(const Operation& operation) {
-  return GetProperties(operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
+bool IsMirrorClientWrite(ClusterView& cluster, const PeerIdentity& peer, const Mutation& mutation) {
+  if (peer.role != Role::kClient || !std::holds_alternative<WriteData>(mutation.operation)) return false;
+  const VolumeInfo* volume = cluster.FindCachedVolume(mutation.volume);
+  return volume != nullptr && cluster.HasMirrorGrant(peer, volume->name);
+}
+
+Access GetRequiredAccess(const Mutation& mutation) {
+  if (mutation.needs_mirror_round) return Access::kRead;
+  return GetProperties(mutation.operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
 }
 
 // Keeps one client's oversized request from failing the batch that it would share with others.
@@ -202,8 +209,12 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer.name, request.uploaded_range->length);
   }
+  if (peer.role == Role::kClient && !context_.cluster.FindCachedVolume(mutation.volume)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await ResolveRoute(peer, mutation.volume, Access::kRead));
+  }
+  mutation.needs_mirror_round = IsMirrorClientWrite(context_.cluster, peer, mutation);
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
-                            co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation.operation)));
+                            co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation)));
   mutation.principal = GetPrincipal(peer);
   if (route.is_root_squashed && mutation.privilege != Privilege::kNobody) {
     mutation.privilege = Privilege::kAnyUserButRoot;

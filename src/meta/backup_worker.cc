@@ -6,7 +6,6 @@ namespace rowan {
 namespace {
 
 constexpr Duration kTick = 500ms;
-constexpr size_t kInodesPerYield = 256;
 
 }  // namespace
 
@@ -62,13 +61,7 @@ Task<> BackupWorker::ServeVolume(VolumeId volume) {
 Task<Status> BackupWorker::ProposeRevertStep(VolumeId volume, volume::RevertPhase phase) {
   if (phase == volume::RevertPhase::kRecallingLeases) {
     // The recall of a cut omits the unlinked files, which the revert may bring back.
-    size_t count = 0;
-    for (const InodeId inode : shard_.state().garbage().ListUnlinkedInodes(volume, SIZE_MAX)) {
-      ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallWriteLeases(volume, inode));
-      if (++count % kInodesPerYield == 0) {
-        co_await context_.runtime.Yield();
-      }
-    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await recalls_.RecallUnlinkedFiles(volume));
   }
   ++context_.runtime.metrics().GetValue("shard_revert_steps_total");
   Task<Result<Empty>> proposal = shard_.ProposeInTerm(term_, AdvanceRevertCommand{volume, phase});

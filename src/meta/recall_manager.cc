@@ -9,6 +9,7 @@ namespace {
 
 // A recall first checks its lease after every commit. One that takes longer than this checks at this interval.
 constexpr Duration kPollInterval = 20ms;
+constexpr size_t kInodesPerYield = 256;
 
 }  // namespace
 
@@ -111,6 +112,15 @@ Task<Status> RecallManager::RecallWriteLeases(VolumeId volume, InodeId inode) {
   };
   if (current.last_move_id == initial.last_move_id && std::ranges::none_of(inodes, is_leased)) co_return Status();
   co_return MakeError(ErrorCode::kUnavailable, "a host is still saving its buffered writes");
+}
+
+Task<Status> RecallManager::RecallUnlinkedFiles(VolumeId volume) {
+  size_t count = 0;
+  for (const InodeId inode : shard_.state().garbage().ListUnlinkedInodes(volume, SIZE_MAX)) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await RecallWriteLeases(volume, inode));
+    if (++count % kInodesPerYield == 0) co_await runtime_.Yield();
+  }
+  co_return Status();
 }
 
 Task<Result<std::vector<InodeId>>> RecallManager::ListRecalledFiles(VolumeId volume, InodeId inode) {

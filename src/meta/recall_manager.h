@@ -25,6 +25,8 @@ class RecallManager {
   // kUnavailable if a holder takes too long. `inode` is as in RecallRequest. New leases may begin meanwhile: see
   // CutCoordinator.
   Task<Status> RecallWriteLeases(VolumeId volume, InodeId inode);
+  // The same for the files without a link, which a recall of the whole volume omits.
+  Task<Status> RecallUnlinkedFiles(VolumeId volume);
   // Starts to recall whatever has made `mutation` fail with kRecallNeeded.
   void StartRecallsFor(const Mutation& mutation);
   // Call it when `mutation` has succeeded. A holder that is flushing is not silent, even if the payload delays its

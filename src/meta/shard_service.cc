@@ -234,6 +234,8 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleBackupProposal<PurgeSnapshotRequest, PurgeSnapshotCommand>);
   server.Register(this, &ShardService::HandleBackupProposal<UpdateMirrorRequest, UpdateMirrorCommand>);
   server.Register(this, &ShardService::HandleBackupProposal<PromoteMirrorRequest, PromoteMirrorCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<DemoteVolumeRequest, DemoteVolumeCommand>);
+  server.Register(this, &ShardService::HandleBackupProposal<ResyncVolumeRequest, ResyncVolumeCommand>);
   server.Register(this, &ShardService::HandleBackupQuery<GetBackupStatusRequest>);
   server.Register(this, &ShardService::HandleBackupQuery<ListMirrorsRequest>);
   server.Register(this, &ShardService::HandleBackupQuery<ReadMirrorPageRequest>);
@@ -338,9 +340,6 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
 template <typename Request, typename Command>
 Task<Result<typename Request::Response>> ShardService::HandleBackupProposal(const PeerIdentity& peer, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
-  if (!context_.cluster.topology().HasFeatureVersion(kFeatureVersion2)) {
-    co_return MakeError(ErrorCode::kNotSupported, "this needs feature version 2; run `rowan cluster upgrade`");
-  }
   if constexpr (std::is_same_v<Request, UpdateMirrorRequest>) {
     if (std::holds_alternative<ApplyMirrorChanges>(request.step) && shard_.group().IsSpaceLow()) {
       co_return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
@@ -364,6 +363,7 @@ Task<Result<Empty>> ShardService::HandleQuotaChange(const PeerIdentity& peer, Re
   if (request.quota_bytes != 0 && IsLeading()) {
     const std::shared_ptr<RecallManager> recalls = leadership_->recalls;
     std::ignore = co_await recalls->RecallWriteLeases(request.volume, InodeId());
+    std::ignore = co_await recalls->RecallUnlinkedFiles(request.volume);
   }
   co_return Empty();
 }

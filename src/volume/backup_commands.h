@@ -1,5 +1,5 @@
-// The log entries for reverts, scheduled snapshots and mirrors. All need feature version 2. The fields of the first
-// five are those of the request with the same name.
+// The log entries for reverts, scheduled snapshots and mirrors. One with a `group` has the fields of the request with
+// the same name.
 #pragma once
 
 #include "rpc/schema/backup.h"
@@ -50,6 +50,24 @@ struct PromoteMirrorCommand {
   using Response = Empty;
   GroupId group;
   VolumeId volume;
+  RequestId request_id;
+};
+
+struct DemoteVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  RequestId request_id;
+};
+
+struct ResyncVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  CommonHistory history;
+  std::string backup_name;
   RequestId request_id;
 };
 

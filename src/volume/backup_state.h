@@ -17,16 +17,6 @@ enum class RevertPhase : uint8_t {
   kFinishing,         // The next step makes the result visible.
 };
 
-// It holds a reference to each of its two snapshots.
-struct Revert {
-  using Format = StoredRecordFormat;
-  Version target;
-  std::string backup_name;
-  RevertPhase phase = RevertPhase::kRecallingLeases;
-  Version source;  // The live records after kRecallingLeases.
-  std::string cursor;
-};
-
 struct MirrorRound {
   using Format = StoredRecordFormat;
   Version source_version;
@@ -51,6 +41,24 @@ struct Mirror {
   uint64_t epoch = 0;
   std::optional<MirrorRound> round;
   bool is_promoted = false;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  InodeId first_own_inode;
+};
+
+// It holds a reference to each of its two snapshots.
+struct Revert {
+  using Format = StoredRecordFormat;
+  Version target;
+  std::string backup_name;
+  RevertPhase phase = RevertPhase::kRecallingLeases;
+  Version source;  // The live records after kRecallingLeases.
+  std::string cursor;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  // A demotion is a revert to the volume's own content, because that saves the buffered writes and stops later ones.
+  bool is_demotion = false;
+  std::optional<Mirror> next_mirror;  // What the volume becomes after a resync.
 };
 
 struct SnapshotSchedule {
@@ -74,6 +82,9 @@ struct BackupState {
   std::optional<Revert> revert;
   std::optional<Mirror> mirror;
   std::optional<SnapshotSchedule> schedule;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  bool is_demoted = false;
 };
 
 }  // namespace rowan::volume

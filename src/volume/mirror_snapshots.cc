@@ -10,19 +10,6 @@ void DeleteCopy(const OperationContext& context, const std::string& name) {
   std::ignore = SetSnapshotDeleted(context.volume, {.name = name, .is_deleted = true}, context.time);
 }
 
-// Maps the source's versions to the mirror's.
-std::map<Version, Version> LoadLocalVersions(LiveVolume& volume) {
-  std::map<Version, Version> versions;
-  for (const bool is_deleted : {true, false}) {
-    for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
-      if (snapshot.source_version) {
-        versions[snapshot.source_version] = snapshot.version;
-      }
-    }
-  }
-  return versions;
-}
-
 // In `local_versions`, Version() stands for the live volume.
 bool CreateCopy(const OperationContext& context, const MirroredSnapshot& source,
                 std::map<Version, Version>& local_versions) {
@@ -60,6 +47,28 @@ void DeleteUnlistedCopies(const OperationContext& context, const std::vector<Mir
 }
 
 }  // namespace
+
+std::map<Version, Version> LoadLocalVersions(LiveVolume& volume) {
+  std::map<Version, Version> versions;
+  for (const bool is_deleted : {true, false}) {
+    for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
+      if (snapshot.source_version) {
+        versions[snapshot.source_version] = snapshot.version;
+      }
+    }
+  }
+  return versions;
+}
+
+void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions) {
+  for (const bool is_deleted : {true, false}) {
+    for (NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
+      const auto found = is_deleted ? source_versions.end() : source_versions.find(snapshot.name);
+      snapshot.source_version = found != source_versions.end() ? found->second : Version();
+      SaveNamedSnapshot(volume, snapshot, is_deleted);
+    }
+  }
+}
 
 std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
                                                  const FinishMirrorRound& step) {

@@ -12,4 +12,11 @@ namespace rowan::volume {
 std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
                                                  const FinishMirrorRound& step);
 
+// Maps the source's versions to the mirror's snapshots of them, including the deleted ones.
+std::map<Version, Version> LoadLocalVersions(LiveVolume& volume);
+
+// Makes the live snapshots in `source_versions` copies of those versions of a new source, and all others the volume's
+// own.
+void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions);
+
 }  // namespace rowan::volume

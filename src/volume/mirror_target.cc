@@ -1,9 +1,11 @@
 #include "volume/mirror_target.h"
 
+#include "rpc/schema/snapshot_names.h"
 #include "volume/extent_editor.h"
 #include "volume/mirror_snapshots.h"
 #include "volume/reclamation.h"
 #include "volume/revert.h"
+#include "volume/snapshots.h"
 #include "volume/staged_changes.h"
 #include "volume/unfinished_files.h"
 
@@ -11,6 +13,9 @@ namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxCursorBytes = 256;
+// A promotion leaves this many inode numbers to the files that the source has created without sending them, so that a
+// later resync repeats none there (I1). A larger gap would soon leave the range that 32-bit programs can use.
+constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 24;
 
 // Creates an empty file if the inode `id` has no link, because its data may arrive before its attributes. An unlinked
 // inode returns if the source has been reverted; all of its data then follows.
@@ -219,11 +224,24 @@ OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& r
 
 Status PromoteMirror(const OperationContext& context) {
   std::optional<Mirror>& mirror = context.volume.header.backup.mirror;
+  LiveVolume& volume = context.volume;
+  if (BackupState& backup = volume.header.backup; backup.is_demoted || (backup.revert && backup.revert->is_demotion)) {
+    if (backup.revert) return MakeError(ErrorCode::kBusy, "a demotion or a resync of the volume is in progress");
+    backup.is_demoted = false;
+    return {};
+  }
   if (!mirror) {
     return MakeError(ErrorCode::kInvalidArgument, "the volume is not a mirror");
   }
   if (!mirror->source_version) {
     return MakeError(ErrorCode::kConflict, "the mirror has no complete version of its source yet");
+  }
+  if (!mirror->is_promoted && context.feature_version >= kFeatureVersion3) {
+    const std::string name(kPromotionSnapshotName);
+    std::ignore = DeleteNamedSnapshot(volume, {.name = name});
+    AddNamedSnapshot(context, {.name = name, .creation_time = context.time, .source_version = mirror->source_version});
+    volume.header.last_inode = volume.header.last_inode + kSkippedInodeCount;
+    mirror->first_own_inode = volume.header.last_inode + 1;
   }
   mirror->is_promoted = true;
   if (std::exchange(mirror->round, std::nullopt)) {

@@ -103,6 +103,9 @@ OperationResult ApplyMutation(const OperationContext& context, const Mutation& m
   LiveVolume& volume = context.volume;
   const OperationProperties properties = GetProperties(mutation.operation);
   const bool is_mirror_write = FindRoundOfWrite(context, mutation.operation) != nullptr;
+  if (mutation.needs_mirror_round && !is_mirror_write) {
+    return MakeError(ErrorCode::kReadOnly, "session {} belongs to no mirror round", context.session);
+  }
   if (!is_mirror_write && !LeavesRecordsUnchanged(volume.header, mutation)) {
     ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
   }

@@ -1,6 +1,7 @@
 #include "volume/revert.h"
 
 #include "volume/difference.h"
+#include "volume/mirror_snapshots.h"
 #include "volume/reclamation.h"
 #include "volume/replica_volume.h"
 #include "volume/sessions.h"
@@ -20,6 +21,12 @@ void TakeBackupSnapshot(const OperationContext& context, Revert& revert) {
   BeginStaging(context);
   revert.source = volume.header.backup.visible_snapshot;
   volume.map.history().AddSnapshotReference(revert.source);
+  if (revert.is_demotion) {
+    revert.target = revert.source;
+    volume.map.history().AddSnapshotReference(revert.target);
+    revert.phase = RevertPhase::kFinishing;
+    return;
+  }
   // The name was free when the revert began.
   revert.backup_name = MakeFreeSnapshotName(volume, std::move(revert.backup_name));
   AddNamedSnapshot(context, {.name = revert.backup_name, .creation_time = context.time});
@@ -134,25 +141,59 @@ Status FinishRevert(LiveVolume& volume, const Revert& revert) {
   volume.map.history().RemoveSnapshotReference(revert.target);
   PublishStagedChanges(volume);
   volume.header.backup.last_revert_version = volume.header.version;
+  volume.header.backup.is_demoted = revert.is_demotion;
+  if (revert.next_mirror) volume.header.backup.mirror = revert.next_mirror;
   volume.header.backup.revert.reset();
   return {};
 }
 
-}  // namespace
-
-Status BeginRevert(LiveVolume& volume, const std::string& snapshot_name, const std::string& backup_name) {
+Status CheckMayBeginRevert(LiveVolume& volume) {
   if (volume.header.backup.revert) {
     return MakeError(ErrorCode::kBusy, "another revert of the volume is in progress");
-  }
-  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
-  const std::optional<NamedSnapshot> target = FindNamedSnapshot(volume, snapshot_name);
-  if (!target) {
-    return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", snapshot_name);
   }
   // That host counts on being the only writer, usually for a file system with its own cache.
   if (const SessionId session = volume.header.exclusive_session) {
     return MakeError(ErrorCode::kBusy, "host {:?} is the exclusive writer of the volume; stop it first",
                      LoadSession(volume, session)->host_name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status BeginDemotion(LiveVolume& volume) {
+  BackupState& backup = volume.header.backup;
+  if (backup.is_demoted) return {};
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  backup.revert = {.is_demotion = true};
+  return {};
+}
+
+Status BeginResync(LiveVolume& volume, const CommonHistory& history, const std::string& backup_name) {
+  BackupState& backup = volume.header.backup;
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  if (!backup.is_demoted) return MakeError(ErrorCode::kConflict, "the volume is not demoted");
+  if (!volume.map.history().HasSnapshot(history.target_version)) {
+    return MakeStaleSnapshotError({volume.map.volume(), history.target_version});
+  }
+  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
+  volume.map.history().AddSnapshotReference(history.target_version);
+  SetSnapshotSources(volume, history.snapshots);
+  volume.header.last_inode = std::max(volume.header.last_inode, history.last_inode);
+  // The epoch continues, so that no step of an earlier time as a mirror can apply.
+  const Mirror mirror{history.source_volume, history.source_version, history.time,
+                      backup.mirror ? backup.mirror->epoch + 1 : 0};
+  backup.revert = {.target = history.target_version, .backup_name = backup_name, .next_mirror = mirror};
+  return {};
+}
+
+Status BeginRevert(LiveVolume& volume, const std::string& snapshot_name, const std::string& backup_name) {
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  const std::optional<NamedSnapshot> target = FindNamedSnapshot(volume, snapshot_name);
+  if (!target) {
+    return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", snapshot_name);
   }
   ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
   volume.map.history().AddSnapshotReference(target->version);

@@ -14,4 +14,8 @@ void BeginDiscardingStagedChanges(const OperationContext& context);
 // before kFinishing it must have revoked the read leases.
 Status AdvanceRevert(const OperationContext& context, RevertPhase phase);
 
+// As DemoteVolumeRequest and ResyncVolumeRequest. Each begins a revert.
+Status BeginDemotion(LiveVolume& volume);
+Status BeginResync(LiveVolume& volume, const CommonHistory& history, const std::string& backup_name);
+
 }  // namespace rowan::volume

@@ -1,6 +1,7 @@
 #include "volume/shard_backups.h"
 
 #include "volume/live_shard.h"
+#include "volume/mirror_snapshots.h"
 #include "volume/mirror_source.h"
 #include "volume/mirror_target.h"
 #include "volume/revert.h"
@@ -12,16 +13,16 @@ namespace {
 
 MirrorStatus MakeMirrorStatus(const Mirror& mirror) {
   MirrorRound round = mirror.round.value_or(MirrorRound());
-  return {mirror.source_volume,    mirror.is_promoted, mirror.source_version,
-          mirror.source_time,      mirror.epoch,       round.source_version,
-          std::move(round.cursor), round.copied_bytes, round.min_finish_version,
-          round.staged_version};
+  return {mirror.source_volume,    mirror.is_promoted,    mirror.source_version,
+          mirror.source_time,      mirror.epoch,          round.source_version,
+          std::move(round.cursor), round.copied_bytes,    round.min_finish_version,
+          round.staged_version,    mirror.first_own_inode};
 }
 
 }  // namespace
 
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const SetSnapshotScheduleCommand& command) {
-  return ConvertToResult(SetSnapshotSchedule(context.volume, command.interval, command.keep_count));
+  return ConvertToResult(SetSnapshotSchedule(context, command.interval, command.keep_count));
 }
 
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const TakeScheduledSnapshotCommand& /*command*/) {
@@ -44,6 +45,14 @@ Result<Empty> ApplyBackupCommand(const OperationContext& context, const PromoteM
   return ConvertToResult(PromoteMirror(context));
 }
 
+Result<Empty> ApplyBackupCommand(const OperationContext& context, const DemoteVolumeCommand& /*command*/) {
+  return ConvertToResult(BeginDemotion(context.volume));
+}
+
+Result<Empty> ApplyBackupCommand(const OperationContext& context, const ResyncVolumeCommand& command) {
+  return ConvertToResult(BeginResync(context.volume, command.history, command.backup_name));
+}
+
 Result<std::vector<std::string>> ApplyBackupCommand(const OperationContext& context,
                                                     const UpdateMirrorCommand& command) {
   return ApplyMirrorStep(context, command.epoch, command.step);
@@ -62,7 +71,10 @@ Result<BackupStatus> ShardBackups::AnswerRequest(const GetBackupStatusRequest& r
   if (state.mirror) {
     status.mirror = MakeMirrorStatus(*state.mirror);
     status.recovery_commands = LoadRecoveryCommands(*volume);
+    if (state.mirror->is_promoted) status.copied_versions = LoadLocalVersions(*volume);
   }
+  status.is_demoted = state.is_demoted;
+  status.last_inode = volume->header.last_inode;
   return status;
 }
 

@@ -15,6 +15,8 @@ Result<Empty> ApplyBackupCommand(const OperationContext& context, const PurgeSna
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const RevertVolumeCommand& command);
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const AdvanceRevertCommand& command);
 Result<Empty> ApplyBackupCommand(const OperationContext& context, const PromoteMirrorCommand& command);
+Result<Empty> ApplyBackupCommand(const OperationContext& context, const DemoteVolumeCommand& command);
+Result<Empty> ApplyBackupCommand(const OperationContext& context, const ResyncVolumeCommand& command);
 Result<std::vector<std::string>> ApplyBackupCommand(const OperationContext& context,
                                                     const UpdateMirrorCommand& command);
 

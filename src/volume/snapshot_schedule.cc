@@ -13,7 +13,8 @@ constexpr uint32_t kMaxKeepCount = 4096;
 
 }  // namespace
 
-Status SetSnapshotSchedule(LiveVolume& volume, Duration interval, uint32_t keep_count) {
+Status SetSnapshotSchedule(const OperationContext& context, Duration interval, uint32_t keep_count) {
+  LiveVolume& volume = context.volume;
   std::optional<SnapshotSchedule>& schedule = volume.header.backup.schedule;
   if (interval == Duration::zero() && keep_count == 0) {
     schedule.reset();
@@ -27,7 +28,7 @@ Status SetSnapshotSchedule(LiveVolume& volume, Duration interval, uint32_t keep_
     return MakeError(ErrorCode::kInvalidArgument, "the count to keep is {}, but must be from 1 to {}", keep_count,
                      kMaxKeepCount);
   }
-  if (volume.header.backup.IsMirror()) {
+  if (volume.header.backup.IsMirror() && context.feature_version < kFeatureVersion3) {
     return MakeError(ErrorCode::kReadOnly, "the volume is a mirror, and gets the scheduled snapshots of its source");
   }
   // Setting a schedule again, as configuration management does, must not displace the older snapshots.
@@ -42,7 +43,9 @@ Status TakeScheduledSnapshot(const OperationContext& context) {
     return {};
   }
   schedule->last_time = context.time;
-  std::string name = fmt::format("auto-{:%Y-%m-%dT%H%M%SZ}", fmt::gmtime(context.time / 1s));
+  // A mirror leaves the usual names to the copies of its source's snapshots.
+  std::string name = fmt::format("{}-{:%Y-%m-%dT%H%M%SZ}", volume.header.backup.IsMirror() ? "standby" : "auto",
+                                 fmt::gmtime(context.time / 1s));
   // No client may suppress it by taking its name or by filling the snapshot limit. kMaxKeepCount bounds the excess.
   if (context.feature_version >= kFeatureVersion3) {
     name = MakeFreeSnapshotName(volume, std::move(name));

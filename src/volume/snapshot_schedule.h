@@ -7,7 +7,7 @@
 namespace rowan::volume {
 
 // As SetSnapshotScheduleRequest.
-Status SetSnapshotSchedule(LiveVolume& volume, Duration interval, uint32_t keep_count);
+Status SetSnapshotSchedule(const OperationContext& context, Duration interval, uint32_t keep_count);
 // Has no effect unless a snapshot is due at `context.time`. If it cannot be taken, none expires either.
 Status TakeScheduledSnapshot(const OperationContext& context);
 

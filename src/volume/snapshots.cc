@@ -80,6 +80,10 @@ std::optional<NamedSnapshot> FindNamedSnapshot(LiveVolume& volume, std::string_v
   return LoadStored<NamedSnapshot>(volume.store(), MakeSnapshotKey(volume, name, is_deleted));
 }
 
+void SaveNamedSnapshot(LiveVolume& volume, const NamedSnapshot& snapshot, bool is_deleted) {
+  volume.store().Put(MakeSnapshotKey(volume, snapshot.name, is_deleted), EncodeToString(snapshot));
+}
+
 std::string MakeFreeSnapshotName(LiveVolume& volume, std::string name) {
   while (FindNamedSnapshot(volume, name)) name += '_';
   return name;
@@ -101,7 +105,7 @@ Version AddNamedSnapshot(const OperationContext& context, NamedSnapshot snapshot
   } else {
     snapshot.version = SnapshotLiveRecords(context);
   }
-  volume.store().Put(MakeSnapshotKey(volume, snapshot.name, /*is_deleted=*/false), EncodeToString(snapshot));
+  SaveNamedSnapshot(volume, snapshot);
   ++volume.header.snapshot_name_count;
   return snapshot.version;
 }

@@ -25,6 +25,7 @@ struct NamedSnapshot {
 Version SnapshotLiveRecords(const OperationContext& context);
 
 std::optional<NamedSnapshot> FindNamedSnapshot(LiveVolume& volume, std::string_view name, bool is_deleted = false);
+void SaveNamedSnapshot(LiveVolume& volume, const NamedSnapshot& snapshot, bool is_deleted = false);
 // Appends underscores to `name` until no live snapshot has it.
 std::string MakeFreeSnapshotName(LiveVolume& volume, std::string name);
 // Fails if `name` is invalid or in use, or if the volume has too many snapshots.

@@ -21,6 +21,9 @@ Status CheckNotStaging(const VolumeHeader& header) {
     return MakeError(ErrorCode::kReadOnly,
                      "the volume is a read-only mirror; `rowan volume promote` makes it writable");
   }
+  if (header.backup.is_demoted) {
+    return MakeError(ErrorCode::kReadOnly, "the volume has been demoted; `rowan volume promote` makes it writable");
+  }
   return header.backup.visible_snapshot ? MakeError(ErrorCode::kVolumeHeld, "the volume is being reverted") : Status();
 }
 

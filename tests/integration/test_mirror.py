@@ -141,7 +141,7 @@ def test_bad_input_changes_nothing(source, target):
     for arguments, message in [(["assets"], "pass --to"),
                                (["assets", "--to", source.config], "same cluster"),
                                (["assets", "--to", source.root / "absent.toml"], "absent.toml"),
-                               (["assets", "--to", target.root / "render/client.toml"], "administrator"),
+                               (["assets", "--to", target.root / "render/client.toml"], "grant"),
                                (["assets", "--to", target.config, "--every", "0"], "must not be 0"),
                                (["shots", "absent", "--to", target.config], '"absent" does not exist'),
                                (["assets", "--to", target.config], "not a mirror of this one")]:

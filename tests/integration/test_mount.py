@@ -259,13 +259,14 @@ while sys.stdin.readline():
     assert (directory / "log").read_bytes() == b"x"
 
 
-def test_write_back_reports_errors_at_fsync_and_close(cluster):
+def test_write_back_buffers_nothing_beyond_the_quota(cluster):
     cluster.run("volume", "create", "small", "--quota", "1M")
     descriptor = os.open(cluster.mount("small", "--write-back").path / "file", os.O_WRONLY | os.O_CREAT)
-    assert os.write(descriptor, bytes(2 * MIB)) == 2 * MIB
-    for function in (os.fsync, os.close):
-        with expect_errno(errno.EDQUOT):
-            function(descriptor)
+    with expect_errno(errno.EDQUOT):
+        os.write(descriptor, bytes(2 * MIB))
+    os.fsync(descriptor)
+    assert os.fstat(descriptor).st_size == 0
+    os.close(descriptor)
 
 
 def test_snapshot_mount_is_frozen_and_read_only(cluster, mounts):

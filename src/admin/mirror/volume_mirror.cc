@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
-#include "admin/mirror/recovery_commands.h"
 #include "admin/mirror/round_copier.h"
+#include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/shard_admin.h"
@@ -22,6 +22,24 @@ struct SourceVersion {
 std::string GetMirroredName(const SnapshotInfo& snapshot) {
   const std::vector<std::string> parts = absl::StrSplit(snapshot.name, '/');
   return parts.size() == 1 ? snapshot.name : MakeMirroredReleaseName(parts[1], snapshot.version);
+}
+
+struct SourceCatalog {
+  FeatureVersion feature_version;
+  std::vector<std::string> recovery_commands;
+};
+
+Task<Result<SourceCatalog>> ReadCatalog(ClusterAccess& cluster, VolumeInfo volume) {
+  if (cluster.is_client) {
+    ROWAN_CO_ASSIGN_OR_RETURN(auto commands, co_await cluster.gateways.Call(ListRecoveryCommandsRequest{volume.id}));
+    // No earlier feature version has mirror grants.
+    co_return SourceCatalog{kFeatureVersion3, std::move(commands)};
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await cluster.groups.RefreshTopology());
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto channels,
+                            co_await cluster.groups.CallGroup(kCatalogGroup, ListChannelsRequest()));
+  const Topology& topology = cluster.groups.topology();
+  co_return SourceCatalog{topology.feature_version, ListRecoveryCommands(volume, topology.grants, channels)};
 }
 
 class MirrorUpdate {
@@ -54,16 +72,11 @@ class MirrorUpdate {
  private:
   // The channels are read before the last round's snapshot is taken, so that the mirror gets their releases.
   Task<Status> ReadSourceCatalog(VolumeId source_volume) {
-    const auto read_topology = [](ClusterAccess& cluster) -> Task<Result<Topology>> {
-      ROWAN_CO_RETURN_IF_ERROR(co_await cluster.groups.RefreshTopology());
-      co_return cluster.groups.topology();
-    };
     ROWAN_CO_ASSIGN_OR_RETURN(source_, co_await link_.CallSource(LookUpVolumeRequest{source_volume}));
-    ROWAN_CO_ASSIGN_OR_RETURN(const Topology topology, co_await link_.source.Call(link_.runtime(), read_topology));
-    ROWAN_CO_RETURN_IF_ERROR(CheckFeatureVersion(topology.feature_version, kMinFeatureVersion, "a mirror's source"));
-    ROWAN_CO_ASSIGN_OR_RETURN(const auto channels, co_await link_.CallSource(ListChannelsRequest()));
-    recovery_commands_ = ListRecoveryCommands(source_, topology.grants, channels);
-    for (std::optional<uint32_t> user_id = 0; user_id && topology.HasFeatureVersion(kFeatureVersion3);) {
+    const auto read_catalog = [volume = source_](ClusterAccess& cluster) { return ReadCatalog(cluster, volume); };
+    ROWAN_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await link_.source.Call(link_.runtime(), read_catalog));
+    recovery_commands_ = catalog.recovery_commands;
+    for (std::optional<uint32_t> user_id = 0; user_id && catalog.feature_version >= kFeatureVersion3;) {
       ROWAN_CO_ASSIGN_OR_RETURN(const UserQuotaPage page,
                                 co_await link_.CallSource(ListUserQuotasRequest{source_.group, source_.id, *user_id}));
       AddUserQuotaCommands(source_, page, recovery_commands_);
@@ -83,7 +96,7 @@ class MirrorUpdate {
                                                              .mirror_source = source_.id});
     }
     ROWAN_CO_RETURN_IF_ERROR(target);
-    ROWAN_CO_RETURN_IF_ERROR(co_await link_.target.groups.RefreshTopology());
+    if (!link_.target.is_client) ROWAN_CO_RETURN_IF_ERROR(co_await link_.target.groups.RefreshTopology());
     co_return target;
   }
 
@@ -117,7 +130,7 @@ class MirrorUpdate {
     if (interrupted_version) {
       ROWAN_CO_RETURN_IF_ERROR(co_await CopyVersionsUpTo(interrupted_version, /*is_last=*/false));
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateHiddenSnapshot(Version()));
+    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateMirrorSnapshot(link_, source_, Version()));
     ROWAN_CO_RETURN_IF_ERROR(co_await ListSourceVersions());
     co_return co_await CopyVersionsUpTo(live.version, /*is_last=*/true);
   }
@@ -135,12 +148,12 @@ class MirrorUpdate {
     if ((co_await link_.ReadSourceIfLinked({source_.id, data_version}, lost.inode, lost.range)).ok()) {
       co_return failure;
     }
-    if (!link_.target.groups.topology().HasFeatureVersion(kFeatureVersion3)) {
+    if (!link_.target.is_client && !link_.target.groups.topology().HasFeatureVersion(kFeatureVersion3)) {
       co_return MakeError(failure.code,
                           "{}; to go on without version {}, the target cluster needs `rowan cluster upgrade`", failure,
                           data_version);
     }
-    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateHiddenSnapshot(Version()));
+    ROWAN_CO_ASSIGN_OR_RETURN(const SnapshotInfo live, co_await CreateMirrorSnapshot(link_, source_, Version()));
     status_.round_min_finish_version = live.version;
     ROWAN_CO_RETURN_IF_ERROR(co_await BeginRound(status_.round_version));
     co_return co_await ReadMirrorStatus();
@@ -196,7 +209,7 @@ class MirrorUpdate {
         continue;
       }
       if (snapshots.hidden_names.empty()) {
-        const Result<SnapshotInfo> hidden = co_await CreateHiddenSnapshot(version);
+        const Result<SnapshotInfo> hidden = co_await CreateMirrorSnapshot(link_, source_, version);
         if (hidden.code() == ErrorCode::kStale) {
           snapshots.mirrored_snapshots.clear();  // They have been deleted since the listing.
           continue;
@@ -263,16 +276,6 @@ class MirrorUpdate {
     co_return step;
   }
 
-  // Of the live volume if `version` is Version().
-  Task<Result<SnapshotInfo>> CreateHiddenSnapshot(Version version) {
-    return link_.CallSource(
-        CreateSnapshotRequest{.group = source_.group,
-                              .volume = source_.id,
-                              .name = fmt::format("{}{:016x}", hidden_prefix_, link_.runtime().GetRandom()),
-                              .request_id = MakeRequestId(link_.runtime()),
-                              .source_snapshot = version});
-  }
-
   // The mirror never goes back, so not even a concurrent process can need a version that it has passed.
   Task<Status> DeleteHiddenSnapshotsIfPassed(Version version) {
     const auto found = versions_.find(version);
@@ -307,6 +310,15 @@ class MirrorUpdate {
 std::string MakeMirrorSnapshotPrefix(ClusterId target_cluster) {
   return target_cluster ? fmt::format("{}{:016x}/", kMirrorSnapshotPrefix, target_cluster)
                         : std::string(kMirrorSnapshotPrefix);
+}
+
+Task<Result<SnapshotInfo>> CreateMirrorSnapshot(MirrorLink& link, const VolumeInfo& source, Version version) {
+  return link.CallSource(CreateSnapshotRequest{
+      .group = source.group,
+      .volume = source.id,
+      .name = fmt::format("{}{:016x}", MakeMirrorSnapshotPrefix(link.target_id), link.runtime().GetRandom()),
+      .request_id = MakeRequestId(link.runtime()),
+      .source_snapshot = version});
 }
 
 Task<Result<MirrorResult>> UpdateMirror(MirrorLink& link, VolumeId source_volume, std::string target_name,

@@ -18,6 +18,9 @@ struct MirrorResult {
 // The names of the hidden snapshots for the mirrors in `target_cluster` start with this; for all, if it is ClusterId().
 std::string MakeMirrorSnapshotPrefix(ClusterId target_cluster);
 
+// Keeps `version` of `source` for the mirror in the target of `link`; the live volume if `version` is Version().
+Task<Result<SnapshotInfo>> CreateMirrorSnapshot(MirrorLink& link, const VolumeInfo& source, Version version);
+
 // Creates the volume `target_name` if it does not exist. Fails with kNotPermitted, which is final, if that volume is
 // not a mirror of `source_volume`, has been promoted, or has lost its hidden snapshots.
 Task<Result<MirrorResult>> UpdateMirror(MirrorLink& link, VolumeId source_volume, std::string target_name,

@@ -51,11 +51,17 @@ struct BackupStatus {
   std::optional<MirrorStatus> mirror;
   // Of a mirror: the command lines that recreate the grants and channels which its source had.
   std::vector<std::string> recovery_commands;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  bool is_demoted = false;
+  InodeId last_inode;
+  // Of a promoted mirror: its own snapshot for each version of its source that it still has.
+  std::map<Version, Version> copied_versions;
 };
 
 // A fresh read.
 struct GetBackupStatusRequest {
-  static constexpr Method kMethod{373, "GetBackupStatus", Role::kAdmin};
+  static constexpr Method kMethod{373, "GetBackupStatus", Role::kServer};
   using Response = BackupStatus;
 
   GroupId group;

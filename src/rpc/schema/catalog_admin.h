@@ -91,7 +91,7 @@ struct RemoveNodeRequest {
 
 // Returns once the volume exists on its shard. The fields after `name` are those of CreateShardVolumeRequest.
 struct CreateVolumeRequest {
-  static constexpr Method kMethod{220, "CreateVolume", Role::kAdmin};
+  static constexpr Method kMethod{220, "CreateVolume", Role::kServer};
   using Response = VolumeInfo;
 
   RequestId request_id;

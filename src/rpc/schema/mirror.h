@@ -62,7 +62,7 @@ struct MirrorPage {
 
 // As ReadDifferenceRequest, but in terms of files, because the objects of one cluster mean nothing in another.
 struct ReadMirrorPageRequest {
-  static constexpr Method kMethod{375, "ReadMirrorPage", Role::kAdmin};
+  static constexpr Method kMethod{375, "ReadMirrorPage", Role::kServer};
   using Response = MirrorPage;
 
   GroupId group;
@@ -123,7 +123,7 @@ using MirrorStep = std::variant<BeginMirrorRound, ApplyMirrorChanges, SaveMirror
 // kNotPermitted unless the volume is a mirror that has not been promoted. kConflict if another process has begun a
 // later epoch. The response to FinishMirrorRound names the snapshots that the mirror could not create.
 struct UpdateMirrorRequest {
-  static constexpr Method kMethod{376, "UpdateMirror", Role::kAdmin};
+  static constexpr Method kMethod{376, "UpdateMirror", Role::kServer};
   using Response = std::vector<std::string>;
 
   GroupId group;
@@ -132,13 +132,48 @@ struct UpdateMirrorRequest {
   MirrorStep step;
 };
 
-// Makes a mirror writable, for good. An unfinished round is undone by a revert: see BackupStatus::is_reverting.
+// Makes a mirror or a demoted volume writable. An unfinished round is undone by a revert: see
+// BackupStatus::is_reverting.
 struct PromoteMirrorRequest {
   static constexpr Method kMethod{377, "PromoteMirror", Role::kAdmin};
   using Response = Empty;
 
   GroupId group;
   VolumeId volume;
+  RequestId request_id;
+};
+
+// Makes a volume read-only once its buffered writes are saved. Until then BackupStatus::is_reverting is set.
+struct DemoteVolumeRequest {
+  static constexpr Method kMethod{379, "DemoteVolume", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  RequestId request_id;
+};
+
+// What a promoted mirror, the new source, shares with its former source, the new target.
+struct CommonHistory {
+  using Format = FrozenValueFormat;
+  VolumeId source_volume;
+  // Their newest snapshots with equal content, and the time of that content.
+  Version source_version;
+  Version target_version;
+  WallTime time{};
+  std::map<std::string, Version> snapshots;  // The named ones that both have, with the source's versions.
+  InodeId last_inode;  // The source's, beyond which a later promotion of the target must continue.
+};
+
+// Reverts a demoted volume to `history.target_version`, as RevertVolumeRequest does, and then makes it a mirror.
+struct ResyncVolumeRequest {
+  static constexpr Method kMethod{380, "ResyncVolume", Role::kAdmin};
+  using Response = Empty;
+
+  GroupId group;
+  VolumeId volume;
+  CommonHistory history;
+  std::string backup_name;
   RequestId request_id;
 };
 
@@ -159,6 +194,8 @@ struct MirrorStatus {
   // As in BeginMirrorRound.
   Version round_min_finish_version;
   Version round_staged_version;
+  // The files created since the promotion have numbers from this one on. Unset if Rowan 0.2 has promoted the mirror.
+  InodeId first_own_inode;
 
   Duration GetLag(WallTime now) const { return std::max(now - source_time, Duration::zero()); }
 };

@@ -371,6 +371,8 @@ struct Mutation {
   bool requests_write_lease = false;   // On the open file that the operation creates or changes.
   bool accepts_partial_files = false;  // As in LookupQuery, for the requested leases.
   bool accepts_allowance = false;      // Without it, a volume that has a quota grants no write lease.
+  // Set by the gateway if the sender has only a mirror grant. The mutation then applies only as the data of a round.
+  bool needs_mirror_round = false;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

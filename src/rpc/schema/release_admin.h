@@ -96,7 +96,7 @@ struct ChannelOverview {
 
 // A fresh read, for `release list`, `release status` and `release diff`.
 struct ListChannelsRequest {
-  static constexpr Method kMethod{243, "ListChannels", Role::kAdmin};
+  static constexpr Method kMethod{243, "ListChannels", Role::kServer};
   using Response = std::vector<ChannelOverview>;
 
   std::string channel;  // Empty for all channels; otherwise kNotFound if it does not exist.

@@ -7,6 +7,8 @@ namespace rowan {
 
 inline constexpr std::string_view kReleaseSnapshotPrefix = "release/";
 inline constexpr std::string_view kMirrorSnapshotPrefix = "mirror/";
+// What a mirror showed when it was promoted. Its former source can be resynchronized from there.
+inline constexpr std::string_view kPromotionSnapshotName = "mirror/promotion";
 
 inline bool IsHiddenSnapshotName(std::string_view name) { return name.find('/') != std::string_view::npos; }
 

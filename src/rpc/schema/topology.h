@@ -82,6 +82,7 @@ struct Grant {
   static constexpr size_t kBaseFieldCount = 5;
   bool may_snapshot = false;  // A volume: create snapshots, and delete and restore the client's own.
   bool may_publish = false;   // A channel: publish, roll back and cancel.
+  bool may_mirror = false;    // A volume: send and receive mirror rounds. Needs feature version 3.
 };
 
 struct Topology {

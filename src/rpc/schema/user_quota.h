@@ -43,7 +43,7 @@ struct UserQuotaPage {
 
 // A fresh read of one record per user.
 struct ListUserQuotasRequest {
-  static constexpr Method kMethod{393, "ListUserQuotas", Role::kAdmin};
+  static constexpr Method kMethod{393, "ListUserQuotas", Role::kServer};
   using Response = UserQuotaPage;
 
   GroupId group;

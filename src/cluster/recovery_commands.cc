@@ -1,4 +1,4 @@
-#include "admin/mirror/recovery_commands.h"
+#include "cluster/recovery_commands.h"
 
 #include "cluster/grant_rules.h"
 
@@ -7,10 +7,10 @@ namespace {
 
 // Only the target can contain a character that a shell would expand.
 std::string MakeGrantCommand(const Grant& grant) {
-  return fmt::format("rowan access grant {} --{} '{}'{}{}{}{}", grant.client_name, GetScopeName(grant.scope),
+  return fmt::format("rowan access grant {} --{} '{}'{}{}{}{}{}", grant.client_name, GetScopeName(grant.scope),
                      grant.target_name, grant.is_writable ? " --write" : "",
                      grant.squashes_root ? " --root-squash" : "", grant.may_snapshot ? " --snapshot" : "",
-                     grant.may_publish ? " --publish" : "");
+                     grant.may_publish ? " --publish" : "", grant.may_mirror ? " --mirror" : "");
 }
 
 // A volume pattern comes after the grants that override it, without which it would give more rights than at the source.

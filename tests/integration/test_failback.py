@@ -1,0 +1,170 @@
+"""`rowan mirror --resync`, `rowan volume demote`, and mirrors that have only a grant."""
+
+import errno
+import itertools
+import os
+import re
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import run_rowan, wait_until
+from test_mirror import SMALL_CLUSTER, export_file, get_error, import_file, list_snapshots, run_mirror
+from test_transfer import create_varied_tree, describe_tree
+
+FRAME_BYTES = 100_000
+
+
+@pytest.fixture
+def clusters(create_cluster):
+    primary, standby = create_cluster(*SMALL_CLUSTER), create_cluster(*SMALL_CLUSTER)
+    primary.run("volume", "create", "assets")
+    return primary, standby
+
+
+def write_until_read_only(directory, returned_sizes):
+    """Keeps each file open during several writes, and records the bytes of the calls that have returned."""
+    try:
+        for index in itertools.count():
+            with (directory / f"frame-{index}").open("wb", buffering=0) as file:
+                for _ in range(8):
+                    file.write(b"x" * 1000)
+                    returned_sizes[f"{directory.name}/frame-{index}"] = file.tell()
+    except OSError as error:
+        return error.errno
+
+
+def switch_under_load(old_primary, new_primary, name):
+    """The steps of "A planned switch" in docs/backup.md."""
+    returned_sizes = {}
+    mounts = [old_primary.mount("assets", *options) for options in ([], ["--write-back"])]
+    directories = [mount.path / f"{name}-{index}" for index, mount in enumerate(mounts)]
+    with ThreadPoolExecutor() as executor:
+        try:
+            for directory in directories:
+                directory.mkdir()
+            writers = [executor.submit(write_until_read_only, directory, returned_sizes) for directory in directories]
+            wait_until(lambda: all((directory / "frame-9").exists() for directory in directories), "both hosts write")
+            run_mirror(old_primary, new_primary)
+        finally:
+            old_primary.run("volume", "demote", "assets")
+    assert [writer.result() for writer in writers] == [errno.EROFS] * 2
+    run_mirror(old_primary, new_primary)
+    new_primary.run("volume", "promote", "assets")
+    assert "no later changes" in new_primary.run("mirror", "assets", "--to", old_primary.config, "--resync").stdout
+    live = new_primary.mount("assets").path
+    assert {path: (live / path).stat().st_size for path in returned_sizes} == returned_sizes
+    assert describe_tree(mounts[0].path) == describe_tree(live)
+
+
+def test_failback_drill(clusters, fuse):
+    primary, standby = clusters
+    host = primary.mount("assets")
+    create_varied_tree(host.path)
+    for index in range(200):
+        (host.path / f"frame-{index}").write_bytes(os.urandom(FRAME_BYTES))
+    primary.run("snapshot", "create", "assets", "monday")
+    (host.path / "frame-0").write_bytes(b"sent")
+    run_mirror(primary, standby)
+    (host.path / "frame-0").write_bytes(b"not sent")
+    (host.path / "unsent-file").write_bytes(b"not sent")
+    unsent_inode = (host.path / "unsent-file").stat().st_ino
+    (host.path / "frame-1").unlink()
+    unsent_tree = describe_tree(host.path)
+    primary.kill_nodes(*primary.list_nodes())
+    host.stop(signal.SIGKILL)
+
+    standby.run("volume", "promote", "assets")
+    live = standby.mount("assets").path
+    for name in ("frame-2", "new-frame"):
+        (live / name).write_bytes(os.urandom(FRAME_BYTES))
+    assert (live / "new-frame").stat().st_ino > unsent_inode
+    standby.run("snapshot", "create", "assets", "tuesday")
+    primary.start()
+    result = standby.run("mirror", "assets", "--to", primary.config, "--resync", "--json")
+    assert f'"copied_bytes":{2 * FRAME_BYTES},' in "".join(result.stdout.split())
+    backup = re.search(r"snapshot (assets@before-resync-\S+)\.", result.stderr)[1]
+    assert describe_tree(primary.mount(backup).path) == unsent_tree
+    assert describe_tree(primary.mount("assets").path) == describe_tree(live)
+    primary.run("snapshot", "delete", backup)
+    assert list_snapshots(primary) == list_snapshots(standby)
+    assert run_mirror(standby, primary, "assets", "--resync")["skipped_snapshots"] == []
+
+    switch_under_load(standby, primary, "back")
+    standby.run("volume", "promote", "assets")
+    assert "other direction" in get_error(primary, "mirror", "assets", "--to", standby.config, "--resync", "--force")
+
+
+def test_planned_switches_lose_nothing(clusters, fuse):
+    primary, standby = clusters
+    switch_under_load(primary, standby, "away")
+    switch_under_load(standby, primary, "back")
+    assert [cluster.run_json("volume", "show", "assets")["snapshot_count"] for cluster in clusters] == [1, 0]
+    for cluster in clusters:
+        cluster.run("fsck")
+
+
+def test_resync_falls_back_to_a_named_snapshot(clusters):
+    primary, standby = clusters
+    import_file(primary, "assets:scene", b"monday")
+    primary.run("snapshot", "create", "assets", "monday")
+    import_file(primary, "assets:frame", b"later")
+    run_mirror(primary, standby)
+    primary.run("mirror", "assets", "--detach")
+    standby.run("volume", "promote", "assets")
+    assert run_mirror(standby, primary, "assets", "--resync")["copied_bytes"] == len(b"later")
+    assert [export_file(primary, f"assets:{name}") for name in ("scene", "frame")] == [b"monday", b"later"]
+
+
+def test_refused_resync_leaves_the_volume_writable(clusters):
+    primary, standby = clusters
+    run_mirror(primary, standby)
+    arguments = ("mirror", "assets", "--to", primary.config, "--resync")
+    assert "promoted from the volume in --to" in get_error(standby, *arguments)
+    assert "read-only mirror" in get_error(standby, "volume", "demote", "assets")
+    standby.run("volume", "promote", "assets")
+    assert "neither --every" in get_error(standby, *arguments, "--every", "1m")
+    primary.run("mirror", "assets", "--detach")
+    assert "no snapshot in common" in get_error(standby, *arguments)
+    import_file(primary, "assets:scene", b"written")
+    primary.run("volume", "demote", "assets")
+    assert "demoted" in get_error(primary, "import", primary.root / "upload", "assets:other")
+    primary.run("volume", "promote", "assets")
+    import_file(primary, "assets:other", b"written")
+
+
+def test_mirror_grant_allows_rounds_and_nothing_else(clusters):
+    primary, standby = clusters
+    for cluster in clusters:
+        cluster.run("access", "issue", "backup", cluster.root / "backup")
+        cluster.run("access", "grant", "backup", "--volume", "*")
+    primary.run("volume", "create", "secret")
+    import_file(primary, "assets:scene", b"good")
+    primary.run("release", "publish", "assets")
+
+    def run_as_client(cluster, *arguments):
+        return run_rowan(*arguments, config=cluster.root / "backup/client.toml", check=False)
+
+    def run_client_mirror(*arguments):
+        return run_as_client(primary, "mirror", *arguments, "--to", standby.root / "backup/client.toml")
+
+    for cluster in clusters:
+        wait_until(lambda: "no mirror grant" in run_client_mirror("assets").stderr, "a read grant is refused")
+        cluster.run("access", "grant", "backup", "--volume", "asset*", "--mirror")
+    wait_until(lambda: run_client_mirror("assets").returncode == 0, "the gateways know the grants")
+    assert "no mirror grant" in run_client_mirror("secret").stderr
+    standby.run("snapshot", "schedule", "assets", "--every", "1000d", "--keep", 7)
+    [(name, _)] = wait_until(lambda: list_snapshots(standby)[1:], "the standby takes its own snapshot")
+    import_file(primary, "assets:scene", b"bad")
+    primary.run("snapshot", "create", "assets", name)
+    assert run_client_mirror("assets").returncode == 0
+    for arguments in (["snapshot", "delete", "assets", name], ["snapshot", "delete", "assets", name, "--purge"],
+                      ["volume", "delete", "assets"], ["volume", "promote", "assets"],
+                      ["import", primary.root / "upload", "assets:other"]):
+        assert all(run_as_client(cluster, *arguments).returncode == 1 for cluster in clusters)
+    assert "administrator" in run_client_mirror("assets", "--resync").stderr
+    assert [export_file(standby, f"{view}:scene") for view in ("assets", f"assets@{name}")] == [b"bad", b"good"]
+    commands = standby.run_json("volume", "promote", "assets")["recovery_commands"]
+    assert "rowan access grant backup --volume 'asset*' --mirror" in commands
+    assert any(command.startswith("rowan release publish assets") for command in commands)
