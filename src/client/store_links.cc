@@ -18,8 +18,6 @@ constexpr size_t kMaxThreadCount = 4;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kSilenceTimeout = 300ms;
-// A link that was used more recently does not make room for another, so a wide read cannot cause endless handshakes.
-constexpr Duration kMinEvictionAge = 1s;
 
 }  // namespace
 
@@ -80,6 +78,7 @@ struct StoreLinks::Link {
   const uint64_t revocation_count;
   const Remote<Connections> connections;
   TimePoint last_use_time;
+  uint64_t last_use_index = 0;  // Unlike the time, it orders the uses within one turn of the loop.
   TimePoint next_probe_time;
   bool is_responsive = false;
   Cooldown cooldown;
@@ -93,7 +92,7 @@ uint64_t StoreLinks::GetRevocationCount() const { return rpc_client_.peer_direct
 
 bool StoreLinks::PrepareLink(const Endpoint& store) {
   const std::shared_ptr<Link> link = GetLink(store);
-  if (link == nullptr || link->cooldown.IsActive(link->last_use_time)) {
+  if (link->cooldown.IsActive(link->last_use_time)) {
     return false;
   }
   if (link->probe.size() == 0 && link->last_use_time >= link->next_probe_time) {
@@ -111,7 +110,7 @@ void StoreLinks::SendUpload(const Endpoint& store, const UploadFragmentRequest& 
 
 Task<Result<BufferList>> StoreLinks::Read(Endpoint store, ReadWithPermitRequest request) {
   const std::shared_ptr<Link> link = GetLink(store);
-  if (link == nullptr || link->cooldown.IsActive(link->last_use_time)) {
+  if (link->cooldown.IsActive(link->last_use_time)) {
     co_return MakeError(ErrorCode::kUnavailable, "this host has no link to {}", store.name);
   }
   co_return co_await RpcClient::DecodeResponse<BufferList>(CallStore(*link, rpc_client_.EncodeRequest(request)));
@@ -120,12 +119,7 @@ Task<Result<BufferList>> StoreLinks::Read(Endpoint store, ReadWithPermitRequest 
 std::shared_ptr<StoreLinks::Link> StoreLinks::GetLink(const Endpoint& store) {
   const TimePoint now = runtime_.Now();
   if (!links_.contains(store.address) && links_.size() == kMaxLinkCount) {
-    const auto oldest =
-        std::ranges::min_element(links_, {}, [](const auto& entry) { return entry.second->last_use_time; });
-    if (now < oldest->second->last_use_time + kMinEvictionAge) {
-      return nullptr;
-    }
-    links_.erase(oldest);
+    links_.erase(std::ranges::min_element(links_, {}, [](const auto& entry) { return entry.second->last_use_index; }));
   }
   std::shared_ptr<Link>& link = links_[store.address];
   if (link == nullptr || link->store.name != store.name || link->revocation_count != GetRevocationCount()) {
@@ -137,6 +131,7 @@ std::shared_ptr<StoreLinks::Link> StoreLinks::GetLink(const Endpoint& store) {
     link->connections.Post([id = link->id, peers](Connections& connections) { connections.OpenLink(id, peers); });
   }
   link->last_use_time = now;
+  link->last_use_index = ++use_count_;
   if (idle_check_.size() == 0) {
     idle_check_.Spawn(CloseIdleLinks());
   }

@@ -35,7 +35,8 @@ class Cooldown {
 
 class StoreLinks {
  public:
-  static constexpr size_t kMaxLinkCount = 64;
+  // An aged file is spread over all stores, and a cyclic access to more stores than links needs a handshake per read.
+  static constexpr size_t kMaxLinkCount = 256;
   static constexpr Duration kIdleTimeout = 20s;
 
   // The links have the options and the revocations of `rpc_client`.
@@ -56,7 +57,7 @@ class StoreLinks {
   struct Thread;
   struct Link;
 
-  // Null if all kMaxLinkCount links are in use.
+  // A full table evicts its least recently used link, which closes once its reads have completed.
   std::shared_ptr<Link> GetLink(const Endpoint& store);
   Thread& ChooseThread();
   Task<Result<Buffer>> CallStore(Link& link, EncodedRequest request);
@@ -67,6 +68,7 @@ class StoreLinks {
   Runtime& runtime_ = rpc_client_.runtime();
   std::vector<std::unique_ptr<Thread>> threads_;
   uint64_t last_link_id_ = 0;
+  uint64_t use_count_ = 0;
   std::map<Address, std::shared_ptr<Link>> links_;
   TaskGroup idle_check_;
 };

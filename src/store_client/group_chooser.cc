@@ -15,6 +15,13 @@ constexpr uint64_t kFractionResolution = 1 << 20;
 constexpr Duration kSearchRetryDelay = 20ms;
 // Up to this many stores, a host keeps links to all of them, and so can change its group for free.
 constexpr size_t kMaxFullyConnectedStoreCount = 16;
+// With more stores, coded objects stay on a group this many times longer, so that a stream's reader needs few links.
+constexpr int kLargeClusterRotationFactor = 16;
+
+bool IsLargeCluster(const Topology& topology) {
+  const auto is_store = [](const auto& entry) { return entry.second.kind == NodeKind::kStore; };
+  return std::cmp_greater(std::ranges::count_if(topology.nodes, is_store), kMaxFullyConnectedStoreCount);
+}
 
 }  // namespace
 
@@ -51,9 +58,7 @@ Result<PlacementChoice> GroupChooser::ChoosePlacement(size_t object_bytes, Codin
 Result<PlacementGroupId> GroupChooser::ChooseUploadGroup(PlacementGroupId connected_group) {
   const Topology& topology = context_.cluster.topology();
   const PlacementGroup* group = FindPlacementGroup(topology, connected_group);
-  const auto is_store = [](const auto& entry) { return entry.second.kind == NodeKind::kStore; };
-  if (group != nullptr && group->is_coded() && RateGroup(*group) == GroupRating::kHealthy &&
-      std::cmp_greater(std::ranges::count_if(topology.nodes, is_store), kMaxFullyConnectedStoreCount)) {
+  if (group != nullptr && group->is_coded() && RateGroup(*group) == GroupRating::kHealthy && IsLargeCluster(topology)) {
     return connected_group;
   }
   Cursor cursor;
@@ -92,7 +97,7 @@ void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
   const TimePoint now = context_.runtime.Now();
   const PlacementGroup* current = FindPlacementGroup(topology, cursor.group);
   if (topology.placement_groups.empty() ||
-      (now < cursor.rotation_time && cursor.assigned_bytes < options_.group_rotation_bytes &&
+      (now < cursor.rotation_time && cursor.assigned_bytes < cursor.rotation_bytes &&
        (current == nullptr || RateGroup(*current) >= cursor.rating))) {
     return;
   }
@@ -119,7 +124,10 @@ void GroupChooser::UpdateCursor(Cursor& cursor, bool is_coded) {
     }
   }
   const bool should_retry = cursor.group && cursor.rating < GroupRating::kDegraded;
-  cursor.rotation_time = now + (should_retry ? kSearchRetryDelay : options_.group_rotation_interval);
+  const int factor =
+      is_coded && cursor.rating == GroupRating::kHealthy && IsLargeCluster(topology) ? kLargeClusterRotationFactor : 1;
+  cursor.rotation_bytes = factor * options_.group_rotation_bytes;
+  cursor.rotation_time = now + (should_retry ? kSearchRetryDelay : factor * options_.group_rotation_interval);
 }
 
 std::optional<PlacementChoice> GroupChooser::ChooseHomePlacement() {

@@ -26,6 +26,7 @@ class GroupChooser {
     PlacementGroupId group;
     GroupRating rating = GroupRating::kAbsent;
     TimePoint rotation_time;
+    uint64_t rotation_bytes = 0;
     uint64_t assigned_bytes = 0;
   };
 

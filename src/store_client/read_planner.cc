@@ -43,6 +43,7 @@ std::optional<DirectReadPlan> ReadPlanner::PlanRead(const std::string& client_na
     }
   }
   if (plan.store_reads.size() < reads.size()) {
+    FetchAllKeys();
     return std::nullopt;
   }
   recent_reads_.Insert(first_byte, {});
@@ -72,6 +73,17 @@ const PermitKey* ReadPlanner::FindKey(NodeId store) {
     fetches_.Spawn(FetchKey(store, FindStore(context_.cluster.topology(), store)->address));
   }
   return cached.key && age < kPermitDuration * 2 / 3 ? &*cached.key : nullptr;
+}
+
+void ReadPlanner::FetchAllKeys() {
+  const TimePoint now = context_.runtime.Now();
+  if (now < next_full_fetch_time_) {
+    return;
+  }
+  next_full_fetch_time_ = now + kPermitDuration / 3;
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (node.kind == NodeKind::kStore && health_.IsUsable(id)) FindKey(id);
+  }
 }
 
 Task<> ReadPlanner::FetchKey(NodeId store, Address address) {

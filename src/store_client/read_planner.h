@@ -31,6 +31,8 @@ class ReadPlanner {
   bool AddRange(ObjectRange source, uint32_t target_offset, std::map<NodeId, StoreRead>& reads);
   // Null until a key has arrived. It is fetched in the background.
   const PermitKey* FindKey(NodeId store);
+  // Without it, a cold stream would pass the gateway at its first read from each store.
+  void FetchAllKeys();
   Task<> FetchKey(NodeId store, Address address);
 
   NodeContext context_;
@@ -40,6 +42,7 @@ class ReadPlanner {
   std::map<NodeId, CachedKey> keys_;
   // The object and the offset with which each recent plan began.
   LruCache<std::pair<ObjectId, uint32_t>, Empty> recent_reads_{kMaxRecentReadCount};
+  TimePoint next_full_fetch_time_ = TimePoint::min();
   TaskGroup fetches_;
 };
 

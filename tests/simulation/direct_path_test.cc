@@ -94,6 +94,30 @@ TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
 }
 
+using ManyStoresTest = ScenarioTest;
+
+TEST_F(ManyStoresTest, ColdStreamThatIsSpreadOverAllStoresBypassesTheGateway) {
+  constexpr uint32_t kCallBytes = 128 * kKiB;
+  constexpr uint64_t kCallCount = 100;
+  StartCluster({.store_count = 80, .gateway_count = 1, .configure = [](NodeConfig& config) {
+                  config.gateway.payload.cache_bytes = 0;
+                  config.gateway.payload.group_rotation_bytes = 1;
+                }});
+  SimulatedClient& writer = MountVolume();
+  for (const std::string& store : cluster_->ListNodes(NodeKind::kStore)) {
+    cluster_->simulator().SetLinkBlocked("client-0", store, true);
+  }
+  const InodeId file = *Run(writer.CreateFile("frame"));
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    ASSERT_THAT(Run(writer.WritePattern(file, {index * kCallBytes, kCallBytes}, index + 1)), IsOk());
+  }
+  SimulatedClient& reader = MountVolume();
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    ASSERT_THAT(Read(reader, file, {index * kCallBytes, kCallBytes}), IsOkAndHolds(index + 1));
+  }
+  EXPECT_GE(cluster_->GetMetric("client_direct_read_bytes_total"), kCallCount * kCallBytes * 9 / 10);
+}
+
 TEST_F(DirectPathTest, StreamsMayPauseAndChangeTheirCallSize) {
   WriteFile();
   uint64_t write_id = 100;
