@@ -1,5 +1,7 @@
 #include "site/site_payload.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "runtime/synchronization.h"
 
@@ -7,7 +9,12 @@ namespace rowan {
 namespace {
 
 constexpr char kDirectory[] = "objects";
-constexpr size_t kMaxConcurrentRepairs = 8;
+constexpr size_t kMaxConcurrentRepairs = 32;
+// A full site admits an object for a shorter read only if it is among the last kRecentMissCount that have missed.
+constexpr size_t kMinAdmittedReadBytes = 128 * kKiB;
+constexpr size_t kRecentMissCount = 16384;
+// An upper bound on what the log adds to an object's blocks.
+constexpr uint64_t kRecordOverheadBytes = 4 * kKiB;
 // The rest of the file system is for the maps.
 constexpr uint64_t kDefaultCapacityPercent = 80;
 // A prefix is one read. From this share of needed blocks on, it also keeps the two roots within 3x the changed bytes.
@@ -35,12 +42,17 @@ Task<Result<Buffer>> ConcatenateReads(std::vector<Task<Result<Buffer>>> reads) {
 
 }  // namespace
 
-SitePayload::SitePayload(NodeContext context, std::unique_ptr<ObjectLog> log, ReferenceChecker may_be_referenced)
-    : metrics_(context.runtime.metrics()),
+SitePayload::SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
+                         ReferenceChecker may_be_referenced)
+    : runtime_(context.runtime),
+      max_repair_wait_(options.payload.max_hedge_delay),
+      metrics_(context.runtime.metrics()),
       log_(std::move(log)),
       may_be_referenced_(std::move(may_be_referenced)),
       store_health_(context, SiteOptions::kStagingReads),
-      stores_(context, SiteOptions::kStagingReads, store_health_) {}
+      stores_(context, SiteOptions::kStagingReads, store_health_),
+      recent_misses_(kRecentMissCount),
+      replacement_limiter_(context.runtime, options.staging_bytes_per_second) {}
 
 Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context, const SiteOptions& options,
                                                              ReferenceChecker may_be_referenced) {
@@ -51,7 +63,8 @@ Task<Result<std::unique_ptr<SitePayload>>> SitePayload::Open(NodeContext context
     log_options.capacity_bytes = space.total_bytes / 100 * kDefaultCapacityPercent;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(auto log, co_await ObjectLog::Open(context.runtime, kDirectory, log_options));
-  co_return std::unique_ptr<SitePayload>(new SitePayload(context, std::move(log), std::move(may_be_referenced)));
+  co_return std::unique_ptr<SitePayload>(
+      new SitePayload(context, options, std::move(log), std::move(may_be_referenced)));
 }
 
 ObjectId SitePayload::GetCopiedObject(ObjectId log_object) {
@@ -148,29 +161,71 @@ Task<Result<Buffer>> SitePayload::ReadStagedRun(ObjectId object, BlockRun run) {
 }
 
 Task<Result<Buffer>> SitePayload::ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  Result<Buffer> blocks = co_await ReadStagedRun(object, {first_block, block_count});
-  if (blocks.ok()) co_return blocks;
+  eviction_clock_.RecordRead(object);
+  eviction_clock_.RecordRead(GetSparseId(object));
+  Result<Buffer> staged = co_await ReadStagedRun(object, {first_block, block_count});
+  if (staged.ok()) co_return staged;
   ++metrics_.GetValue("site_store_reads_total");
-  if (HasSpaceFor(kMaxObjectBytes)) StartRepair(object);
-  co_return blocks;
+  if (AdmitMiss(object, block_count)) StartRepair(object);
+  const auto repair = repairing_objects_.find(object);
+  if (repair == repairing_objects_.end()) co_return staged;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Buffer blocks,
+                            co_await RunWithTimeout(runtime_, max_repair_wait_, repair->second.Get()));
+  if (CountBlocks(GetDecodedSize(blocks.size())) < first_block + block_count) co_return staged;
+  const size_t offset = first_block * kEncodedBlockBytes;
+  co_return blocks.Slice(offset, std::min(block_count * kEncodedBlockBytes, blocks.size() - offset));
+}
+
+bool SitePayload::AdmitMiss(const ObjectId& object, uint32_t block_count) {
+  if (HasSpaceFor(kMaxObjectBytes) || block_count * kChecksumBlockBytes >= kMinAdmittedReadBytes ||
+      recent_misses_.Find(object) != nullptr) {
+    return true;
+  }
+  recent_misses_.Insert(object, {});
+  return false;
 }
 
 // After a refusal or a failure, the next read of the copy tries again.
 void SitePayload::StartRepair(const ObjectId& object) {
-  if (repairing_objects_.size() < kMaxConcurrentRepairs && repairing_objects_.insert(object).second) {
-    repairs_.Spawn(RepairCopy(object));
+  if (repairing_objects_.size() >= kMaxConcurrentRepairs) return;
+  if (const auto [repair, is_new] = repairing_objects_.try_emplace(object); is_new) {
+    repairs_.Spawn(RepairCopy(object, repair->second));
   }
 }
 
 // Copies the whole object, so that it never shortens a prefix that staging writes meanwhile.
-Task<> SitePayload::RepairCopy(ObjectId object) {
+Task<> SitePayload::RepairCopy(ObjectId object, Future<Result<Buffer>> fetched_blocks) {
   const Result<Buffer> blocks = co_await stores_.ReadBlocks(object, 0, kMaxObjectBlocks);
-  if (blocks.ok() && (co_await log_->PutBlocks(object, *blocks, PutKind::kRepair)).ok()) {
+  fetched_blocks.Set(blocks);
+  const bool is_replacement = blocks.ok() && !HasSpaceFor(reserved_bytes_ + blocks->size());
+  if (blocks.ok() && (co_await EvictAndPut(object, *blocks)).ok()) {
     ++metrics_.GetValue("site_repaired_objects_total");
   }
   // The object's last release may have been dropped meanwhile.
   if (!may_be_referenced_(object)) std::ignore = DeleteCopy(object);
+  // The wait counts towards kMaxConcurrentRepairs, which so bounds the traffic of a working set that does not fit.
+  if (is_replacement) co_await replacement_limiter_.Acquire(blocks->size());
   repairing_objects_.erase(object);
+}
+
+Task<Status> SitePayload::EvictAndPut(ObjectId object, Buffer blocks) {
+  const uint64_t record_bytes = blocks.size() + kRecordOverheadBytes;
+  if (reserved_bytes_ + record_bytes > log_->GetUsage().capacity_bytes) {
+    co_return MakeError(ErrorCode::kNoSpace, "no eviction can free {} bytes", record_bytes);
+  }
+  reserved_bytes_ += record_bytes;
+  const absl::Cleanup release = [this, record_bytes] { reserved_bytes_ -= record_bytes; };
+  while (true) {
+    const Semaphore::Permit lock = co_await eviction_mutex_.Acquire();
+    const ObjectLogUsage usage = log_->GetUsage();
+    const uint64_t required_bytes = usage.live_bytes + reserved_bytes_;
+    if (required_bytes <= usage.capacity_bytes) break;
+    ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t freed_bytes,
+                              co_await eviction_clock_.EvictCopies(required_bytes - usage.capacity_bytes));
+    metrics_.GetValue("site_evicted_bytes_total") += freed_bytes;
+    co_await runtime_.Yield();
+  }
+  co_return co_await log_->PutBlocks(object, std::move(blocks), PutKind::kRepair);
 }
 
 }  // namespace rowan

@@ -2,15 +2,18 @@
 //
 // A staged copy has whole blocks with the writer's checksums. It is a prefix of its object, or, if the maps name few
 // blocks of that prefix, a sparse copy: another object of the log, which has a bitmap and then just those blocks. A
-// copy that is missing, short or damaged is never an error: the stores answer instead, and the read replaces the copy
-// if there is space.
+// copy that is missing, short or damaged is never an error: the stores answer instead, and the read replaces the copy.
+// On a full site, that evicts copies which hosts have not read lately.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
-#include <set>
 
+#include "base/lru_cache.h"
 #include "site/block_set.h"
+#include "site/eviction_clock.h"
+#include "site/rate_limiter.h"
 #include "site/site_options.h"
 #include "store_client/replica_reader.h"
 
@@ -38,27 +41,40 @@ class SitePayload {
   Task<Status> PutCopy(ObjectId object, BlockSet blocks, Buffer data);
   Task<Result<Buffer>> ReadStagedBlocks(ObjectId object, BlockSet blocks);
   Task<Result<Buffer>> ReadStoredBlocks(ObjectId object, BlockSet blocks);
-  // Exactly those blocks. After an error the caller reads from the stores, while the copy is being repaired.
+  // Exactly those blocks. The misses of one object share the fetch that repairs its copy. After an error the caller
+  // reads from the stores.
   Task<Result<Buffer>> ReadBlocksForHost(ObjectId object, uint32_t first_block, uint32_t block_count);
   Status DeleteCopy(const ObjectId& object);
 
  private:
-  SitePayload(NodeContext context, std::unique_ptr<ObjectLog> log, ReferenceChecker may_be_referenced);
+  SitePayload(NodeContext context, const SiteOptions& options, std::unique_ptr<ObjectLog> log,
+              ReferenceChecker may_be_referenced);
 
   // Empty without a readable sparse copy.
   Task<BlockSet> ReadSparseBitmap(ObjectId object);
   // These return exactly the blocks of the run, or an error.
   Task<Result<Buffer>> ReadSparseRun(ObjectId object, BlockRun run);
   Task<Result<Buffer>> ReadStagedRun(ObjectId object, BlockRun run);
+  // Records a miss, and returns whether it is worth a fetch of the whole object.
+  bool AdmitMiss(const ObjectId& object, uint32_t block_count);
   void StartRepair(const ObjectId& object);
-  Task<> RepairCopy(ObjectId object);
+  Task<> RepairCopy(ObjectId object, Future<Result<Buffer>> fetched_blocks);
+  Task<Status> EvictAndPut(ObjectId object, Buffer blocks);
 
+  Runtime& runtime_;
+  // A repair's fetch is hedged late, so a host's read waits for it only this long.
+  const Duration max_repair_wait_;
   Metrics& metrics_;
   std::unique_ptr<ObjectLog> log_;
   ReferenceChecker may_be_referenced_;
   StoreHealth store_health_;
   ReplicaReader stores_;
-  std::set<ObjectId> repairing_objects_;
+  EvictionClock eviction_clock_{*log_};
+  Semaphore eviction_mutex_{1};
+  LruCache<ObjectId, Empty> recent_misses_;
+  RateLimiter replacement_limiter_;
+  uint64_t reserved_bytes_ = 0;  // For the puts of repairs in progress.
+  std::map<ObjectId, Future<Result<Buffer>>> repairing_objects_;
   TaskGroup repairs_;
 };
 

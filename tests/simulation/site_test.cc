@@ -360,6 +360,36 @@ TEST_F(SiteTest, SiteThatIsSmallerThanTheReleaseReadsThrough) {
   EXPECT_LE(GetUsedBytes("site-2"), 32 * kMiB);
 }
 
+TEST_F(SiteTest, FullSiteReplacesUnreadPayloadWithWhatHostsRead) {
+  StartCluster(1, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
+  WriteFiles(600);
+  const ReleaseNumber number = Publish();
+  // The working set has both staged and unstaged files.
+  std::erase_if(content_, [](const auto& entry) { return entry.second % 4 != 0; });
+  EXPECT_GT(ExpectCurrentRelease("site-0", number), 20);
+  EXPECT_EQ(cluster().GetMetric("site_evicted_bytes_total"), 0) << "one short read must not cause an eviction";
+  ExpectCurrentRelease("site-0", number);
+  cluster().RunFor(5s);
+  EXPECT_EQ(ExpectCurrentRelease("site-0", number), 0);
+  EXPECT_LE(GetUsedBytes("site-0"), 32 * kMiB);
+}
+
+TEST_F(SiteTest, FullSiteFetchesAMissingObjectOnce) {
+  StartCluster(1, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
+  WriteFiles(600);
+  const InodeId inode = *Run(writer().CreateFile("large"));
+  ASSERT_THAT(Run(writer().WritePattern(inode, {0, kMiB}, 1000)), IsOk());
+  ASSERT_THAT(Run(writer().volume().Mutate(CloseFile{inode})), IsOk());
+  const ReleaseNumber number = Publish();
+  SimulatedClient& client = AddReader("site-0", /*allows_failover=*/false);
+  ViewReader reader(client.pool(), GetView(client, number));
+  const uint64_t read_count = cluster().GetMetric("store_reads_total");
+  for (uint64_t offset = 0; offset < kMiB; offset += 128 * kKiB) {
+    EXPECT_EQ(*Run(ReadWriteId(reader, inode, {offset, 128 * kKiB})), 1000);
+  }
+  EXPECT_EQ(cluster().GetMetric("store_reads_total") - read_count, 1);
+}
+
 TEST_F(SiteTest, FullSiteEvictsOnlySupersededPayloadForTheNewestRelease) {
   StartCluster(3, [](SiteOptions& options) { options.capacity_bytes = 32 * kMiB; });
   WriteFiles(150);
