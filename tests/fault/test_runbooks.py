@@ -1,5 +1,6 @@
 """One test for each section of docs/runbooks.md. The loss of a whole cluster is in integration/test_mirror.py."""
 
+import contextlib
 import json
 import shutil
 import socket
@@ -35,8 +36,9 @@ def load_settings(cluster, name):
 
 def damage_all_copies(cluster, marker):
     for path in cluster.directory.glob("nodes/store-*/data/objects/segments/*"):
-        if (offset := path.read_bytes().find(marker)) >= 0:
-            with path.open("r+b") as file:
+        # A store may recycle an empty segment meanwhile.
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            if (offset := file.read().find(marker)) >= 0:
                 file.seek(offset)
                 file.write(bytes(len(marker)))
 

@@ -207,26 +207,26 @@ def test_buffered_writes_are_saved_by_a_takeover_and_reported_after_a_kill(shots
     content = random.Random(1).randbytes(4 * MIB)
     # In processes of their own: starting a command closes copies of this one's descriptors, which flushes them.
     script = "import os, random, sys; f = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY); os.write(f, b'x'); " \
-             "os.fsync(f); print(flush=True); input(); os.pwrite(f, random.Random(1).randbytes(4 << 20), 0); " \
+             "os.fsync(f); print(flush=True); os.pwrite(f, random.Random(1).randbytes(int(input())), 0); " \
              "print(flush=True); input()\ntry: os.fsync(f)\nexcept OSError as error: sys.exit(error.errno)"
     saved, lost = (start_python(script, client.path / name) for name in ("saved", "lost"))
 
-    def write_content(process):
-        process.stdin.write("\n")
+    def write_content(process, size):
+        process.stdin.write(f"{size}\n")
         assert process.stdout.readline() == "\n"
 
     assert saved.stdout.readline() == lost.stdout.readline() == "\n"
     stores = shots_cluster.list_nodes("store")
     for store in stores:
         shots_cluster.pause_node(store)
-    write_content(lost)
+    write_content(lost, MIB // 4)  # A mount that has not measured its link yet buffers only 1 MiB.
     client.kill_server()
     for store in stores:
         shots_cluster.resume_node(store)
     lost.communicate("\n", 120)
     assert lost.returncode == errno.EIO
 
-    write_content(saved)
+    write_content(saved, len(content))
     client.start()
     saved.communicate("\n", 120)
     assert saved.returncode == 0 and (client.path / "saved").read_bytes() == content
