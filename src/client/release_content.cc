@@ -23,11 +23,8 @@ constexpr size_t kBackgroundWindowBytes = 1 * kMiB;
 // Neighbors of a miss get only the window that the round trip needs. More would queue ahead of the next miss.
 constexpr size_t kMinNeighborWindowBytes = 512 * kKiB;
 constexpr size_t kNeighborWindowBytesPerMicrosecond = 2 * kKiB;
-constexpr size_t kMinRequestCostBytes = 16 * kKiB;
-// A read may be waiting for the block, so a prefetch gives up sooner than a read would.
-constexpr Duration kFetchTimeout = 1s;
-constexpr Duration kFetchSilenceTimeout = 250ms;
-constexpr Duration kFailedSourceDelay = 5s;
+// A guess that has waited this long for spare capacity says little about the next reads.
+constexpr Duration kMaxQueueTime = 10s;
 // A guess that the cache group lacks costs a message, and so a part of its credit. It is not repeated at once.
 constexpr uint64_t kMissedGuessRefundPercent = 88;
 constexpr Duration kMissedGuessDelay = 500ms;
@@ -135,19 +132,45 @@ void ReleaseContent::AddCredit(uint64_t bytes) { credit_bytes_ = std::min(credit
 
 Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
   if (!disk_cache_.AcceptsInsertions()) co_return MakeError(ErrorCode::kNoSpace, "the disk cache is off or has failed");
-  if (Contains(file, range)) co_return {};
-  ROWAN_CO_RETURN_IF_ERROR(co_await ReadFromDiskOrSite(std::move(file), range));
-  prefetched_bytes_ += range.length;
+  for (uint64_t offset = range.offset, end_offset = offset + range.length; offset < end_offset;) {
+    const ByteRange part = ClipToBlock(offset, end_offset);
+    offset += part.length;
+    if (Contains(file, part)) continue;
+    Result<BufferList> data;
+    if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, /*is_guess=*/true);
+    if (!data.ok()) data = co_await FetchWhenAdmitted({file.reader->view(), file.content.inode, part});
+    ROWAN_CO_RETURN_IF_ERROR(data);
+    prefetched_bytes_ += part.length;
+    disk_cache_.Insert(file.content, part.offset, *data);
+  }
   co_await disk_cache_.Flush();
   co_return {};
+}
+
+Task<Result<BufferList>> ReleaseContent::FetchWhenAdmitted(PrefetchRequest request) {
+  while (true) {
+    const TimePoint start_time = sources_.GetGuessTime();
+    if (start_time > runtime_.Now()) {
+      co_await WaitUntil(runtime_, queue_or_window_changed_, std::min(start_time, runtime_.Now() + kMaxQueueTime));
+      continue;
+    }
+    Result<BufferList> data = co_await sources_.FetchGuess(request);
+    queue_or_window_changed_.NotifyAll();
+    if (data.code() != ErrorCode::kOverloaded) co_return data;
+  }
 }
 
 void ReleaseContent::Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind) {
   if (range.offset >= file.size || range.length == 0) return;
   const uint64_t end_offset = range.offset + std::min(range.length, file.size - range.offset);
-  queue_.insert(kind == PrefetchKind::kBackground ? queue_.end() : queue_.begin(),
-                {std::move(file), GetBlockOffset(range.offset), end_offset, kind});
-  if (queue_.size() > kMaxQueuedRangeCount) queue_.pop_back();
+  Enqueue({std::move(file), GetBlockOffset(range.offset), end_offset, kind, runtime_.Now() + kMaxQueueTime});
+}
+
+void ReleaseContent::Enqueue(QueuedRange range) {
+  std::deque<QueuedRange>& queue = range.kind == PrefetchKind::kStream ? stream_queue_ : guess_queue_;
+  const auto position = range.kind == PrefetchKind::kBackground ? queue.end() : queue.begin();
+  queue.insert(position, std::move(range));
+  if (queue.size() > kMaxQueuedRangeCount) queue.pop_back();
   queue_or_window_changed_.NotifyAll();
   if (queue_runner_.size() == 0) queue_runner_.Spawn(RunQueue());
 }
@@ -161,17 +184,34 @@ size_t ReleaseContent::GetWindowLimit(PrefetchKind kind) const {
                             kWindowBytes);
 }
 
+bool ReleaseContent::IsShared(const QueuedRange& range) const {
+  return cache_group_ != nullptr && cache_group_->HasOwner(range.file, range.offset);
+}
+
+TimePoint ReleaseContent::GetStartTime(const QueuedRange& range) {
+  if (window_bytes_ >= std::min(GetWindowLimit(range.kind), sites_.download_window().GetCapacity() / 2)) {
+    return TimePoint::max();
+  }
+  return range.kind == PrefetchKind::kStream || IsShared(range) ? TimePoint::min() : sources_.GetGuessTime();
+}
+
 Task<> ReleaseContent::RunQueue() {
   // The read that caused the prefetch sends its own request first.
   co_await runtime_.Yield();
-  while (!queue_.empty()) {
-    if (window_bytes_ >= std::min(GetWindowLimit(queue_.front().kind), sites_.download_window().GetCapacity() / 2)) {
-      co_await queue_or_window_changed_.Wait();
+  while (!stream_queue_.empty() || !guess_queue_.empty()) {
+    std::deque<QueuedRange>& queue = stream_queue_.empty() ? guess_queue_ : stream_queue_;
+    const TimePoint now = runtime_.Now();
+    if (now >= queue.front().expiry_time) {
+      queue.pop_front();
       continue;
     }
-    const auto [file, offset, end_offset, kind] = queue_.front();
-    queue_.front().offset += kBlockBytes;
-    if (offset + kBlockBytes >= end_offset) queue_.pop_front();
+    if (const TimePoint start_time = GetStartTime(queue.front()); start_time > now) {
+      co_await WaitUntil(runtime_, queue_or_window_changed_, std::min(start_time, queue.front().expiry_time));
+      continue;
+    }
+    const auto [file, offset, end_offset, kind, expiry_time] = queue.front();
+    queue.front().offset += kBlockBytes;
+    if (offset + kBlockBytes >= end_offset) queue.pop_front();
 
     const ByteRange range = ClipToBlock(offset, file.size);
     const uint64_t cost = kind == PrefetchKind::kStream ? 0 : range.length;
@@ -179,55 +219,29 @@ Task<> ReleaseContent::RunQueue() {
     credit_bytes_ -= cost;
     const auto block = blocks_.Insert({file.content, offset}, std::make_shared<Block>());
     block->unread_bytes = cost;
-    window_bytes_ += std::max(range.length, kMinRequestCostBytes);
-    fetches_.Spawn(FetchBlock(file, range, kind, block));
+    const QueuedRange part{file, offset, offset + range.length, kind, expiry_time};
+    window_bytes_ += part.ToRequest().GetCostBytes();
+    fetches_.Spawn(FetchBlock(part, block, IsShared(part) ? FetchFromGroup(part) : FetchFromSite(part)));
   }
 }
 
-// The near site with the least work from this host, so that a slow site gets a small share.
-Address ReleaseContent::ChooseSource() {
-  const auto get_rank = [&, now = runtime_.Now()](const Address& address) {
-    const Source& source = sources_[address];
-    return std::pair(now < source.resume_time || sites_.IsAvoided(address), source.in_flight_bytes);
-  };
-  const Address* best = &sites_.current_address();
-  for (const Address& address : sites_.near_addresses()) {
-    if (get_rank(address) < get_rank(*best)) best = &address;
-  }
-  return *best;
+Task<Result<BufferList>> ReleaseContent::FetchFromSite(const QueuedRange& queued) {
+  return queued.kind == PrefetchKind::kStream ? sources_.FetchStream(queued.ToRequest())
+                                              : sources_.FetchGuess(queued.ToRequest());
 }
 
-Task<Result<BufferList>> ReleaseContent::FetchFromSite(ReleasedFile file, ByteRange range) {
-  const TimePoint start_time = runtime_.Now();
-  const Address address = ChooseSource();
-  Source& source = sources_[address];
-  source.in_flight_bytes += range.length;
-  const ReadRequest request{.view = file.reader->view(), .inode = file.content.inode, .range = range};
-  TransferWindow::Transfer transfer(sites_.download_window(), range.length);
-  transfer.Start();
-  const Duration timeout = kFetchTimeout + sites_.download_window().EstimateDrainTime();
-  const Result<ReadResponse> response =
-      co_await sites_.rpc_client().Call(address, request, timeout, kFetchSilenceTimeout);
-  if (response.ok()) transfer.Finish(response->data.size());
-  source.in_flight_bytes -= range.length;
-  if (cache_group_ != nullptr) cache_group_->RecordSiteRead(start_time);
-  if (!response.ok() || response->data.size() != range.length) {
-    // The site may be overloaded, and guesses are the first work to drop.
-    source.resume_time = runtime_.Now() + kFailedSourceDelay;
-    if (address == sites_.current_address()) {
-      queue_runner_.Cancel();
-      queue_.clear();
-    }
-    co_return MakeError(ErrorCode::kUnavailable);
-  }
-  co_return response->data;
+Task<Result<BufferList>> ReleaseContent::FetchFromGroup(QueuedRange queued) {
+  const bool is_guess = queued.kind != PrefetchKind::kStream;
+  Result<BufferList> data = co_await cache_group_->Read(queued.file, queued.ToRequest().range, is_guess);
+  if (data.code() != ErrorCode::kUnavailable || (is_guess && sources_.GetGuessTime() > runtime_.Now())) co_return data;
+  co_return co_await FetchFromSite(queued);
 }
 
-Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, PrefetchKind kind, std::shared_ptr<Block> block) {
-  Result<BufferList> data;
-  if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, range, kind != PrefetchKind::kStream);
-  if (data.code() == ErrorCode::kUnavailable) data = co_await FetchFromSite(file, range);
-  window_bytes_ -= std::max(range.length, kMinRequestCostBytes);
+Task<> ReleaseContent::FetchBlock(QueuedRange queued, std::shared_ptr<Block> block, Task<Result<BufferList>> fetch) {
+  const ReleasedFile& file = queued.file;
+  const ByteRange range = queued.ToRequest().range;
+  const Result<BufferList> data = co_await fetch;
+  window_bytes_ -= queued.ToRequest().GetCostBytes();
   queue_or_window_changed_.NotifyAll();
   block->is_in_flight = false;
   block->arrived.NotifyAll();
@@ -236,6 +250,7 @@ Task<> ReleaseContent::FetchBlock(ReleasedFile file, ByteRange range, PrefetchKi
     AddCredit(std::exchange(block->unread_bytes, 0) * (is_missed_guess ? kMissedGuessRefundPercent : 100) / 100);
     if (is_missed_guess) co_await runtime_.Sleep(kMissedGuessDelay);
     blocks_.Erase({file.content, range.offset});
+    if (data.code() == ErrorCode::kOverloaded) Enqueue(queued);
     co_return;
   }
   // A short slice would keep the whole receive buffer alive.

@@ -1,7 +1,8 @@
 // The file data of releases on one host: prefetched blocks in memory, then the disk cache, the cache group and a site.
 //
 // Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed blocks
-// spend it, and reads earn it. A failed prefetch is invisible, because the read then asks the pool's site itself.
+// spend it, and reads earn it. Guesses also wait until a site has spare capacity. A failed prefetch is invisible,
+// because the read then asks the pool's site itself.
 #pragma once
 
 #include <deque>
@@ -9,6 +10,7 @@
 
 #include "base/lru_cache.h"
 #include "client/disk_cache.h"
+#include "client/prefetch_sources.h"
 #include "client/view_reader.h"
 
 namespace rowan {
@@ -50,10 +52,11 @@ class ReleaseContent {
   bool Contains(const ReleasedFile& file, ByteRange range);
   // Queues the blocks that overlap `range`. The latest call's blocks are fetched first, except those of kBackground.
   void Prefetch(ReleasedFile file, ByteRange range, PrefetchKind kind);
-  // Brings `range` into the disk cache, at the disk's pace and without credit.
+  // Brings `range` into the disk cache, at the disk's pace and without credit. Sites treat it as a guess.
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
 
   uint64_t credit_bytes() const { return credit_bytes_; }
+  bool AreSitesBusy() const { return sources_.AreSitesBusy(); }
 
  private:
   using BlockKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
@@ -70,15 +73,15 @@ class ReleaseContent {
   };
 
   struct QueuedRange {
+    PrefetchRequest ToRequest() const {
+      return {file.reader->view(), file.content.inode, {offset, end_offset - offset}};
+    }
+
     ReleasedFile file;
     uint64_t offset;
     uint64_t end_offset;
     PrefetchKind kind;
-  };
-
-  struct Source {
-    uint64_t in_flight_bytes = 0;
-    TimePoint resume_time = TimePoint::min();  // After a failure.
+    TimePoint expiry_time;
   };
 
   std::shared_ptr<Block> FindBlock(const ReleasedFile& file, uint64_t offset);
@@ -88,10 +91,14 @@ class ReleaseContent {
   void AddCredit(uint64_t bytes);
 
   size_t GetWindowLimit(PrefetchKind kind) const;
+  void Enqueue(QueuedRange range);
+  bool IsShared(const QueuedRange& range) const;
+  TimePoint GetStartTime(const QueuedRange& range);
   Task<> RunQueue();
-  Address ChooseSource();
-  Task<> FetchBlock(ReleasedFile file, ByteRange range, PrefetchKind kind, std::shared_ptr<Block> block);
-  Task<Result<BufferList>> FetchFromSite(ReleasedFile file, ByteRange range);
+  Task<Result<BufferList>> FetchFromSite(const QueuedRange& queued);
+  Task<Result<BufferList>> FetchFromGroup(QueuedRange queued);
+  Task<> FetchBlock(QueuedRange queued, std::shared_ptr<Block> block, Task<Result<BufferList>> fetch);
+  Task<Result<BufferList>> FetchWhenAdmitted(PrefetchRequest request);
   void EvictOldestBlock();
   Task<> RunExpiry();
 
@@ -105,8 +112,9 @@ class ReleaseContent {
   LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
   std::deque<std::shared_ptr<Block>> resident_blocks_;  // Oldest first.
   uint64_t resident_bytes_ = 0;
-  std::deque<QueuedRange> queue_;
-  std::map<Address, Source> sources_;
+  std::deque<QueuedRange> stream_queue_;
+  std::deque<QueuedRange> guess_queue_;
+  PrefetchSources sources_{sites_};
   uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
   WaitQueue queue_or_window_changed_;
   TaskGroup fetches_;

@@ -45,8 +45,9 @@ void ReleasePrefetcher::RecordRead(const ReleasedFile& file, InodeId directory, 
       content_.Prefetch(file, {range.offset - preceding_bytes, preceding_bytes}, PrefetchKind::kNeighbor);
       content_.Prefetch(file, {range.offset, length - preceding_bytes}, PrefetchKind::kNeighbor);
     }
-    next_request_.requests_regions = true;
-    missed_.NotifyAll();
+    // Busy sites would rank regions only to refuse them.
+    next_request_.requests_regions = !content_.AreSitesBusy();
+    if (next_request_.requests_regions) missed_.NotifyAll();
   }
 
   const bool continues_stream = range.offset == state.stream.offset + state.stream.length;

@@ -7,6 +7,7 @@
 #include "rpc/schema/cache_group.h"
 #include "rpc/schema/direct_path.h"
 #include "rpc/schema/load.h"
+#include "rpc/schema/prefetch.h"
 
 namespace rowan {
 
@@ -43,6 +44,7 @@ class LoadMeter {
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
   static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
   static Sample Describe(const ReadProvenPagesRequest& request) { return {LoadKind::kRead, request.block.volume}; }
+  static Sample Describe(const PrefetchRequest& request) { return Describe(request.ToReadRequest()); }
   static Sample Describe(const QueryRequest& request) { return {LoadKind::kQuery, request.query.view.volume}; }
   static Sample Describe(const MutateRequest& request) {
     return {request.GetDataSize() == 0 ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,
@@ -53,7 +55,7 @@ class LoadMeter {
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
-      if constexpr (std::is_same_v<Response, ReadResponse> || std::is_same_v<Response, ProvenPages>) {
+      if constexpr (requires { response->data; }) {
         sample.byte_count = response.ok() ? response->data.size() : 0;
       } else if constexpr (std::is_same_v<Response, PlanReadResponse>) {
         sample.byte_count = response.ok() ? response->GetDataSize() : 0;

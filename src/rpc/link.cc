@@ -63,6 +63,11 @@ size_t Link::GetUnsentBytes() const {
 
 size_t Link::GetPrimaryBacklog() const { return primary_->frames.GetQueuedBytes(); }
 
+std::optional<SendProgress> Link::GetSendProgress(Lane lane) const {
+  if (lane == Lane::kBulk && !bulk_) return std::nullopt;
+  return GetStream(lane).frames.connection().GetSendProgress();
+}
+
 bool Link::HasIncompleteFrame() const {
   return primary_->frames.has_unparsed_bytes() || (bulk_ && bulk_->frames.has_unparsed_bytes());
 }

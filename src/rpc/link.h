@@ -55,6 +55,8 @@ class Link {
   size_t GetUnsentBytes() const;
   // Bytes that wait for the primary connection's write in progress.
   size_t GetPrimaryBacklog() const;
+  // Of the connection `lane`; nullopt if there is none.
+  std::optional<SendProgress> GetSendProgress(Lane lane) const;
   bool HasIncompleteFrame() const;
   // Of the frame that is arriving on the connection `lane`; 0 if there is none.
   uint64_t GetIncompleteCallId(Lane lane) const;

@@ -173,6 +173,22 @@ Task<> RpcServer::WaitUntilIdle() {
 
 size_t RpcServer::GetWaitingRequestCount() const { return state_->context.waiting_request_count; }
 
+Duration RpcServer::GetQueueingDelay() const {
+  return std::max(state_->context.short_queue.GetQueueingDelay(), state_->context.bulk_queue.GetQueueingDelay());
+}
+
+RpcServer::SendProgressMap RpcServer::ListSendProgress() const {
+  SendProgressMap connections;
+  for (const ServerSession& session : state_->sessions) {
+    for (size_t lane = 0; lane < kLaneCount && session.link() != nullptr; ++lane) {
+      if (const std::optional<SendProgress> progress = session.link()->GetSendProgress(static_cast<Lane>(lane))) {
+        connections[{session.link()->id(), lane}] = *progress;
+      }
+    }
+  }
+  return connections;
+}
+
 void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
   for (const ServerSession& session : state_->sessions) {
     if (session.link() == nullptr || !peers->IsRevoked(session.peer())) continue;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -28,6 +29,8 @@ class RpcServer {
   // Returns the server of another event loop that shall serve a new link, or nullopt to keep it.
   using ConnectionRouter = std::function<std::optional<Remote<RpcServer>>(const PeerIdentity&, const Hello&)>;
   using ReplySizeFunction = size_t (*)(const Buffer& request);
+  // By link id and Lane.
+  using SendProgressMap = std::map<std::pair<uint64_t, size_t>, SendProgress>;
 
   struct SessionInfo {
     uint64_t link_id = 0;
@@ -51,6 +54,9 @@ class RpcServer {
   Task<> WaitUntilIdle();
   // Requests of MethodKind::kHostIo that have arrived and have not started, unless a rate limit delays them.
   size_t GetWaitingRequestCount() const;
+  // How long those requests currently wait, in the slower lane.
+  Duration GetQueueingDelay() const;
+  SendProgressMap ListSendProgress() const;
   // Closes the links of revoked peers and refuses new ones. Also checks the senders that requests name (I16).
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
   // Applies to the requests of MethodKind::kHostIo.

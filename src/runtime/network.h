@@ -28,6 +28,15 @@ struct PeerIdentity {
   std::string host_name;
 };
 
+// The sending side of a connection, as its transport sees it.
+struct SendProgress {
+  // Both only grow, and are equal once the peer's kernel has acknowledged all that the transport has accepted.
+  uint64_t written_bytes = 0;
+  uint64_t acknowledged_bytes = 0;
+  uint32_t segment_bytes = 0;
+  Duration min_round_trip_time{};
+};
+
 class Network;
 
 // Destroying a Connection closes it. One Read and one Write may be pending at a time.
@@ -40,6 +49,8 @@ class Connection {
   virtual const PeerIdentity& peer() const = 0;
   // False if the peer's kernel has received all that was written, whether or not its process is reading.
   virtual bool HasUnacknowledgedData() const = 0;
+  // All zero if the transport does not measure it.
+  virtual SendProgress GetSendProgress() { return {}; }
 
   // Optional before Read. It lets the caller choose the destination once there is input, and may complete early.
   virtual Task<> WaitForInput() { co_return; }

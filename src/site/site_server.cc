@@ -155,12 +155,13 @@ struct SiteServer::State {
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
   ReadAdvisor advisor;
+  SpareCapacity spare_capacity;
   CacheGroupTable cache_groups{[this](const PeerIdentity& host, const std::string& channel) {
     return !context.rpc_client.peer_directory().IsRevoked(host) && CheckChannelAccess(host, channel).ok();
   }};
   SiteStorage storage;
   CallReceiver<SiteStorage> storage_receiver{context.runtime, storage};
-  const SiteWorker::Shared shared{options, storage_receiver.remote(), storage.view_change_count(),
+  const SiteWorker::Shared shared{options, spare_capacity, storage_receiver.remote(), storage.view_change_count(),
                                   std::make_shared<SharedBlockCache>(options.payload.cache_bytes)};
   std::optional<WorkerGroup> workers;
 };

@@ -22,6 +22,7 @@ SiteWorker::SiteWorker(NodeContext context, const Shared& shared)
   LoadMeter& load_meter = context.cluster.load_meter();
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleQuery);
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleRead);
+  load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandlePrefetch);
   load_meter.RegisterMetered(context.rpc_server, this, &SiteWorker::HandleReadProvenPages);
 }
 
@@ -52,7 +53,29 @@ Task<Result<VersionedAnswer>> SiteWorker::HandleQuery(const PeerIdentity& peer, 
 }
 
 Task<Result<ReadResponse>> SiteWorker::HandleRead(const PeerIdentity& peer, ReadRequest request) {
+  RecordRead(std::min<uint64_t>(request.range.length, kMaxIoBytes));
   return RunIfPermitted(peer, request.view, file_reader_.Read(*this, request));
+}
+
+void SiteWorker::RecordRead(uint64_t byte_count) {
+  send_monitor_.StartSampling();
+  shared_.spare_capacity.RecordRead(byte_count);
+}
+
+Task<Result<PrefetchResponse>> SiteWorker::HandlePrefetch(const PeerIdentity& peer, PrefetchRequest request) {
+  return RunIfPermitted(peer, request.view, ReadIfAdmitted(peer, request));
+}
+
+Task<Result<PrefetchResponse>> SiteWorker::ReadIfAdmitted(const PeerIdentity& peer, PrefetchRequest request) {
+  send_monitor_.StartSampling();
+  const auto decision = shared_.spare_capacity.AdmitPrefetch(peer, request.GetCostBytes(), context_.runtime.Now());
+  if (!decision.is_admitted()) {
+    ++refused_prefetch_count_;
+    co_return PrefetchResponse{.retry_delay = decision.retry_delay};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(ReadResponse response, co_await file_reader_.Read(*this, request.ToReadRequest()));
+  prefetched_bytes_ += response.data.size();
+  co_return PrefetchResponse{std::move(response.data), decision.bytes_per_second};
 }
 
 // The owner passes the pages to any host of `request.channel`, so its own grants on other channels do not count (I20).
@@ -67,6 +90,7 @@ Task<Result<ProvenPages>> SiteWorker::HandleReadProvenPages(const PeerIdentity& 
                           request.channel, view.snapshot, view.volume);
     }
   }
+  RecordRead(request.GetMaxReplySize());
   co_return co_await block_prover_.ReadPages(std::move(request));
 }
 

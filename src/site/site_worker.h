@@ -8,8 +8,10 @@
 
 #include "cluster/worker_group.h"
 #include "reader/file_reader.h"
+#include "rpc/schema/prefetch.h"
 #include "runtime/batcher.h"
 #include "site/block_prover.h"
+#include "site/send_monitor.h"
 #include "site/site_options.h"
 #include "store_client/cached_reader.h"
 #include "store_client/replica_reader.h"
@@ -23,6 +25,7 @@ class SiteWorker final : public Worker, private MapSource {
   // What all workers use. It outlives them.
   struct Shared {
     const SiteOptions& options;
+    SpareCapacity& spare_capacity;
     Remote<SiteStorage> storage;
     const std::atomic<uint64_t>& view_change_count;  // As in SiteStorage.
     std::shared_ptr<SharedBlockCache> block_cache;
@@ -35,6 +38,9 @@ class SiteWorker final : public Worker, private MapSource {
  private:
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<PrefetchResponse>> HandlePrefetch(const PeerIdentity& peer, PrefetchRequest request);
+  Task<Result<PrefetchResponse>> ReadIfAdmitted(const PeerIdentity& peer, PrefetchRequest request);
+  void RecordRead(uint64_t byte_count);
   Task<Result<ProvenPages>> HandleReadProvenPages(const PeerIdentity& peer, ReadProvenPagesRequest request);
   // Runs `task` if `view` is staged, and `peer` may read one of its channels.
   template <typename T>
@@ -52,6 +58,9 @@ class SiteWorker final : public Worker, private MapSource {
   NodeContext context_;
   const Shared& shared_;
   uint64_t& query_count_;
+  uint64_t& prefetched_bytes_ = context_.runtime.metrics().GetValue("site_prefetched_bytes_total");
+  uint64_t& refused_prefetch_count_ = context_.runtime.metrics().GetValue("site_prefetch_refusals_total");
+  SendMonitor send_monitor_{context_.runtime, context_.rpc_server, shared_.spare_capacity};
   // A cache of the staged views, which is valid while `shared_.view_change_count` equals `view_change_count_`.
   absl::flat_hash_map<View, std::vector<std::string>> channels_by_view_;
   uint64_t view_change_count_ = 0;

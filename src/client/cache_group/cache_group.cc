@@ -24,6 +24,11 @@ uint64_t ComputePlacementHash(const SharedBlockId& block) {
   return ComputeChecksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
 }
 
+SharedBlockId GetBlockId(const ReleasedFile& file, uint64_t offset) {
+  const auto& [volume, inode, content_version, change_time] = file.content;
+  return {volume, inode, content_version, change_time, file.size, offset / kSharedBlockBytes};
+}
+
 }  // namespace
 
 CacheGroup::CacheGroup(ServerPool& sites, CacheGroupOptions options)
@@ -130,19 +135,24 @@ void CacheGroup::RecordSiteRead(TimePoint start_time) {
   policy_.RecordSiteRead(now - start_time, sites_.rpc_client().GetRoundTripTime(sites_.current_address()), now);
 }
 
+std::optional<uint64_t> CacheGroup::FindOwner(const SharedBlockId& block) {
+  const uint64_t placement_hash = ComputePlacementHash(block);
+  return policy_.ShouldShare(placement_hash, runtime_.Now()) ? peers_.FindOwner(placement_hash) : std::nullopt;
+}
+
+bool CacheGroup::HasOwner(const ReleasedFile& file, uint64_t offset) {
+  return runtime_.Now() < membership_->expiry_time && FindOwner(GetBlockId(file, offset));
+}
+
 Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bool is_guess) {
   const TimePoint now = runtime_.Now();
   if (now >= membership_->expiry_time) co_return MakeError(ErrorCode::kUnavailable);
   if (membership_->site != sites_.current_address()) RequestRenewal();
 
-  const ContentKey& content = file.content;
   std::vector<Task<Result<BufferList>>> reads;
   for (uint64_t offset = range.offset, end_offset = offset + range.length; offset < end_offset;) {
-    const SharedBlockId block{content.volume,      content.inode, content.content_version,
-                              content.change_time, file.size,     offset / kSharedBlockBytes};
-    const uint64_t placement_hash = ComputePlacementHash(block);
-    const std::optional<uint64_t> owner_id =
-        policy_.ShouldShare(placement_hash, now) ? peers_.FindOwner(placement_hash) : std::nullopt;
+    const SharedBlockId block = GetBlockId(file, offset);
+    const std::optional<uint64_t> owner_id = FindOwner(block);
     if (!owner_id) {
       runtime_.metrics().GetValue("cache_group_bypassed_bytes_total") += range.length;
       co_return MakeError(ErrorCode::kUnavailable);

@@ -33,6 +33,8 @@ class CacheGroup {
   // `range` lies within the file. `is_guess` says that no reader waits for it. kNotFound if the owner lacks a guess,
   // and kUnavailable if the caller should ask a site.
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range, bool is_guess);
+  // Whether Read would ask a member for the block at `offset`.
+  bool HasOwner(const ReleasedFile& file, uint64_t offset);
   // Call it after each read from a site.
   void RecordSiteRead(TimePoint start_time);
 
@@ -42,6 +44,8 @@ class CacheGroup {
   // Returns whether the members have changed.
   Task<Result<bool>> RenewMembership();
   void RequestRenewal();
+  // Returns nullopt if `block` is not shared.
+  std::optional<uint64_t> FindOwner(const SharedBlockId& block);
   // `range` is relative to the block.
   Task<Result<BufferList>> ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range);
   Task<SharedPages> ReadOwnedPages(ReadSharedPagesRequest request);

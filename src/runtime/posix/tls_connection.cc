@@ -1,6 +1,8 @@
 #include "runtime/posix/tls_connection.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/ioctl.h>
@@ -137,6 +139,21 @@ class TlsConnection final : public Connection {
     return ioctl(socket_.get(), SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
   }
 
+  SendProgress GetSendProgress() override {
+    // An idle connection costs no system call.
+    if (!std::exchange(has_sent_, false) && progress_.acknowledged_bytes == progress_.written_bytes) return progress_;
+    tcp_info info{};
+    socklen_t info_size = sizeof(info);
+    int queued_bytes = 0;
+    if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
+        ioctl(socket_.get(), SIOCOUTQ, &queued_bytes) == 0) {
+      // An acknowledgement between the two calls makes the sum too small.
+      progress_ = {std::max<uint64_t>(progress_.written_bytes, info.tcpi_bytes_acked + queued_bytes),
+                   info.tcpi_bytes_acked, info.tcpi_snd_mss, info.tcpi_min_rtt * 1us};
+    }
+    return progress_;
+  }
+
   Task<> WaitForInput() override {
     if (!status_.ok() || !ciphertext_.input.empty() || SSL_pending(session_.get()) > 0) co_return;
     co_await watcher_->WaitUntilReadable();
@@ -245,6 +262,7 @@ class TlsConnection final : public Connection {
       const ssize_t count = send(socket_.get(), output.data() + sent_size_, output.size() - sent_size_, MSG_NOSIGNAL);
       if (count < 0 && errno != EAGAIN) RecordError(std::generic_category().message(errno));
       if (count > 0) sent_size_ += count;
+      has_sent_ = true;
       if (status_.ok() && sent_size_ < output.size()) return false;
     }
     sent_size_ = 0;
@@ -297,6 +315,8 @@ class TlsConnection final : public Connection {
   Buffer retained_input_;  // Owns ciphertext_.input across suspensions.
   size_t sent_size_ = 0;   // Of ciphertext_.output.
   uint64_t bytes_under_key_ = 0;
+  SendProgress progress_;
+  bool has_sent_ = false;  // Since `progress_` was measured.
   bool is_writing_ = false;
   bool is_readable_ = false;
 };
