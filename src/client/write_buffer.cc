@@ -179,8 +179,9 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
   --in_flight_count_;
   piece.is_answered = true;
   if (error_.ok()) error_ = result.ok() ? result->queued_change_error : result.status();
-  if (result.ok() && result->attributes) {
-    attributes_.content_version = std::max(attributes_.content_version, result->attributes->content_version);
+  if (result.ok() && result->attributes && result->attributes->content_version >= attributes_.content_version) {
+    attributes_.content_version = result->attributes->content_version;
+    saved_allocated_bytes_ = result->attributes->allocated_bytes;
   }
   if (result.ok()) allowance_.UpdateLimit(result->allowance);
   // A piece may only have been queued, until every earlier one has been answered without an error too.
@@ -192,6 +193,9 @@ Task<> WriteBuffer::CommitPiece(uint64_t index) {
     memory_.dirty_payload_bytes -= GetPiece(committed_index_).size;
     committed_bytes_ += capacity;
     memory_.committed_bytes += capacity;
+  }
+  if (error_.ok() && !HasUncommittedChanges() && saved_allocated_bytes_) {
+    attributes_.allocated_bytes = *std::exchange(saved_allocated_bytes_, std::nullopt);
   }
   RetainUnsavedChanges();
   DropCommittedPieces(/*drops_all=*/false);

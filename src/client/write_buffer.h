@@ -111,6 +111,8 @@ class WriteBuffer {
   void DropCommittedPieces(bool drops_all);
 
   Attributes attributes_;
+  // From the newest commit. It replaces the upper bound in `attributes_` once every change has committed.
+  std::optional<uint64_t> saved_allocated_bytes_;
   const Version epoch_;
   WriteMemory& memory_;
   Committer commit_;
