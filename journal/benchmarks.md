@@ -22,7 +22,7 @@ estimates, chosen before any run on Rowan. Options are marked *reasoned* unless 
 
 The assets take 176 MiB. Each version replaces every tenth file (20 MiB), and version 2 includes the hottest of each
 kind, so that a rollout cannot go unnoticed. The **cold start** is the time from a task's start until its small files
-are loaded, for the first task of each of the 32 threads; its p99 is therefore the slowest of them.
+and texture headers are read, for the first task of each of the 32 threads; its p99 is therefore the slowest of them.
 
 Each file starts with its version, and the rest is a function of (file, version, offset). So a reader needs no copy, and
 tells wrong bytes from a stale or mixed version.
@@ -44,6 +44,18 @@ check only that it is whole and never goes back.
 
 These amounts may differ from those of the program that first measured the peers, so compare only with peers
 measured by this one (`tools/benchmark.py --systems`).
+
+### At the farm's ratios (`tools/farm_wave.py`)
+
+The amounts above, with 2 hosts per site, hid that prefetching fills the sites' links. The shapes in `tools/harness/wave_shapes.py`
+read 22 MB per task. With them, release 0.2 made about 4 tasks/s on the farm slice (67 of 80 machines reported), and its sites sent
+10 bytes per distinct byte. With `--write-back --no-prefetch` it made 36, and cached MooseFS 16 to 25. The one-machine form shows the
+same: 1.0, 6.3 and 5.2 tasks/s, one run each.
+
+- That form adds no delay, so it does not show the slice's next limit, which is hundreds of misses in series.
+- TCP's own segment counter was tried for messages, but a tunnel's segments inflated it. The interface's packets
+  are counted instead, which includes bare acknowledgements.
+- The rate divides by the time until the last task has ended, so one starved VM can lower it by a fifth.
 
 ## Peak load (`rowan bench load`)
 
