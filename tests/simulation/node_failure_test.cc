@@ -1,4 +1,6 @@
 // Partitions, lost and damaged disks, full disks and changes of membership (I9, I15).
+#include "payload/block_checksums.h"
+#include "rpc/schema/store.h"
 #include "simulation/cluster_load.h"
 #include "simulation/scenario.h"
 
@@ -183,6 +185,22 @@ TEST_F(NodeFailureTest, GatewayWithAnOldTopologyCannotPutOnDrainedStores) {
   EXPECT_THAT(Read(reader, file), IsOkAndHolds(is_acknowledged ? 2 : 1));
   cluster_->simulator().UnblockAllLinks();
   EXPECT_TRUE(cluster_->WaitUntil([&] { return Run(writer.WritePattern(file, kRange, 3)).ok(); }));
+}
+
+// A gateway soon learns the new topology, so this test sends the delayed puts itself.
+TEST_F(NodeFailureTest, NoStoreAcknowledgesAPutOfASealedEpoch) {
+  StartCluster({.store_count = 3});
+  const std::vector<std::string> old_stores = cluster_->ListNodes(NodeKind::kStore);
+  const auto put_object = [&](const std::string& store_name, uint64_t sequence) {
+    const ObjectId object{volume_.id, Generation(1), sequence, Placement(1)};
+    const PutObjectRequest request{object, Epoch(1), EncodeBlocks(object, Buffer::Copy("pixels"))};
+    return Run(cluster_->CallNode(store_name, request)).status();
+  };
+  for (const std::string& name : old_stores) ASSERT_THAT(put_object(name, 1), IsOk());
+  Run(cluster_->AddNode(NodeKind::kStore));
+  ASSERT_THAT(Run(cluster_->CallCatalog(DrainNodeRequest{.name = "store-0"})), IsOk());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountPlacementGroups("store-0") == 0; }));
+  for (const std::string& name : old_stores) EXPECT_EQ(put_object(name, 2).code, ErrorCode::kStaleEpoch) << name;
 }
 
 TEST_F(NodeFailureTest, FlippedBitsAreDetectedAndRepairedAndNeverReturned) {
