@@ -83,6 +83,19 @@ def test_closed_temporary_files_do_not_count(shots_cluster, options):
             file.write(bytes(3 * MIB))
 
 
+@pytest.mark.parametrize("is_anonymous", [False, True], ids=["unlinked", "anonymous"])
+def test_lowered_quota_applies_to_a_leased_file_without_a_name(shots_cluster, is_anonymous):
+    shots_cluster.run("volume", "resize", "shots", "--quota", "1G")
+    root = shots_cluster.mount("shots", "--write-back").path
+    with tempfile.TemporaryFile(dir=root, buffering=0) if is_anonymous else open(root / "temporary", "wb", 0) as file:
+        (root / "temporary").unlink(missing_ok=True)
+        for _ in range(2):
+            file.write(bytes(1000))
+        shots_cluster.run("volume", "resize", "shots", "--quota", "64K")
+        with expect_errno(errno.EDQUOT):
+            file.write(bytes(MIB // 4))
+
+
 def test_block_count_excludes_truncated_data(shots_cluster):
     path = shots_cluster.mount("shots", "--write-back").path / "sparse"
     with open(path, "wb", buffering=0) as file:
