@@ -1,5 +1,6 @@
 #include "client/cache_group/owned_blocks.h"
 
+#include "client/cache_group/sharing_policy.h"
 #include "rpc/schema/gateway.h"
 
 namespace rowan {
@@ -11,12 +12,9 @@ constexpr size_t kBlockOverheadBytes = 3 * kKiB;
 constexpr Duration kIdleTimeout = 10min;
 constexpr int kPopularCallerCount = 4;
 constexpr uint64_t kMaxFetchingBytes = 16 * kMiB;
-// Beyond this, only the pages that readers wait for are fetched.
-constexpr uint64_t kMaxGuessingBytes = 1 * kMiB;
-// A fetch that takes this much longer than the shortest round trip has waited in a queue, and stops guesses for a
-// while.
-constexpr Duration kMaxQueueingDelay = 40ms;
-constexpr Duration kGuessPause = 100ms;
+// Each byte that the site sends without queueing permits this many bytes that no reader waits for.
+constexpr uint64_t kGuessBytesPerFastByte = 2;
+constexpr uint64_t kMaxGuessAllowanceBytes = 1 * kMiB;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kSilenceTimeout = 400ms;
 // Members meanwhile ask the site themselves, and so fail over if it is down.
@@ -67,14 +65,17 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
   co_return response;
 }
 
-PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) const {
+PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) {
   const TimePoint now = runtime_.Now();
   if (request.caller.key_id != key_id_ || now < fetch_resume_time_ || fetching_bytes_ >= kMaxFetchingBytes) return 0;
-  if (std::popcount(block.caller_bits) >= kPopularCallerCount && now >= guess_resume_time_ &&
-      fetching_bytes_ < kMaxGuessingBytes) {
-    return request.block.GetAllPages() & ~block.present_pages;
+  const PageMask awaited_pages = request.is_guess ? 0 : request.pages & ~block.present_pages;
+  const PageMask missing_pages = request.block.GetAllPages() & ~block.present_pages;
+  const uint64_t guessed_bytes = request.block.CountBytes(missing_pages & ~awaited_pages);
+  if (std::popcount(block.caller_bits) < kPopularCallerCount || guessed_bytes > guess_allowance_bytes_) {
+    return awaited_pages;
   }
-  return request.is_guess ? 0 : request.pages & ~block.present_pages;
+  guess_allowance_bytes_ -= guessed_bytes;
+  return missing_pages;
 }
 
 Task<> OwnedBlocks::FetchPages(ReadProvenPagesRequest request, std::shared_ptr<Block> block) {
@@ -89,8 +90,9 @@ Task<> OwnedBlocks::FetchPages(ReadProvenPagesRequest request, std::shared_ptr<B
 
   const TimePoint now = runtime_.Now();
   if (IsRetryable(response.code())) fetch_resume_time_ = now + kFailedSiteDelay;
-  if (now - start_time > rpc_client_.GetRoundTripTime(site_) + kMaxQueueingDelay)
-    guess_resume_time_ = now + kGuessPause;
+  const bool is_fast = response.ok() && !IsSiteReadSlow(now - start_time, rpc_client_.GetRoundTripTime(site_));
+  guess_allowance_bytes_ =
+      is_fast ? std::min(guess_allowance_bytes_ + kGuessBytesPerFastByte * byte_count, kMaxGuessAllowanceBytes) : 0;
   if (!response.ok() || response->data.size() != byte_count) co_return;
 
   // A slice would keep the whole receive buffer alive.

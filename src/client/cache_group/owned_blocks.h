@@ -34,8 +34,8 @@ class OwnedBlocks {
     WaitQueue fetch_ended;
   };
 
-  // Zero if the request is declined.
-  PageMask ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) const;
+  // Zero if the request is declined. The pages that no reader waits for are charged to `guess_allowance_bytes_`.
+  PageMask ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block);
   Task<> FetchPages(ReadProvenPagesRequest request, std::shared_ptr<Block> block);
   Task<> DropBlocksWhenIdle();
 
@@ -47,7 +47,7 @@ class OwnedBlocks {
   LruCache<SharedBlockId, std::shared_ptr<Block>> blocks_;
   uint64_t fetching_bytes_ = 0;
   TimePoint fetch_resume_time_ = TimePoint::min();  // After the site has failed.
-  TimePoint guess_resume_time_ = TimePoint::min();  // After the site has been slow.
+  uint64_t guess_allowance_bytes_ = 0;
   TimePoint last_read_time_;
   uint64_t& fetched_bytes_ = runtime_.metrics().GetValue("cache_group_fetched_bytes_total");
   TaskGroup fetches_;

@@ -17,13 +17,17 @@ constexpr uint64_t kSamplingInterval = 16;
 
 }  // namespace
 
+bool IsSiteReadSlow(Duration response_time, Duration round_trip_time) {
+  return response_time > 2 * round_trip_time + kMaxSiteQueueingDelay;
+}
+
 bool SharingPolicy::ShouldShare(uint64_t placement_hash, TimePoint now) const {
   return (is_site_crowded_ || now < congestion_end_time_) &&
          (balance_bytes_ > 0 || placement_hash % kSamplingInterval == 0);
 }
 
 void SharingPolicy::RecordSiteRead(Duration response_time, Duration round_trip_time, TimePoint now) {
-  const bool is_slow = response_time > 2 * round_trip_time + kMaxSiteQueueingDelay;
+  const bool is_slow = IsSiteReadSlow(response_time, round_trip_time);
   slow_read_count_ = std::clamp(slow_read_count_ + (is_slow ? 1 : -1), 0, kCongestedReadCount);
   if (slow_read_count_ == kCongestedReadCount) congestion_end_time_ = now + kCongestionDuration;
 }

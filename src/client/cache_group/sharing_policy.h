@@ -6,6 +6,9 @@
 
 namespace rowan {
 
+// Whether a read has waited in a queue. `round_trip_time` is the shortest to its site.
+bool IsSiteReadSlow(Duration response_time, Duration round_trip_time);
+
 class SharingPolicy {
  public:
   // So many hosts saturate their site when they start together, before any of them could measure it.
