@@ -227,7 +227,8 @@ TEST_F(CacheGroupTest, OwnerFetchesAGuessOnlyIfItIsPopular) {
   }
   EXPECT_EQ(Run(member.ReadFrom(hosts_[0], files_[0]))->fetched_bytes, kSharedPageBytes);
   // Fast fetches earn the allowance for a guess.
-  const ReadSharedPagesRequest whole_block{member.self, files_[0].view.snapshot, files_[0].GetFirstBlock(), ~PageMask()};
+  const ReadSharedPagesRequest whole_block{member.self, files_[0].view.snapshot, files_[0].GetFirstBlock(),
+                                           ~PageMask()};
   ASSERT_THAT(Run(member.peer_client.Call("host-0:7900", whole_block, 5s)), IsOk());
   EXPECT_TRUE(Run(member.ReadFrom(hosts_[0], files_[1], /*is_guess=*/true))->pages.data.empty());
   bool has_data = false;

@@ -144,6 +144,11 @@ bool CacheGroup::HasOwner(const ReleasedFile& file, uint64_t offset) {
   return runtime_.Now() < membership_->expiry_time && FindOwner(GetBlockId(file, offset));
 }
 
+bool CacheGroup::DeclinesGuess(const ReleasedFile& file, uint64_t offset) {
+  return !policy_.ShouldGuess(ComputePlacementHash(GetBlockId(file, offset)), file.size <= kSharedBlockBytes) &&
+         HasOwner(file, offset);
+}
+
 Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bool is_guess) {
   const TimePoint now = runtime_.Now();
   if (now >= membership_->expiry_time) co_return MakeError(ErrorCode::kUnavailable);
@@ -163,12 +168,17 @@ Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bo
         *owner_id, {membership_->self, file.reader->view().snapshot, block, GetPageMask(part), is_guess}, part));
     offset += part.length;
   }
+  if (!is_guess) policy_.RecordMiss(ComputePlacementHash(GetBlockId(file, range.offset)));
   co_return co_await ConcatenateReads(std::move(reads));
 }
 
 Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range) {
+  const TimePoint start_time = runtime_.Now();
   const SharedPages response =
       co_await (owner_id == request.caller.member_id ? ReadOwnedPages(request) : peers_.ReadPages(owner_id, request));
+  if (!request.is_guess) {
+    policy_.RecordPeerRead(runtime_.Now() - start_time, sites_.rpc_client().GetRoundTripTime(membership_->site));
+  }
   const BufferList& data = response.pages.data;
   if (data.empty()) {
     ++runtime_.metrics().GetValue(request.is_guess ? "cache_group_missed_guesses_total"

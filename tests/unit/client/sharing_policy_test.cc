@@ -23,5 +23,19 @@ TEST(SharingPolicyTest, SharesOnlyASampleWhileTheGroupSavesNothing) {
   EXPECT_EQ(CountSharedBlocks(policy), 160);
 }
 
+TEST(SharingPolicyTest, BusyHostsGuessOnlyAfterRepeatedMisses) {
+  SharingPolicy policy;
+  for (int count = 0; count < 2; ++count) policy.RecordMiss(1);
+  EXPECT_TRUE(policy.ShouldGuess(1, /*is_small_file=*/true));
+  EXPECT_FALSE(policy.ShouldGuess(1, /*is_small_file=*/false));
+  for (int count = 0; count < 4; ++count) policy.RecordMiss(1);
+  EXPECT_TRUE(policy.ShouldGuess(1, /*is_small_file=*/false));
+
+  for (int count = 0; count < 64; ++count) policy.RecordPeerRead(1ms, 1ms);
+  EXPECT_TRUE(policy.ShouldGuess(2, /*is_small_file=*/false));
+  policy.RecordPeerRead(5ms, 1ms);
+  EXPECT_FALSE(policy.ShouldGuess(2, /*is_small_file=*/false));
+}
+
 }  // namespace
 }  // namespace rowan
