@@ -275,8 +275,9 @@ Status ValidateArguments(const MirrorArguments& arguments) {
   if (arguments.resyncs && (arguments.interval || arguments.detaches)) {
     return MakeError(ErrorCode::kInvalidArgument, "--resync takes neither --every nor --detach");
   }
-  if (arguments.is_forced && !arguments.resyncs)
+  if (arguments.is_forced && !arguments.resyncs) {
     return MakeError(ErrorCode::kInvalidArgument, "--force needs --resync");
+  }
   if (arguments.interval == Duration::zero()) {
     return MakeError(ErrorCode::kInvalidArgument, "--every: the duration must not be 0");
   }

@@ -137,8 +137,9 @@ Status RunTransfer(const GlobalOptions& options, TransferArguments arguments, bo
                        progress.removed_entry_count);
   }
   if (!is_import) result["unfinished_files"] = progress.unfinished_files;
-  for (const std::string& description : progress.unfinished_files)
+  for (const std::string& description : progress.unfinished_files) {
     text += "\nUnfinished in this version: " + description;
+  }
   PrintResult(options, result, text);
   return {};
 }

@@ -102,8 +102,9 @@ bool WriteBackCache::CanBuffer(const File& file) const {
 }
 
 bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, size_t length) const {
-  if (!CanBuffer(file) || length == 0 || length > std::min(kMaxIoBytes, pool_.upload_window().GetCapacity()))
+  if (!CanBuffer(file) || length == 0 || length > std::min(kMaxIoBytes, pool_.upload_window().GetCapacity())) {
     return false;
+  }
   const uint64_t size = file.lease->buffer.attributes().size;
   const uint64_t offset = write.is_append ? size : write.offset;
   // The only condition that can be checked here is that the range is a hole, which holds past the end of the file.

@@ -128,8 +128,9 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
   if (needs_truncation && caller.thread_id() == 0) co_return MakeError(ErrorCode::kStale);
   const Status permission = co_await permissions_.CheckOpenInsteadOfCreation(caller, directory, file, flags);
   // The kernel knows the caller's groups, and decides when it repeats the call.
-  if (permission.code == ErrorCode::kPermissionDenied && !caller.HasKnownGroups())
+  if (permission.code == ErrorCode::kPermissionDenied && !caller.HasKnownGroups()) {
     co_return MakeError(ErrorCode::kStale);
+  }
   ROWAN_CO_RETURN_IF_ERROR(permission);
   kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
   PendingHandle handle(*this, file.inode, flags);

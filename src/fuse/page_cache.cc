@@ -29,8 +29,9 @@ bool HasSamePermissions(const Attributes& left, const Attributes& right) {
 Task<bool> ToleratesReadError(PosixRuntime& runtime, CallPart read) {
   const pid_t thread_id = read.thread_id;
   // The call of a preempted thread is not visible.
-  for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;)
+  for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;) {
     co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
   // A thread that waits for the page, and not for the reply, has sent a read-ahead.
   if (IsWaitingForPage(thread_id)) co_return true;
   co_return !read.IsOfExecutedProgram() && (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
@@ -257,8 +258,9 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
   if ((is_outdated() && file->attributes->size < attributes.size) ||
       (attributes.size < file->size.bytes && !co_await RecordSmallerSize(*file, attributes.size))) {
     session_.InvalidateAttributes(file->node);
-    if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)
+    if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version) {
       co_await DropPages(*file, {});
+    }
     co_return;
   }
   const bool has_grown =

@@ -97,8 +97,9 @@ Task<Result<typename Request::Response>> ForwardMirrorRequest(NodeContext contex
 Task<Result<VolumeInfo>> ForwardMirrorRequest(NodeContext context, const PeerIdentity& peer,
                                               LookUpVolumeRequest request) {
   // The grant is checked first, so that a refusal does not reveal whether the volume exists.
-  if (!request.volume)
+  if (!request.volume) {
     ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(context.cluster, peer, request.name, &Grant::may_mirror));
+  }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume,
                             co_await context.cluster.GetGroupClient(kCatalogGroup).Call(request, kForwardTimeout));
   ROWAN_CO_RETURN_IF_ERROR(CheckVolumeRight(context.cluster, peer, volume.name, &Grant::may_mirror));

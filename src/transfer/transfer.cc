@@ -123,8 +123,9 @@ Task<Result<std::vector<std::string>>> DescribeUnfinishedFiles(ViewReader& reade
   ROWAN_CO_ASSIGN_OR_RETURN(const UnfinishedPage page, co_await reader.RunQuery(ListUnfinishedQuery()));
   std::vector<std::string> descriptions;
   for (const UnfinishedFile& file : page.files) {
-    if (IsAtOrBelow(file.path, path) || IsAtOrBelow(path, file.path))
+    if (IsAtOrBelow(file.path, path) || IsAtOrBelow(path, file.path)) {
       descriptions.push_back(DescribeUnfinishedFile(file));
+    }
   }
   co_return descriptions;
 }

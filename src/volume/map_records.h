@@ -99,8 +99,8 @@ struct Inode {
   Version anonymous_version;  // Of its creation, while an anonymous file has never had a link.
   // The part of the allocated bytes that stopped counting towards the quotas at the last unlink, or at a later close.
   uint64_t uncharged_bytes = 0;
-  uint64_t removed_bytes = 0;  // The part of `mapped_bytes` that is known to be under `removals`.
-  bool has_allowance = false;  // Whether the file has a row in kAllowances.
+  uint64_t removed_bytes = 0;              // The part of `mapped_bytes` that is known to be under `removals`.
+  bool has_allowance = false;              // Whether the file has a row in kAllowances.
   std::vector<BrokenLease> broken_leases;  // At most one for each of `writers`.
 };
 
