@@ -2,6 +2,7 @@
 #include <random>
 #include <set>
 
+#include "rpc/schema/snapshot_names.h"
 #include "unit/volume/file_model.h"
 #include "unit/volume/test_mirror.h"
 #include "volume/chunk.h"
@@ -327,6 +328,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
     TestShard& shard = mirror_.shard;
     ASSERT_TRUE(shard.Apply(PromoteMirrorCommand{kGroup, kVolume}).ok());
     FinishRevert(shard);
+    // The promotion keeps this snapshot for a resync.
+    ASSERT_TRUE(
+        shard.Apply(DeleteSnapshotCommand{.volume = kVolume, .name = std::string(kPromotionSnapshotName)}).ok());
     shard.FreeInodes();
     shard.ReclaimAll();
     const Model model = snapshot_models_[mirror_.source_version].DropUnlinkedInodes();
