@@ -1,9 +1,7 @@
 #include "gateway/gateway_server.h"
 
 #include "gateway/delegation_handlers.h"
-#include "gateway/gateway_admission.h"
 #include "gateway/gateway_worker.h"
-#include "gateway/meta_latency_monitor.h"
 #include "gateway/session_balancer.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/granted_volumes.h"
@@ -52,7 +50,6 @@ struct GatewayServer::State {
 
   NodeContext context;
   const GatewayOptions options;
-  MetaLatencyMonitor latency_monitor{context};
   SessionBalancer balancer{context};
   CallReceiver<SessionBalancer> balancer_receiver{context.runtime, balancer};
   GatewayWorker::Shared shared{options, balancer_receiver.remote(),
@@ -77,7 +74,6 @@ Task<Status> GatewayServer::Start() {
   RegisterDelegationHandlers(state_->context);
   state_->workers.emplace(state_->context, state_->options.workers,
                           [&shared = state_->shared](NodeContext context, size_t index) {
-                            context.rpc_server.SetAdmissionPolicy(std::make_unique<GatewayAdmission>(context));
                             return std::make_unique<GatewayWorker>(context, shared, index);
                           });
   co_return {};

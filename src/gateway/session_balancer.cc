@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kMeasurementInterval = 500ms;
 constexpr Duration kFailurePenalty = 10s;
-constexpr Duration kOverloadPenalty = 2s;
 // One session asks for advice twice within this time only after a failover.
 constexpr Duration kMinAdviceInterval = 500ms;
 constexpr size_t kMinHomeGatewayCount = 4;
@@ -78,10 +77,6 @@ Task<> SessionBalancer::MeasureLoad() {
     const double running_count = ConvertToSeconds(added_latency) / ConvertToSeconds(current.time - previous.time);
     load_ = (load_ + running_count + static_cast<double>(current.waiting_request_count)) / 2;
     if (current.total.error_count != previous.total.error_count) RecordFailure();
-    // Between overloaded gateways a move gains nothing, and loses a warm cache.
-    if (current.waiting_request_count > 0 && previous.waiting_request_count > 0) {
-      unhealthy_until_ = std::max(unhealthy_until_, context_.runtime.Now() + kOverloadPenalty);
-    }
     active_volume_count_ = CountActiveVolumes(previous, current);
     previous = std::move(current);
   }

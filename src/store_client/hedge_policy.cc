@@ -6,7 +6,6 @@ bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_ti
   const TimePoint now = context_.runtime.Now();
   const bool is_late = now - start_time >= options_.max_hedge_delay;
   const bool is_silent = IsSilentSince(store, now - options_.max_hedge_delay);
-  health_.RecordLateRead(store);
   if (budget_ >= 1 && (is_late || IsSilentSince(store, wait_time))) {
     --budget_;
   } else if (!(is_late && is_silent) && now - start_time < options_.timeout / 3) {
