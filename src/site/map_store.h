@@ -2,9 +2,8 @@
 // fetched, and the releases that are staged.
 //
 // A page of a map and its pending objects are written atomically, a pending object is removed only after its payload is
-// durable, and a release is recorded only after its maps are complete. So after any crash, the pending objects are
-// all that is left to stage of a recorded release. Everything here can be staged again, so a damaged store is
-// discarded.
+// durable, and a release is recorded only after its volumes have no pending object. So after any crash, a recorded
+// release is complete. Everything here can be staged again, so a damaged store is discarded.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -70,7 +69,6 @@ class MapStore {
   // Adds to what is pending for the object already.
   void AddPendingObject(PendingObject pending);
   bool IsObjectPending(const ObjectId& object);
-  bool HasPendingObjects(VolumeId volume) { return !ListPendingObjects(volume, std::nullopt, 1).empty(); }
   void RemovePendingObject(const ObjectId& object);
   // In the order in which the objects were written, which is the same at every site.
   std::vector<PendingObject> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,

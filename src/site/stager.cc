@@ -26,9 +26,6 @@ std::vector<StagingProgress> Stager::GetProgress() const {
   for (const auto& [channel, job] : jobs_) {
     if (!job.is_finished) progress.push_back(job.progress);
   }
-  for (const auto& [key, job] : background_jobs_) {
-    if (!job.is_finished) progress.push_back(job.progress);
-  }
   return progress;
 }
 
@@ -44,7 +41,6 @@ MapState Stager::GetMapState(const View& view) const {
 Task<> Stager::Run() {
   while (!(co_await context_.follower.RefreshPlan()).ok()) {
   }
-  for (const auto& [key, release] : maps_.staged_releases()) StartBackgroundJob(release, {});
   while (true) {
     DropRetiredReleases();
     for (const VolumeId volume : maps_.replica().ListVolumes()) DropRetiredSnapshots(volume);
@@ -67,10 +63,6 @@ void Stager::DropRetiredReleases() {
     }
     entry = entry->second.is_finished || !plan.contains(key) ? jobs_.erase(entry) : std::next(entry);
   }
-  std::erase_if(background_jobs_, [&](const auto& entry) {
-    may_have_orphans_ |= !plan.contains(entry.first);
-    return entry.second.is_finished || !plan.contains(entry.first);
-  });
   for (const auto& [key, release] : maps_.staged_releases()) {
     if (!plan.contains(key)) retired_releases.push_back(key);
   }
@@ -120,12 +112,11 @@ Task<> Stager::WatchDisk(Job& job) {
 Task<> Stager::RunJob(Job& job, Release release) {
   Runtime& runtime = context_.node.runtime;
   const TimePoint start_time = runtime.Now();
-  const TimePoint payload_deadline = runtime.GetDeadline(context_.options.staging_timeout);
   Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);
   TaskGroup disk_watch;
   disk_watch.Spawn(WatchDisk(job));
   for (Status previous_error;;) {
-    const Status status = co_await StageRelease(job, release, payload_deadline);
+    const Status status = co_await StageRelease(job, release);
     if (status.ok()) break;
     if (status.code != previous_error.code) {
       LogWarning("cannot stage release {} of channel {:?}: {}", release.number, release.channel, status);
@@ -138,57 +129,24 @@ Task<> Stager::RunJob(Job& job, Release release) {
   LogInfo("staged release {} of channel {:?}: {} bytes in {:.3f} s", release.number, release.channel,
           job.progress.staged_bytes, ConvertToSeconds(runtime.Now() - start_time));
   ++runtime.metrics().GetValue("site_staged_releases_total");
-  StartBackgroundJob(release, job.sources);
   job.is_finished = true;
   context_.follower.RequestReport();
   changed_.NotifyAll();
 }
 
-Task<Status> Stager::StageRelease(Job& job, const Release& release, TimePoint payload_deadline) {
-  // A site that cannot fetch payload could not serve the release either, so the deadline does not end a failure.
-  const auto is_overdue = [&] { return context_.node.runtime.Now() >= payload_deadline && job.progress.problem.empty(); };
+Task<Status> Stager::StageRelease(Job& job, const Release& release) {
   for (const ReleasedVolume& volume : release.volumes) {
     if (maps_.FindChannels(volume.view) != nullptr) continue;
     const PlanFollower::Plan& plan = context_.follower.plan();
     const auto planned = plan.find(job.progress.release);
     if (planned == plan.end()) co_return MakeError(ErrorCode::kStale, "the release is retired");
     job.current_view = volume.view;
-    job.sources = planned->second.sources;
-    VolumeTransfer transfer(context_, volume.view, job.sources, job.progress, is_overdue);
+    VolumeTransfer transfer(context_, volume.view, planned->second.sources, job.progress);
     if (const Status status = co_await transfer.Run(); !status.ok()) {
       co_return MakeError(status.code, "volume {:?}: {}", volume.name, status);
     }
   }
   co_return co_await maps_.AddStagedRelease(release);
-}
-
-void Stager::StartBackgroundJob(const Release& release, std::vector<NodeId> sources) {
-  const auto is_incomplete = [this](const ReleasedVolume& volume) { return maps_.HasPendingObjects(volume.view.volume); };
-  if (std::ranges::none_of(release.volumes, is_incomplete)) return;
-  const ReleaseKey key{release.channel, release.number};
-  Job& job = background_jobs_[key];
-  job.progress.release = key;
-  job.sources = std::move(sources);
-  job.task.Spawn(RunBackgroundJob(job, release));
-}
-
-Task<> Stager::RunBackgroundJob(Job& job, Release release) {
-  for (const ReleasedVolume& volume : release.volumes) {
-    const auto should_yield = [&] {
-      return std::ranges::any_of(jobs_, [&](const auto& entry) { return entry.second.current_view.volume == volume.view.volume; });
-    };
-    for (Backoff backoff(context_.node.runtime, kMinRetryDelay, kMaxRetryDelay); maps_.HasPendingObjects(volume.view.volume);) {
-      co_await backoff.Wait();
-      if (should_yield()) continue;
-      job.progress.total_bytes = job.progress.staged_bytes;
-      VolumeTransfer transfer(context_, volume.view, job.sources, job.progress, should_yield);
-      const Status status = co_await transfer.Run();
-      job.progress.problem = status.ok() ? "" : fmt::format("volume {:?}: {}", volume.name, status);
-    }
-  }
-  job.is_finished = true;
-  context_.follower.RequestReport();
-  changed_.NotifyAll();
 }
 
 Task<> Stager::RunReclamation() {

@@ -1,6 +1,5 @@
 // Makes a site's maps and payload match the plan. Channels are staged concurrently, and each channel's releases in
-// ascending order; what the plan omits is dropped. Nothing is dropped before a plan has been read. The payload that a
-// release lacks after SiteOptions::staging_timeout is copied by a background job, which yields to new releases.
+// ascending order; what the plan omits is dropped. Nothing is dropped before a plan has been read.
 #pragma once
 
 #include <map>
@@ -23,7 +22,6 @@ class Stager {
   struct Job {
     StagingProgress progress;
     View current_view;
-    std::vector<NodeId> sources;  // The plan omits them once the release is staged.
     bool is_finished = false;
     TaskGroup task;
   };
@@ -35,10 +33,7 @@ class Stager {
   // Tells the catalog and the peers at once if the disk keeps `job` from finishing, so that neither waits for it.
   Task<> WatchDisk(Job& job);
   Task<> RunJob(Job& job, Release release);
-  Task<Status> StageRelease(Job& job, const Release& release, TimePoint payload_deadline);
-  // Does nothing unless a volume of `release` has pending objects.
-  void StartBackgroundJob(const Release& release, std::vector<NodeId> sources);
-  Task<> RunBackgroundJob(Job& job, Release release);
+  Task<Status> StageRelease(Job& job, const Release& release);
 
   Task<> RunReclamation();
   Task<Status> ReclaimSpace();
@@ -51,7 +46,6 @@ class Stager {
   bool is_reclamation_due_ = false;
   WaitQueue reclamation_due_;
   std::map<std::string, Job> jobs_;  // By channel.
-  std::map<ReleaseKey, Job> background_jobs_;
   TaskGroup tasks_;
 };
 

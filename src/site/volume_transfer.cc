@@ -18,12 +18,12 @@ constexpr size_t kMinObjectCost = 64 * kKiB;
 }  // namespace
 
 VolumeTransfer::VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources,
-                               StagingProgress& progress, std::function<bool()> should_defer_payload)
+                               StagingProgress& progress)
     : context_(context),
       replica_(context.maps.replica()),
       metrics_(context.node.runtime.metrics()),
       view_(view),
-      progress_(progress), should_defer_payload_(std::move(should_defer_payload)) {
+      progress_(progress) {
   const auto& nodes = context.node.cluster.topology().nodes;
   for (const NodeId source : sources) {
     const auto found = nodes.find(source);
@@ -72,7 +72,7 @@ Task<Status> VolumeTransfer::LockAndPullMap() {
   while (true) {
     volume_lock_ = {};
     std::optional<CursorSource> source;
-    if (!replica_.HasSnapshot(view_) || context_.maps.HasPendingObjects(view_.volume)) {
+    if (!replica_.HasSnapshot(view_) || !context_.maps.ListPendingObjects(view_.volume, std::nullopt, 1).empty()) {
       source = co_await WaitForPeer();
     }
     const Address peer = source ? peers_.front() : Address();
@@ -182,7 +182,6 @@ Task<Status> VolumeTransfer::PullObjects() {
   };
   uint64_t pending_bytes = 0;
   for (auto page = list_first_page(); !page.empty(); page = list_next_page(page)) {
-    if (should_defer_payload_()) co_return maps.status();
     for (const PendingObject& pending : page) {
       if (IsNeeded(pending)) {
         pending_bytes += pending.blocks.GetByteCount();
@@ -196,13 +195,12 @@ Task<Status> VolumeTransfer::PullObjects() {
   // The margin is for record headers, and for the unneeded blocks of prefixes.
   if (pending_bytes > 0) ROWAN_CO_RETURN_IF_ERROR(co_await EvictObjects(pending_bytes + pending_bytes / 4));
 
-  const auto should_stop = [this] { return !object_error_.ok() || should_defer_payload_(); };
   TaskGroup object_tasks;
-  for (auto page = list_first_page(); !page.empty() && !should_stop(); page = list_next_page(page)) {
+  for (auto page = list_first_page(); !page.empty() && object_error_.ok(); page = list_next_page(page)) {
     for (const PendingObject& pending : page) {
       const uint32_t length = pending.blocks.GetByteCount();
       Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(length, kMinObjectCost));
-      if (should_stop()) break;
+      if (!object_error_.ok()) break;
       if (context_.payload.HasSpaceFor(length)) co_await context_.rate_limiter.Acquire(length);
       object_tasks.Spawn(RunObjectTask(pending, std::move(permit)));
     }

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 
 #include "site/map_store.h"
@@ -32,10 +31,10 @@ struct StagingContext {
 
 class VolumeTransfer {
  public:
-  // Adds to `progress`. Once `should_defer_payload` returns true, the remaining objects stay pending.
-  VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources, StagingProgress& progress, std::function<bool()> should_defer_payload);
+  // Adds to `progress`.
+  VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources, StagingProgress& progress);
 
-  // Succeeds once the map is complete and each object is durable, is deferred or does not fit. It flushes no maps.
+  // Succeeds once the map is complete and each object is durable or does not fit. The maps are not yet flushed.
   Task<Status> Run();
 
  private:
@@ -63,7 +62,6 @@ class VolumeTransfer {
   Metrics& metrics_;
   const View view_;
   StagingProgress& progress_;
-  const std::function<bool()> should_defer_payload_;
   std::deque<Address> peers_;  // Those that have not failed, best first.
   // The peers with a lower node id. Any other is a source because it had reported the release as staged; if it has lost
   // its disk since, it may be waiting for this site.

@@ -212,35 +212,6 @@ TEST_F(SiteTest, ServesTheOldReleaseAndReportsProgressDuringAThrottledRoll) {
   ExpectContent(reader, GetView(reader, new_number), content_);
 }
 
-TEST_F(SiteTest, PayloadThatIsLeftAfterTheStagingTimeoutIsCopiedInTheBackground) {
-  StartCluster(3, [](SiteOptions& options) {
-    ThrottleStaging(options);
-    options.staging_timeout = 2s;
-  });
-  const auto count_copying_sites = [&] {
-    const auto channels = Run(cluster().CallCatalog(ListChannelsRequest{.includes_sites = true}));
-    return std::ranges::count_if(channels->front().releases.back().sites, [](const SiteReleaseStatus& site) {
-      return site.is_staged && site.progress.staged_bytes < site.progress.total_bytes;
-    });
-  };
-  WriteFiles(80);
-  Publish();
-  WriteFiles(2);
-  const ReleaseNumber number = Publish();
-  EXPECT_LT(GetStagedBytes("site-2"), 40 * kFileBytes);
-  cluster().RunFor(2s);
-  EXPECT_EQ(count_copying_sites(), 3);
-  EXPECT_GT(ExpectCurrentRelease("site-0", number), 0);
-  EXPECT_EQ(cluster().GetMetric("site_staged_store_bytes_total", "site-2"), 0);
-
-  cluster().GetHost("site-1").CutPower();
-  cluster().StartNode("site-1");
-  cluster().RunFor(60s);
-  EXPECT_EQ(count_copying_sites(), 0);
-  EXPECT_EQ(ExpectCurrentRelease("site-1", number), 0);
-  EXPECT_EQ(ExpectCurrentRelease("site-2", number), 0);
-}
-
 TEST_F(SiteTest, FallsBackToTheStoresWhenAllSourcesDie) {
   StartCluster(5, ThrottleStaging);
   WriteFiles(20);
