@@ -119,7 +119,8 @@ class Machine(ABC):
         mount_point.parent.chmod(0o755)
         self.cleanup.callback(shutil.rmtree, mount_point.with_name("state") / "cache", ignore_errors=True)
         unmount_command = ["umount", "-l"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
-        self.cleanup.callback(run_command, *unmount_command, mount_point)
+        # It fails if the mount has, and must not hide that error.
+        self.cleanup.callback(subprocess.run, [*unmount_command, mount_point])
         return mount_point
 
 
