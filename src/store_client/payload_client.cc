@@ -22,7 +22,8 @@ struct PayloadClient::State {
                       std::bind_front(&ReplicaReader::ReadBlocks, &reader)) {}
 
   Task<Status> DeleteCopies(NodeId store, std::span<const ObjectId> objects) {
-    while (!objects.empty() && health.IsResponsive(store)) {
+    while (!objects.empty()) {
+      if (!health.IsResponsive(store)) co_return MakeError(ErrorCode::kUnavailable, "store {} is unresponsive", store);
       const std::span<const ObjectId> page = objects.first(std::min(objects.size(), kMaxStoreListSize));
       objects = objects.subspan(page.size());
       const Result<Empty> result = co_await context.rpc_client.Call(
@@ -120,12 +121,15 @@ Task<Result<BufferList>> PayloadClient::ReadRange(ObjectRange range) { return st
 
 Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {
   std::map<NodeId, std::vector<ObjectId>> objects_by_store;
+  std::map<PlacementGroupId, StoreList> holders_by_group;
   for (const ObjectId& object : objects) {
     const PlacementGroup* group = FindPlacementGroup(state_->context.cluster.topology(), object.placement.group());
     if (group == nullptr) {
       co_return MakeError(ErrorCode::kUnavailable, "placement group {} is unknown", object.placement.group());
     }
-    for (const NodeId store : ListHolders(*group)) {
+    const auto [holders, is_new] = holders_by_group.try_emplace(object.placement.group());
+    if (is_new) holders->second = ListHolders(*group);
+    for (const NodeId store : holders->second) {
       objects_by_store[store].push_back(GetStoredId(object, GetMemberIndex(*group, store)));
     }
   }
@@ -133,7 +137,17 @@ Task<Status> PayloadClient::DeleteObjects(std::vector<ObjectId> objects) {
   for (const auto& [store, store_objects] : objects_by_store) {
     deletions.push_back(state_->DeleteCopies(store, store_objects));
   }
-  co_await RunAll(std::move(deletions));
+  const std::vector<Status> results = co_await RunAll(std::move(deletions));
+  std::map<NodeId, Status> failures;
+  for (size_t index = 0; const auto& [store, store_objects] : objects_by_store) {
+    if (const Status& result = results[index++]; !result.ok()) failures.emplace(store, result);
+  }
+  for (const auto& [group, holders] : holders_by_group) {
+    if (!holders.empty() && std::ranges::all_of(holders, [&](NodeId store) { return failures.contains(store); })) {
+      co_return MakeError(ErrorCode::kUnavailable, "no store of placement group {} has confirmed a deletion: {}", group,
+                          failures.at(holders.front()));
+    }
+  }
   co_return Status();
 }
 

@@ -72,8 +72,8 @@ class PayloadClient : public RangeReader {
   // Verifies checksums, hedges, and reports bad copies for repair (I9). It follows the forward of a recoded object.
   // kNotFound if the object is gone, and kUnavailable within 2 s if no good copy can be reached.
   Task<Result<BufferList>> ReadRange(ObjectRange range) override;
-  // For objects that are proven dead (I13). Succeeds once the reachable stores have deleted them; a store that was
-  // down finds them in its own sweep.
+  // For objects that are proven dead (I13). It waits for all reachable stores, and returns kUnavailable unless at
+  // least one holder of each object has deleted it. Repair passes the deletion on to the other holders.
   Task<Status> DeleteObjects(std::vector<ObjectId> objects);
 
  private:

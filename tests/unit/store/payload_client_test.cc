@@ -157,6 +157,25 @@ TEST_P(PayloadClientTest, FullStoresRefusePutsUntilObjectsAreDeleted) {
   PutObjects(40, 50000);
 }
 
+TEST_P(PayloadClientTest, DeletionFailsUnlessAStoreOfEachGroupConfirmsIt) {
+  store_options_.sweep_interval = 24h;
+  StartCluster();
+  PutObjects(20);
+  simulator_.RunFor(1s);
+  for (const auto& [object, size] : sizes_) dead_objects_.insert(object);
+  const std::vector<ObjectId> objects(dead_objects_.begin(), dead_objects_.end());
+  for (const uint64_t store : {1, 2, 3}) SetLinkToClientBlocked(store, true);
+  EXPECT_EQ(simulator_.Run(client_->DeleteObjects(objects)).code, ErrorCode::kUnavailable);
+  // The stores are now suspected, and get no request.
+  EXPECT_EQ(simulator_.Run(client_->DeleteObjects(objects)).code, ErrorCode::kUnavailable);
+
+  SetLinkToClientBlocked(1, false);
+  simulator_.RunFor(5s);
+  EXPECT_EQ(simulator_.Run(client_->DeleteObjects(objects)), Status());
+  simulator_.RunFor(90s);
+  EXPECT_EQ(CountCopies(1) + CountCopies(2) + CountCopies(3), 0);
+}
+
 TEST_P(PayloadClientTest, StoreThatRefusesAPutSweepsItsOrphans) {
   store_options_.capacity_bytes = 4 * kMiB;
   store_options_.sweep_interval = 24h;
