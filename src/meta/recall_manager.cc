@@ -178,7 +178,9 @@ Task<> RecallManager::RunRecall(HolderKey key, Recall recall, RecallResult resul
     if (!lease || lease->epoch != recall.epoch || lease->holder != key.second) break;
     if (IsSilent(key) && recall.kind == LeaseKind::kLockDelegation) {
       result.Set(RecallState::kHolderSilent);
-    } else if (IsSilent(key)) {
+    } else if (IsSilent(key) && (co_await shard_.group().ConfirmLeadership()).ok() && IsSilent(key)) {
+      // Every holder seems silent to a leader that was replaced during a pause. The count precedes the proposal, which
+      // may commit without a result.
       LogInfo("volume {}: breaking the write lease of silent session {} on inode {}", volume, key.second, recall.inode);
       ++runtime_.metrics().GetValue("shard_write_lease_breaks_total");
       if ((co_await shard_.ProposeInTerm(term_, BreakWriteLeaseCommand{volume, recall.inode, recall.epoch})).ok()) {
