@@ -10,6 +10,7 @@ namespace {
 constexpr unsigned kMaxElectionTimeoutFactor = 8;
 // A member that would hand over at once leaves the first attempts to the others.
 constexpr unsigned kUnfitTimeoutFactor = 3;
+constexpr unsigned kWritesPerElectionTimeout = 4;
 
 }  // namespace
 
@@ -19,21 +20,29 @@ void RaftCore::ResetElectionTimer() {
   election_deadline_ = timeout + Duration(random_() % (timeout.count() / 2 + 1));
 }
 
+// An election needs a write of the candidate, and then one of a voter. If those take as long as this member's has, a
+// new campaign after the usual timeout would end each election before its votes arrive (journal/slow-nodes.md).
+void RaftCore::ExtendElectionTimeout(Duration write_duration) {
+  const Duration max_extension = kMaxElectionTimeoutFactor * config_.options.election_timeout;
+  election_extension_ =
+      std::max(election_extension_, std::min(kWritesPerElectionTimeout * write_duration, max_extension));
+}
+
 // The first tick may have come at once.
 Duration RaftCore::GetLeaderlessDuration() const {
   return std::max<int64_t>(leaderless_tick_count_ - 1, 0) * GetTickInterval(config_.options);
 }
 
 void RaftCore::TickElection() {
-  // A candidate's requests have not left until its write completes.
-  if (!campaign_ || campaign_->is_pre_vote || !is_writing_) silence_ += GetTickInterval(config_.options);
+  // A candidate's requests and a voter's vote have not left until its write completes.
+  if (leader_.node || !is_writing_) silence_ += GetTickInterval(config_.options);
   // A voter may have refused only because it had heard the leader slightly later.
   if (campaign_ && campaign_->is_pre_vote) SendVoteRequests();
   CampaignIfDue();
 }
 
 void RaftCore::CampaignIfDue() {
-  if (silence_ < election_deadline_) return;
+  if (silence_ < election_deadline_ + (leader_.node ? Duration() : election_extension_)) return;
   leader_ = {};
   const bool is_unfit = needs_snapshot_ || fitness_.fitness() == Fitness::kUnfit;
   if (is_unfit && silence_ < kUnfitTimeoutFactor * config_.options.election_timeout) return;

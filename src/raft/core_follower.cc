@@ -28,6 +28,7 @@ void RaftCore::Handle(const RaftMessage& message, AppendRequest& request) {
   }
   if (!campaign_) silence_ = Duration();
   failed_election_count_ = 0;
+  election_extension_ = {};
   // Only the loss of a quorum's disks causes this. The local copy may be the only one, so it is kept.
   if (follower_.is_diverged || ConflictsWithCommitted(request)) {
     follower_.is_diverged = true;

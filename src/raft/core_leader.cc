@@ -61,6 +61,7 @@ void RaftCore::TickLeader() {
     CountEvent("raft_quorum_losses_total");
     return StepDown();
   }
+  election_extension_ = {};
   time_since_transfer_ += elapsed;
   if (time_since_transfer_ > config_.options.election_timeout) transfer_target_ = NodeId();
   if (!transfer_target_) TransferLeadershipIfNeeded();

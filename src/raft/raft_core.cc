@@ -126,7 +126,7 @@ LogBatch RaftCore::BeginWrite() {
 
 void RaftCore::CompleteWrite() {
   is_writing_ = false;
-  write_duration_ = Duration();
+  ExtendElectionTimeout(std::exchange(write_duration_, {}));
   log_.CompleteWrite();
   MoveMessages(messages_after_current_write_, ready_messages_);
   if (is_leader()) AdvanceCommitIndex();
@@ -191,7 +191,7 @@ std::string_view RaftCore::GetUnfitReason() const {
   }
   if (host_condition_.are_reads_stalled) return "its disk completes no reads";
   if (host_condition_.is_slow) return "it gets too little CPU time";
-  return host_condition_.is_unreachable ? "most gateways or sites cannot reach it" : "";
+  return host_condition_.is_unreachable ? "most gateways or sites reach it slowly or not at all" : "";
 }
 
 std::string RaftCore::GetBlockedReason() const {

@@ -142,6 +142,7 @@ class RaftCore {
 
   void TickElection();
   void ResetElectionTimer();
+  void ExtendElectionTimeout(Duration write_duration);
   Duration GetLeaderlessDuration() const;
   void CampaignIfDue();
   void StartPreVote(bool is_transfer);
@@ -201,6 +202,7 @@ class RaftCore {
   int64_t leaderless_tick_count_ = 0;
   Duration predecessor_silence_{};
   Duration election_deadline_{};
+  Duration election_extension_{};  // Of that deadline, while no leader is known.
   std::optional<Campaign> campaign_;
   // The start of each Campaign::restart_epochs. Without them only the first members to grant a pre-vote could vote, and
   // one of those may have a stalled disk.

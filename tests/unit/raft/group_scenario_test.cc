@@ -46,6 +46,12 @@ class GroupScenarioTest : public testing::TestWithParam<uint64_t> {
   TestGroup group_{GetParam(), 3, 3, kSmallLogOptions};
 };
 
+TEST_P(GroupScenarioTest, ElectionCompletesWhenEveryWriteExceedsTheElectionTimeout) {
+  for (size_t index = 0; index < group_.host_count(); ++index) group_.GetHost(index).SetDiskLatency(1s);
+  group_.GetHost(0).Kill();
+  EXPECT_TRUE(WaitForLeaderOtherThan(0, 14s)) << group_.DescribeMembers();
+}
+
 TEST_P(GroupScenarioTest, FailsOverAfterAKillAndReturnsToThePreferredLeader) {
   group_.GetHost(0).Kill();
   EXPECT_TRUE(WaitForLeaderOtherThan(0, 1s));
