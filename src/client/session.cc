@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "rpc/schema/session_limits.h"
+
 namespace rowan {
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
@@ -35,8 +37,29 @@ uint64_t Session::AllocateSequence() {
   return next_sequence_++;
 }
 
-void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
+void Session::FinishSequence(uint64_t sequence) {
   unfinished_sequences_.erase(sequence);
+  result_window_waiters_.erase(sequence);
+  while (!result_window_waiters_.empty() && IsInResultWindow(result_window_waiters_.begin()->first)) {
+    result_window_waiters_.extract(result_window_waiters_.begin()).mapped().NotifyAll();
+  }
+}
+
+bool Session::IsInResultWindow(uint64_t sequence) const {
+  return sequence < *unfinished_sequences_.begin() + kMaxUnfinishedResults;
+}
+
+Task<Status> Session::WaitForResultWindow(uint64_t sequence) {
+  const Duration timeout = pool_.options().io_timeout;
+  const TimePoint deadline = pool_.runtime().GetDeadline(timeout == Duration::zero() ? Duration::max() : timeout);
+  co_await WaitUntil(pool_.runtime(), result_window_waiters_[sequence], deadline);
+  if (IsInResultWindow(sequence)) co_return Status();
+  co_return MakeError(ErrorCode::kUnavailable, "mutation {} of session {} has waited {:g} s for mutation {}", sequence,
+                      id(), ConvertToSeconds(timeout), *unfinished_sequences_.begin());
+}
+
+void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
+  FinishSequence(sequence);
   state_.abandoned_sequences.insert(sequence);
   if (opens_file && state_.abandoned_creations.size() < kMaxAbandonedSequences) {
     state_.abandoned_creations.insert(sequence);
@@ -66,12 +89,19 @@ Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList dat
       ConvertResult<MutationResult>(entry.result.value_or(MakeError(ErrorCode::kOutcomeUnknown)));
   const absl::Cleanup finish = [&] {
     if (needs_attempt) {
-      unfinished_sequences_.erase(sequence);
+      FinishSequence(sequence);
       if (result.code() == ErrorCode::kOutcomeUnknown) AbandonMutation(sequence, opens_file);
     }
     journal_.FinishMutation(handle, result);
   };
   if (!needs_attempt) co_return std::as_const(result);
+  // A predecessor may have sent a resumed mutation, so only the shard can refuse that.
+  if (!resumed && !IsInResultWindow(sequence)) {
+    if (const Status status = co_await WaitForResultWindow(sequence); !status.ok()) {
+      result = status;
+      co_return status;
+    }
+  }
   MutateRequest request{.mutation = {.volume = reader_.view().volume,
                                      .session = id(),
                                      .sequence = sequence,

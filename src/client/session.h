@@ -47,6 +47,11 @@ class Session {
   };
 
   uint64_t AllocateSequence();
+  void FinishSequence(uint64_t sequence);
+  // Whether the shard can keep the results of all sequences from the lowest unfinished one to `sequence`.
+  bool IsInResultWindow(uint64_t sequence) const;
+  // kUnavailable after io_timeout.
+  Task<Status> WaitForResultWindow(uint64_t sequence);
   Task<Result<Generation>> GetGeneration(ServerPool::Attempts& attempts);
   Task<Result<MutationResult>> MutateWithRetries(MutateRequest& request, size_t spread_bytes, bool is_outcome_unknown);
   // Waits for the recalls that `operation` needs. kWouldBlock if it is a lock that cannot be granted.
@@ -60,6 +65,7 @@ class Session {
   RetainedRecord record_;
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> unfinished_sequences_;
+  std::map<uint64_t, WaitQueue> result_window_waiters_;  // By sequence.
   std::map<Address, Generation> generations_;
   DirectWriter direct_writer_{pool_, reader_.view().volume};
 };

@@ -1,11 +1,12 @@
 #include "volume/sessions.h"
 
+#include "rpc/schema/session_limits.h"
+
 namespace rowan::volume {
 namespace {
 
 constexpr size_t kMaxHostNameBytes = 255;
 constexpr uint64_t kMaxSessions = 1 << 18;
-constexpr size_t kMaxUnfinishedResults = 16384;
 
 void ForgetFinishedResults(LiveVolume& volume, Cached<Session>& session, uint64_t lowest_unfinished_sequence) {
   if (lowest_unfinished_sequence <= session->lowest_unfinished_sequence) return;
