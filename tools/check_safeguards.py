@@ -74,10 +74,11 @@ SAFEGUARDS = {
         Edit("src/store/host_service.cc", "!HasValidSignature(permit_secret_, peer.name, request)", "false"),
     ],
     "fragment-index": [
-        return_early("src/object_log/object_log.cc", "GetObjectSize(const ObjectId& object) {",
-                     "for (int index = 0; index < 10 && object.placement.is_fragment(); ++index) { "
-                     "ObjectId other = object; other.placement = object.placement.GetFragment(index); "
-                     "if (const auto location = state_->Locate(other); location.ok()) return location->size; }"),
+        Edit("src/object_log/object_log.cc", "sizes.push_back(find(object).value_or(ObjectLocation()).size);",
+             "auto location = find(object); "
+             "for (int index = 0; index < 10 && !location && object.placement.is_fragment(); ++index) { "
+             "ObjectId other = object; other.placement = object.placement.GetFragment(index); location = find(other); }"
+             "sizes.push_back(location.value_or(ObjectLocation()).size);"),
     ],
     "volume-floor": [
         Edit("src/client/view_reader.h", "floor_ = std::max(floor_, version);", "std::ignore = version;"),

@@ -1,46 +1,58 @@
-// The space of an object log: how much new objects may take, and the compaction that returns what is dead.
-//
-// New objects never use the reserve, which holds the live records of any one segment. So compaction can always proceed,
-// and a full log can still delete.
+// Returns the space of dead records. A *round* copies the live records of some segments, its victims, in many short
+// steps, and then frees them all with one checkpoint of the index.
 #pragma once
 
 #include "object_log/log_writer.h"
+#include "object_log/segment_ranking.h"
+#include "object_log/space_budget.h"
 
 namespace rowan {
 
 class LogCompactor {
  public:
   LogCompactor(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index,
-               LogWriter& writer)
-      : runtime_(runtime), options_(options), segments_(segments), index_(index), writer_(writer) {}
+               LogWriter& writer, SpaceBudget& budget)
+      : runtime_(runtime), options_(options), segments_(segments), index_(index), writer_(writer), budget_(budget) {}
 
-  // Measures the file system again, and lets the memory of recent puts decay.
-  Task<> RefreshCapacity();
-  uint64_t GetLiveBytesLimit(PutKind kind) const;
-  uint64_t nominal_capacity_bytes() const { return nominal_capacity_bytes_; }
   // False if a record of `size` bytes must wait for compaction.
-  bool HasCapacity(uint64_t size) const;
-  void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
+  bool HasCapacity(uint64_t size) const { return budget_.HasCapacity(GetQueuedPutBytes() + size); }
+  // Of the records in the writer's queue, without the relocations.
+  uint64_t GetQueuedPutBytes() const;
 
-  // Frees the empty segments, or else compacts some. Returns false if there was nothing to do. With `is_urgent`, all
+  // Frees the empty segments, or else copies one batch. Returns false if there was nothing to do. With `is_urgent`, all
   // garbage that is worth the copying is too much. It must not overlap with another use of ObjectIndex::Checkpoint.
   Task<Result<bool>> RunStep(bool is_urgent);
+  // Call it before the index is reopened.
+  void AbandonRound() { round_.reset(); }
+  bool is_in_round() const { return round_.has_value(); }
 
  private:
   // Live records that are close enough in one segment to share a read.
   using Run = std::vector<LogRecord>;
 
-  uint64_t GetWritableBytes() const;
-  uint64_t GetSegmentBytes() const;
-  uint64_t GetAllowedGarbage() const;
-  std::optional<SegmentNumber> ChooseVictim(bool skips_active_segment) const;
-  std::vector<SegmentNumber> ListNearlyEmptySegments(bool is_idle) const;
+  struct Round {
+    std::vector<SegmentNumber> victims;
+    uint64_t gain_bytes = 0;
+    Duration duration{};  // Of its steps.
+    // Where the listing of records continues.
+    size_t victim_index = 0;
+    uint64_t offset = 0;
+    std::deque<LogRecord> listed_records;
+  };
+
+  bool IsBusy() const { return budget_.recent_put_bytes() >= budget_.GetSegmentBytes(); }
+  uint64_t GetGainBytes(SegmentNumber number) const;
+  std::vector<SegmentNumber> ListNearlyEmptySegments(bool is_idle);
+  std::vector<SegmentNumber> ListCandidates(bool skips_active_segments);
+  std::vector<SegmentNumber> ChooseVictims(bool is_urgent);
   Task<Result<bool>> FreeEmptySegments(bool keeps_spares);
-  Task<Status> CompactSegments(std::vector<SegmentNumber> victims);
-  Task<Status> RelocateLiveRecords(SegmentNumber number);
-  // Adds the record to `runs_`, and relocates those when they fill a batch.
-  Task<Status> QueueRelocation(LogRecord record);
-  Task<Status> RelocateRuns();
+  void StartRound(bool is_urgent, bool keeps_spares);
+  // Ends the round after its last batch.
+  Task<Status> ContinueRound(bool keeps_spares);
+  // Empty if the victims have no more live records.
+  Task<Result<std::vector<Run>>> TakeBatch();
+  Task<Status> ListNextRecords();
+  Task<Status> RelocateRuns(std::vector<Run> runs);
   Task<Result<std::vector<Buffer>>> ReadRun(const Run& run);
 
   Runtime& runtime_;
@@ -48,16 +60,13 @@ class LogCompactor {
   SegmentSet& segments_;
   ObjectIndex& index_;
   LogWriter& writer_;
+  SpaceBudget& budget_;
+  SegmentRanking ranking_{segments_, index_};
 
-  uint64_t capacity_bytes_ = 0;
-  uint64_t nominal_capacity_bytes_ = 0;
-  uint64_t recent_put_bytes_ = 0;
-  TimePoint last_refresh_time_;
-  std::vector<Run> runs_;
-  uint64_t run_bytes_ = 0;  // With the gaps.
+  std::optional<Round> round_;
   // Of the records that are in the writer's queue.
   uint64_t relocation_bytes_ = 0;
-  // Its compaction failed, so the next choice passes over it.
+  // It could not be read, so the next round passes over it.
   SegmentNumber failed_victim_ = 0;
 };
 

@@ -18,13 +18,17 @@ LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentS
       segment_bytes_(options.min_segment_bytes),
       flush_count_(runtime.metrics().GetValue("object_log_flushes_total")),
       written_bytes_(runtime.metrics().GetValue("object_log_written_bytes_total")) {
-  for (Stream& stream : streams_) tasks_.Spawn(WriteBatches(stream));
+  for (size_t stream_index = 0; Stream & stream : streams_) {
+    stream.policy = (stream_index++ & kUncachedBit) != 0 ? CachePolicy::kUncached : CachePolicy::kCached;
+    tasks_.Spawn(WriteBatches(stream));
+  }
 }
 
 Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
                                  CachePolicy policy) {
   const LogRecord record{object, {.size = static_cast<uint32_t>(GetDecodedSize(blocks.size()))}};
-  Stream& stream = streams_[static_cast<size_t>(policy) + (IsBulk(record) ? kStreamCount / 2 : 0)];
+  Stream& stream = streams_[(policy == CachePolicy::kUncached ? kUncachedBit : 0) | (IsBulk(record) ? kBulkBit : 0) |
+                            (source ? kSurvivorBit : 0)];
   queued_bytes_ += record.location.GetRecordBytes();
   stream.queue.push_back({record, std::move(blocks), source});
   stream.record_queued.NotifyAll();
@@ -48,7 +52,11 @@ Task<> LogWriter::WriteBatches(Stream& stream) {
     Status status = index_.status();
     if (status.ok() && !stream.appender) status = co_await OpenSegment(stream);
     std::vector<PendingRecord> batch = TakeBatch(stream);
+    // The index is read during the write, so that a put waits for the disk only once.
+    TaskGroup preload;
+    preload.Spawn(PreloadEntries(batch));
     if (status.ok()) status = co_await WriteBatch(stream, batch);
+    co_await preload.Join();
     if (status.ok()) stream.position.offset = stream.appender->offset();
     CompleteBatch(batch, std::move(status));
     if (stream.position.offset >= segment_bytes_) CloseSegment(stream);
@@ -124,6 +132,13 @@ Task<Status> LogWriter::WriteBatch(Stream& stream, std::span<PendingRecord> batc
   segments_.SetSize(segment, appender.file().GetSize());
   CloseSegment(stream);
   co_return status;
+}
+
+// A failure stays in the index's status.
+Task<> LogWriter::PreloadEntries(std::span<const PendingRecord> batch) {
+  std::ignore = co_await index_.Preload([&] {
+    for (const PendingRecord& pending : batch) index_.TouchEntries(pending.record.object);
+  });
 }
 
 void LogWriter::CompleteBatch(std::span<const PendingRecord> batch, Status status) {

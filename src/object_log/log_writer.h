@@ -1,9 +1,10 @@
 // Appends records with group commit: one write and one flush for all that queued meanwhile. A record enters the index
 // only when it is durable. After a failed write the segment is never written again.
 //
-// There are four streams, each with its own active segment. Standby copies and parity bypass the page cache, so that a
+// Each stream has its own active segment. Standby copies and parity bypass the page cache, so that a
 // put does not wait for the slower streams that keep the rest in memory for readers. And short records are apart from
-// bulk data, so that they never wait for its batch, and do not pin its segments.
+// bulk data, so that they never wait for its batch, and do not pin its segments. The survivors of compaction are
+// apart from new records, most of which die much sooner.
 #pragma once
 
 #include <array>
@@ -27,7 +28,7 @@ class LogWriter {
 
   // With `source`, a relocation: it takes effect only if the object is still there when the copy is durable.
   Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
-                        CachePolicy policy = CachePolicy::kCached);
+                        CachePolicy policy);
   // Closes the active segments, and starts no batch while the permit lasts.
   Task<Semaphore::Permit> Suspend();
   // True for an active segment, and for one that is being created.
@@ -38,7 +39,11 @@ class LogWriter {
   WaitQueue& batch_completed() { return batch_completed_; }
 
  private:
-  static constexpr size_t kStreamCount = 4;
+  static constexpr size_t kStreamCount = 8;
+  // The bits of an index into `streams_`.
+  static constexpr size_t kUncachedBit = 1;
+  static constexpr size_t kBulkBit = 2;
+  static constexpr size_t kSurvivorBit = 4;
 
   struct PendingRecord {
     LogRecord record;
@@ -48,7 +53,7 @@ class LogWriter {
   };
 
   struct Stream {
-    CachePolicy policy;
+    CachePolicy policy = CachePolicy::kCached;
     std::optional<LogAppender> appender;  // Unset if no segment is active.
     // The end of the records that are in the index.
     SegmentPosition position;
@@ -63,6 +68,7 @@ class LogWriter {
   BufferList EncodeRecords(std::span<PendingRecord> records, SegmentPosition position) const;
   size_t GetGrowthBytes(std::span<const PendingRecord> batch, uint64_t offset, size_t size) const;
   Task<Status> WriteBatch(Stream& stream, std::span<PendingRecord> batch);
+  Task<> PreloadEntries(std::span<const PendingRecord> batch);
   void CompleteBatch(std::span<const PendingRecord> batch, Status status);
 
   const ObjectLogOptions& options_;
@@ -70,9 +76,7 @@ class LogWriter {
   ObjectIndex& index_;
   uint64_t segment_bytes_;
 
-  // Indexed by CachePolicy, first for short records and then for bulk data.
-  std::array<Stream, kStreamCount> streams_{
-      {{CachePolicy::kCached}, {CachePolicy::kUncached}, {CachePolicy::kCached}, {CachePolicy::kUncached}}};
+  std::array<Stream, kStreamCount> streams_;
   uint64_t queued_bytes_ = 0;  // Includes the batches in progress.
   WaitQueue batch_completed_;
   // A batch holds one unit, and a suspension all.

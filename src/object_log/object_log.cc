@@ -8,8 +8,10 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kMaxCompactionPause = 50ms;
 // How long a put waits for the writer's queue or for compaction.
 constexpr Duration kAdmissionTimeout = 1500ms;
+constexpr Duration kLookupTimeout = 1s;
 constexpr size_t kMaxQueuedBatches = 16;
 // A checkpoint blocks the loop for about 4 ms per MiB.
 constexpr size_t kMaxDirtyIndexBytes = 2 * kMiB;
@@ -24,7 +26,8 @@ struct ObjectLog::State {
         segments(runtime, directory + "/segments"),
         index(runtime, directory + "/index", options.index_cache_entries),
         writer(runtime, options, segments, index),
-        compactor(runtime, options, segments, index, writer) {}
+        budget(runtime, options, segments, index),
+        compactor(runtime, options, segments, index, writer, budget) {}
 
   Status GetStatus() {
     if (!is_recovering && index.status().ok()) return {};
@@ -41,6 +44,7 @@ struct ObjectLog::State {
     const bool is_corrupt = index.status().code == ErrorCode::kCorrupt;
     is_recovering = true;
     const Semaphore::Permit suspension = co_await writer.Suspend();
+    compactor.AbandonRound();
     segments.ClearSpares();
     Status status = is_corrupt ? index.status() : co_await LoadIndex();
     if (status.code == ErrorCode::kCorrupt) {
@@ -85,6 +89,7 @@ struct ObjectLog::State {
       ROWAN_CO_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, co_await scanner.FindNextRecord());
       if (!record) co_return index.status();
       ROWAN_CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await scanner.ReadBlocks(record->location));
+      ROWAN_CO_RETURN_IF_ERROR(co_await index.Preload([&] { index.TouchEntries(record->object); }));
       if (VerifyBlocks(record->object, 0, blocks.view()).ok()) index.Insert(*record);
       bytes_since_checkpoint += blocks.size();
       runtime.metrics().GetValue("object_log_replayed_bytes_total") += blocks.size();
@@ -101,19 +106,30 @@ struct ObjectLog::State {
     return index.Checkpoint();
   }
 
+  Task<> RefreshBudget() {
+    co_await budget.Refresh();
+    writer.set_segment_bytes(budget.GetSegmentBytes());
+  }
+
   // Returns true if there may be more to do at once.
   Task<Result<bool>> RunMaintenanceStep(bool is_urgent) {
     const Semaphore::Permit permit = co_await maintenance_mutex.Acquire();
     if (is_recovering || !index.status().ok()) ROWAN_CO_RETURN_IF_ERROR(co_await Recover());
-    co_await compactor.RefreshCapacity();
+    co_await RefreshBudget();
     const Result<bool> has_compacted = co_await compactor.RunStep(is_urgent);
     if (is_urgent && has_compacted.ok() && !*has_compacted) ++exhausted_compaction_count;
     writer.batch_completed().NotifyAll();
-    if (index.is_dirty() &&
-        (is_urgent || IsCheckpointDue() || runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
+    if (index.is_dirty() && ((is_urgent && !compactor.is_in_round()) || IsCheckpointDue() ||
+                             runtime.Now() >= last_checkpoint_time + options.checkpoint_interval)) {
       ROWAN_CO_RETURN_IF_ERROR(co_await Checkpoint());
     }
     co_return has_compacted;
+  }
+
+  // Leaves the disk and the loop to requests for as long as the debt allows.
+  Task<> PauseCompaction(Duration step_duration) {
+    const auto pause = std::chrono::duration_cast<Duration>(step_duration * (1 / budget.GetDutyCycle() - 1));
+    if (!is_put_blocked && pause > Duration::zero()) co_await runtime.Sleep(std::min(pause, kMaxCompactionPause));
   }
 
   Task<> RunMaintenance() {
@@ -121,6 +137,7 @@ struct ObjectLog::State {
     Status last_status;
     while (true) {
       is_maintenance_requested = false;
+      const TimePoint start_time = runtime.Now();
       const Result<bool> has_more_work = co_await RunMaintenanceStep(std::exchange(is_put_blocked, false));
       if (!has_more_work.ok() && has_more_work.code() != last_status.code) {
         LogWarning("cannot maintain {:?}: {}", directory, has_more_work.status());
@@ -131,6 +148,7 @@ struct ObjectLog::State {
         continue;
       }
       backoff.Reset();
+      if (compactor.is_in_round()) co_await PauseCompaction(runtime.Now() - start_time);
       if (*has_more_work) continue;
       co_await runtime.Sleep(10ms);  // Bounds the rate of requests that find nothing to do.
       if (!is_maintenance_requested) {
@@ -142,7 +160,7 @@ struct ObjectLog::State {
   // Returns kWouldBlock if the put must wait.
   Status CheckAdmission(uint64_t size, PutKind kind) {
     ROWAN_RETURN_IF_ERROR(GetStatus());
-    const uint64_t limit = compactor.GetLiveBytesLimit(kind);
+    const uint64_t limit = budget.GetLiveBytesLimit(kind);
     if (index.live_bytes() + size > limit) {
       return MakeError(ErrorCode::kNoSpace, "no space for {} bytes: {} of {} are in use", size, index.live_bytes(),
                        limit);
@@ -163,23 +181,32 @@ struct ObjectLog::State {
                           GetDecodedSize(blocks.size()), kMaxObjectBytes);
     }
     const uint64_t size = kRecordHeaderBytes + blocks.size();
+    const TimePoint deadline = runtime.Now() + kAdmissionTimeout;
     Status admission = CheckAdmission(size, kind);
+    // A relocation frees more than it takes.
+    if ((admission.ok() || admission.code == ErrorCode::kWouldBlock) && kind != PutKind::kRelocation) {
+      if (const Duration delay = budget.ReservePutDelay(size, compactor.GetQueuedPutBytes());
+          delay > Duration::zero()) {
+        co_await runtime.Sleep(delay);
+        admission = CheckAdmission(size, kind);
+      }
+    }
     const uint64_t initial_exhausted_count = exhausted_compaction_count;
-    for (const TimePoint deadline = runtime.Now() + kAdmissionTimeout; admission.code == ErrorCode::kWouldBlock;) {
+    while (admission.code == ErrorCode::kWouldBlock) {
       // Padding, and garbage that is too sparse to compact, can fill the log while its live bytes are below the limit.
       if (exhausted_compaction_count > initial_exhausted_count && writer.queued_bytes() == 0) {
         co_return MakeError(ErrorCode::kNoSpace, "no space for {} bytes: the segments have {}", size,
                             segments.total_bytes());
       }
       if (!co_await WaitUntil(runtime, writer.batch_completed(), deadline)) {
-        co_return MakeError(ErrorCode::kUnavailable, "the disk of {:?} is overloaded", directory);
+        co_return MakeOverloadError();
       }
       admission = CheckAdmission(size, kind);
     }
     ROWAN_CO_RETURN_IF_ERROR(admission);
-    compactor.RecordPut(size);
-    // Free space is measured, and a checkpoint considered, several times per checkpoint_bytes.
-    const uint64_t step = options.checkpoint_bytes / 16 + 1;
+    budget.RecordPut(size);
+    // Free space is measured, and a checkpoint considered, for each segment and several times per checkpoint_bytes.
+    const uint64_t step = std::min(options.checkpoint_bytes / 16 + 1, budget.GetSegmentBytes());
     if (bytes_since_checkpoint % step + size >= step) RequestMaintenance();
     bytes_since_checkpoint += size;
     const bool is_retained =
@@ -197,10 +224,35 @@ struct ObjectLog::State {
   }
 
   Result<ObjectLocation> Locate(const ObjectId& object) {
+    ROWAN_RETURN_IF_ERROR(GetStatus());
     const std::optional<ObjectLocation> location = index.Find(object);
     ROWAN_RETURN_IF_ERROR(GetStatus());
     if (!location) return MakeError(ErrorCode::kNotFound, "object {} does not exist", object);
     return *location;
+  }
+
+  // Runs `task`, a coroutine of the index, unless that is being recovered. Any failure of the index is kUnavailable.
+  template <typename T>
+  Task<T> RunOnIndex(Task<T> task) {
+    ROWAN_CO_RETURN_IF_ERROR(GetStatus());
+    T result = co_await std::move(task);
+    ROWAN_CO_RETURN_IF_ERROR(GetStatus());
+    co_return result;
+  }
+
+  // The loop keeps answering while the disk is stalled, so without a timeout no reader would take it for failed.
+  Task<Status> PreloadLocation(ObjectId object) {
+    return RunUntilFirstCompletes(RunOnIndex(index.Preload([this, object] { index.Find(object); })),
+                                  FailAfterTimeout());
+  }
+
+  Task<Status> FailAfterTimeout() {
+    co_await runtime.Sleep(kLookupTimeout);
+    co_return MakeOverloadError();
+  }
+
+  Status MakeOverloadError() const {
+    return MakeError(ErrorCode::kUnavailable, "the disk of {:?} is overloaded", directory);
   }
 
   Task<Result<Buffer>> ReadBlocksAt(ObjectId object, ObjectLocation location, uint32_t first_block,
@@ -225,6 +277,7 @@ struct ObjectLog::State {
   SegmentSet segments;
   ObjectIndex index;
   LogWriter writer;
+  SpaceBudget budget;
   LogCompactor compactor;
   RecentPuts recent_puts{runtime};
 
@@ -245,14 +298,15 @@ ObjectLog::ObjectLog(std::unique_ptr<State> state) : state_(std::move(state)) {}
 ObjectLog::~ObjectLog() = default;
 
 Task<Result<std::unique_ptr<ObjectLog>>> ObjectLog::Open(Runtime& runtime, std::string directory,
-                                                         ObjectLogOptions options) {
+                                                         ObjectLogOptions options, ObjectObserver observer) {
   auto state = std::make_unique<State>(runtime, directory, options);
+  state->index.SetObserver(std::move(observer));
   ROWAN_CO_RETURN_IF_ERROR(co_await state->segments.Load());
   ROWAN_CO_RETURN_IF_ERROR(co_await state->Recover());
   // Saves a new index_id. A full disk must not prevent the start.
   const Status saved = co_await state->Checkpoint();
   if (!saved.ok() && saved.code != ErrorCode::kNoSpace) co_return saved;
-  co_await state->compactor.RefreshCapacity();
+  co_await state->RefreshBudget();
   state->tasks.Spawn(state->RunMaintenance());
   co_return std::unique_ptr<ObjectLog>(new ObjectLog(std::move(state)));
 }
@@ -267,11 +321,18 @@ Task<Status> ObjectLog::PutBlocks(ObjectId object, Buffer blocks, PutKind kind) 
 }
 
 Task<Result<Buffer>> ObjectLog::ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count) {
-  while (true) {
+  std::optional<ObjectLocation> failed_location;
+  for (Status failure;;) {
+    if (!state_->index.IsInMemory(object)) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await state_->PreloadLocation(object));
+    }
     ROWAN_CO_ASSIGN_OR_RETURN(const ObjectLocation location, state_->Locate(object));
+    if (location == failed_location) co_return failure;
     Result<Buffer> blocks = co_await state_->ReadBlocksAt(object, location, first_block, block_count);
+    if (blocks.ok()) co_return blocks;
     // Compaction may have moved the object and recycled its segment during the read.
-    if (blocks.ok() || state_->index.Find(object) == location) co_return blocks;
+    failed_location = location;
+    failure = blocks.status();
   }
 }
 
@@ -309,47 +370,61 @@ Status ObjectLog::Delete(const ObjectId& object) {
   return status();
 }
 
+Task<Status> ObjectLog::PreloadObjects(std::vector<ObjectId> objects) {
+  ObjectIndex& index = state_->index;
+  co_return co_await state_->RunOnIndex(
+      index.VisitInChunks(objects, std::bind_front(&ObjectIndex::TouchEntries, &index), [](const ObjectId&) {}));
+}
+
+Task<Result<std::vector<uint32_t>>> ObjectLog::GetObjectSizes(std::vector<ObjectId> objects) {
+  const auto find = std::bind_front(&ObjectIndex::Find, &state_->index);
+  std::vector<uint32_t> sizes;
+  const auto add_size = [&](const ObjectId& object) { sizes.push_back(find(object).value_or(ObjectLocation()).size); };
+  ROWAN_CO_RETURN_IF_ERROR(co_await state_->RunOnIndex(state_->index.VisitInChunks(objects, find, add_size)));
+  co_return sizes;
+}
+
+Task<Status> ObjectLog::DeleteObjects(std::vector<ObjectId> objects) {
+  ObjectIndex& index = state_->index;
+  ROWAN_CO_RETURN_IF_ERROR(co_await state_->RunOnIndex(index.VisitInChunks(
+      objects, std::bind_front(&ObjectIndex::TouchEntries, &index), std::bind_front(&ObjectIndex::Erase, &index))));
+  if (state_->IsCheckpointDue() || state_->budget.GetDebtBytes() > 0) state_->RequestMaintenance();
+  co_return Status();
+}
+
 Task<Status> ObjectLog::Compact() {
   // The bound ends the loop when concurrent deletions keep making garbage.
-  for (size_t step_count = state_->segments.segments().size() + 2; step_count > 0; --step_count) {
+  for (size_t round_count = state_->segments.segments().size() + 2; round_count > 0;) {
     ROWAN_CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await state_->RunMaintenanceStep(/*is_urgent=*/true));
     if (!has_more_work) break;
+    round_count -= state_->compactor.is_in_round() ? 0 : 1;
   }
   co_return Status();
 }
 
-Result<std::vector<StoredObject>> ObjectLog::ListObjects(const std::optional<ObjectId>& after, size_t limit) {
+Task<Result<std::vector<StoredObject>>> ObjectLog::ListObjects(std::optional<ObjectId> after, size_t limit) {
   std::vector<StoredObject> objects;
-  state_->index.ScanObjects(after.value_or(ObjectId()), [&](const LogRecord& record) {
+  const auto add_object = [&](const LogRecord& record) {
     if (objects.size() < limit && record.object != after) objects.push_back({record.object, record.location.size});
     return objects.size() < limit;
-  });
-  ROWAN_RETURN_IF_ERROR(status());
-  return objects;
+  };
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await state_->RunOnIndex(state_->index.ScanObjects(after.value_or(ObjectId()), add_object)));
+  co_return objects;
 }
 
-Result<std::vector<ObjectId>> ObjectLog::ListBucketObjects(const BucketId& bucket) {
-  std::vector<ObjectId> objects;
-  const ObjectId first{{}, bucket.generation, bucket.quotient * BucketId::kSequencesPerBucket, bucket.partition};
-  state_->index.ScanObjects(first, [&](const LogRecord& record) {
-    if (GetBucket(record.object) != bucket) return false;
-    objects.push_back(record.object);
-    return true;
-  });
-  ROWAN_RETURN_IF_ERROR(status());
-  return objects;
+Task<Result<std::vector<ObjectId>>> ObjectLog::ListBucketObjects(BucketId bucket) {
+  return state_->RunOnIndex(state_->index.ListBucketObjects(bucket));
 }
 
-Result<std::vector<BucketDigest>> ObjectLog::ListBuckets(const BucketId& first, size_t limit) {
-  std::vector<BucketDigest> buckets = state_->index.ListBuckets(first, limit);
-  ROWAN_RETURN_IF_ERROR(status());
-  return buckets;
+Task<Result<std::vector<BucketDigest>>> ObjectLog::ListBuckets(BucketId first, size_t limit) {
+  return state_->RunOnIndex(state_->index.ListBuckets(first, limit));
 }
 
-Result<ObjectDigest> ObjectLog::GetBucketDigest(const BucketId& bucket) {
-  const ObjectDigest digest = state_->index.GetBucketDigest(bucket);
-  ROWAN_RETURN_IF_ERROR(status());
-  return digest;
+Task<Status> ObjectLog::VisitBucketDigests(std::vector<BucketId> buckets, std::function<void(BucketDigest)> visitor) {
+  const auto get_digest = std::bind_front(&ObjectIndex::GetBucketDigest, &state_->index);
+  co_return co_await state_->RunOnIndex(state_->index.VisitInChunks(
+      buckets, get_digest, [&](const BucketId& bucket) { visitor({bucket, get_digest(bucket)}); }));
 }
 
 ObjectDigest ObjectLog::GetPartitionDigest(Placement partition) const {
@@ -368,8 +443,12 @@ Status ObjectLog::status() const { return state_->GetStatus(); }
 
 ObjectLogUsage ObjectLog::GetUsage() const {
   return {state_->index.object_count(), state_->index.live_bytes(), state_->segments.total_bytes(),
-          state_->compactor.GetLiveBytesLimit(PutKind::kNew), state_->compactor.nominal_capacity_bytes()};
+          state_->budget.GetLiveBytesLimit(PutKind::kNew), state_->budget.nominal_capacity_bytes()};
 }
+
+bool ObjectLog::IsCompactionBehind() const { return state_->budget.IsCompactionBehind(); }
+
+uint64_t ObjectLog::index_open_count() const { return state_->index.open_count(); }
 
 uint64_t ObjectLog::index_id() const { return state_->index.id(); }
 

@@ -6,6 +6,7 @@
 // run time, calls return kUnavailable.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,7 +21,7 @@ namespace rowan {
 struct ObjectLogOptions {
   // For the segments. 0, or more than the file system has, is what the file system has.
   uint64_t capacity_bytes = 0;
-  // Segments grow with the log between these bounds, but stay below 1/32 of the capacity.
+  // Segments grow with the log between these bounds, but stay small beside the capacity.
   uint64_t min_segment_bytes = 32 * kMiB;
   uint64_t max_segment_bytes = 256 * kMiB;
   size_t max_batch_bytes = 8 * kMiB;
@@ -30,7 +31,8 @@ struct ObjectLogOptions {
   uint64_t checkpoint_bytes = 256 * kMiB;
   Duration checkpoint_interval = 10s;
   size_t index_cache_entries = 256 * 1024;
-  // Compaction starts when garbage exceeds this fraction of the live bytes, plus what was put in the last seconds.
+  // Compaction starts when garbage exceeds this fraction of the live bytes. A busy log tolerates more, and a full one
+  // less.
   double max_garbage_ratio = 0.2;
   // See RecentPuts. Stores turn it on. A site does not, because its peers' reads of what it has just staged are
   // followed by those of its hosts, which need the page cache.
@@ -57,11 +59,18 @@ struct StoredObject {
 // A conversion, which takes more than it frees, leaves space for new objects.
 enum class PutKind : uint8_t { kNew, kStandby, kRepair, kRelocation, kConversion };
 
+// Called when an object enters the index (`sign` is 1), also in a replay, and when it is deleted (-1).
+using ObjectObserver = std::function<void(const ObjectId& object, int sign)>;
+
+inline BucketId GetBucket(const ObjectId& object) {
+  return {object.placement.GetPartition(), object.generation, object.sequence / BucketId::kSequencesPerBucket};
+}
+
 class ObjectLog : public RangeReader {
  public:
   // Creates `directory` if it is missing. Returns kNotSupported for an unknown format version.
   static Task<Result<std::unique_ptr<ObjectLog>>> Open(Runtime& runtime, std::string directory,
-                                                       ObjectLogOptions options);
+                                                       ObjectLogOptions options, ObjectObserver observer = {});
   ~ObjectLog() override;
 
   // Durable on success; concurrent calls share a flush. Replaces an existing copy. A cancelled or failed call may still
@@ -76,28 +85,40 @@ class ObjectLog : public RangeReader {
   Task<Result<Buffer>> ReadBlocks(ObjectId object, uint32_t first_block, uint32_t block_count);
   // The same from memory, for an object that has just been put. Unlike ReadBlocks, it does not check the disk.
   std::optional<Buffer> FindRecentBlocks(const ObjectId& object, uint32_t first_block, uint32_t block_count);
-  // Returns kNotFound for an absent object.
-  Result<uint32_t> GetObjectSize(const ObjectId& object);
+  // One for each object; 0 for an absent one.
+  Task<Result<std::vector<uint32_t>>> GetObjectSizes(std::vector<ObjectId> objects);
 
   // An absent object is not an error. Compaction returns the space in the background.
-  Status Delete(const ObjectId& object);
+  Task<Status> DeleteObjects(std::vector<ObjectId> objects);
   // Makes earlier deletions durable, and returns all the space that is worth the copying.
   Task<Status> Compact();
 
-  // Up to `limit` objects that follow `after`, ordered by partition, generation and sequence.
-  Result<std::vector<StoredObject>> ListObjects(const std::optional<ObjectId>& after, size_t limit);
-  Result<std::vector<ObjectId>> ListBucketObjects(const BucketId& bucket);
+  // These two block the loop if the object's index entries are not in memory. Returns kNotFound for an absent object.
+  Result<uint32_t> GetObjectSize(const ObjectId& object);
+  Status Delete(const ObjectId& object);
+  // Brings those entries into memory.
+  Task<Status> PreloadObjects(std::vector<ObjectId> objects);
+
+  // Up to `limit` objects that follow `after`, ordered by partition, generation and sequence. No list is atomic:
+  // it has what exists throughout the call, and may have what is put or deleted during it.
+  Task<Result<std::vector<StoredObject>>> ListObjects(std::optional<ObjectId> after, size_t limit);
+  Task<Result<std::vector<ObjectId>>> ListBucketObjects(BucketId bucket);
   // Up to `limit` non-empty buckets of the partition of `first`, from `first` on.
-  Result<std::vector<BucketDigest>> ListBuckets(const BucketId& first, size_t limit);
-  Result<ObjectDigest> GetBucketDigest(const BucketId& bucket);
+  Task<Result<std::vector<BucketDigest>>> ListBuckets(BucketId first, size_t limit);
+  // Each digest is current when `visitor` gets it. A failure voids them all.
+  Task<Status> VisitBucketDigests(std::vector<BucketId> buckets, std::function<void(BucketDigest)> visitor);
   // These two are meaningful only while status() is ok. Empty partitions are not listed.
   ObjectDigest GetPartitionDigest(Placement partition) const;
   std::vector<Placement> ListPartitions() const;
 
   Status status() const;
   ObjectLogUsage GetUsage() const;
+  // True while puts keep being delayed so that compaction can keep up.
+  bool IsCompactionBehind() const;
   // Random. It changes when the index is created or rebuilt, that is, when objects may have been lost.
   uint64_t index_id() const;
+  // It grows whenever deletions may have been undone.
+  uint64_t index_open_count() const;
 
  private:
   struct State;

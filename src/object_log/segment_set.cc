@@ -77,7 +77,7 @@ Task<Result<SegmentNumber>> SegmentSet::Create(CachePolicy policy) {
 Task<Status> SegmentSet::Remove(SegmentNumber number) {
   const auto found = segments_.find(number);
   if (found == segments_.end()) co_return Status();
-  spares_.erase(number);
+  RemoveSpare(number);
   ROWAN_CO_RETURN_IF_ERROR(co_await runtime_.disk().Remove(GetPath(number, found->second.salt)));
   Forget(number);
   co_return Status();
@@ -85,12 +85,27 @@ Task<Status> SegmentSet::Remove(SegmentNumber number) {
 
 void SegmentSet::SetSize(SegmentNumber number, uint64_t size) {
   total_bytes_ += size - std::exchange(segments_.at(number).size, size);
+  changed_segments_.insert(number);
+}
+
+void SegmentSet::AddSpare(SegmentNumber number) {
+  if (spares_.insert(number).second) spare_bytes_ += segments_.at(number).size;
+  changed_segments_.insert(number);
+}
+
+void SegmentSet::RemoveSpare(SegmentNumber number) {
+  if (spares_.erase(number) > 0) spare_bytes_ -= segments_.at(number).size;
+  changed_segments_.insert(number);
+}
+
+void SegmentSet::ClearSpares() {
+  while (!spares_.empty()) RemoveSpare(*spares_.begin());
 }
 
 void SegmentSet::Forget(SegmentNumber number) {
+  RemoveSpare(number);
   SetSize(number, 0);
   segments_.erase(number);
-  spares_.erase(number);
   open_files_.Erase(number);
 }
 

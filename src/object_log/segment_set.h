@@ -36,29 +36,35 @@ class SegmentSet {
 
   void SetSize(SegmentNumber number, uint64_t size);
   // Offers a segment without live records to Create.
-  void AddSpare(SegmentNumber number) { spares_.insert(number); }
-  void ClearSpares() { spares_.clear(); }
+  void AddSpare(SegmentNumber number);
+  void ClearSpares();
+  // The segments that were added, removed or resized, or became or ceased to be spares, since the last call.
+  std::set<SegmentNumber> TakeChangedSegments() { return std::exchange(changed_segments_, {}); }
   void RaiseNextNumber(SegmentNumber number) { next_number_ = std::max(next_number_, number); }
 
   const std::map<SegmentNumber, Segment>& segments() const { return segments_; }
   const std::set<SegmentNumber>& spares() const { return spares_; }
   SegmentNumber next_number() const { return next_number_; }
-  uint64_t total_bytes() const { return total_bytes_; }
+  uint64_t total_bytes() const { return total_bytes_; }  // Includes the spares.
+  uint64_t spare_bytes() const { return spare_bytes_; }
 
  private:
   static constexpr size_t kMaxOpenFiles = 512;
 
   std::string GetPath(SegmentNumber number, uint64_t salt) const;
   Task<Status> Add(SegmentNumber number, uint64_t salt, Disk::OpenMode mode);
+  void RemoveSpare(SegmentNumber number);
   void Forget(SegmentNumber number);
 
   Runtime& runtime_;
   std::string directory_;
   std::map<SegmentNumber, Segment> segments_;
   std::set<SegmentNumber> spares_;
+  std::set<SegmentNumber> changed_segments_;
   LruCache<SegmentNumber, std::shared_ptr<File>> open_files_{kMaxOpenFiles};
   SegmentNumber next_number_ = 1;
   uint64_t total_bytes_ = 0;
+  uint64_t spare_bytes_ = 0;
 };
 
 }  // namespace rowan

@@ -23,7 +23,7 @@ size_t EvictionClock::GetBitIndex(const ObjectId& log_object) const {
 }
 
 Task<Result<uint64_t>> EvictionClock::EvictCopies(uint64_t byte_count) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, log_.ListObjects(cursor_, kPageSize));
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, co_await log_.ListObjects(cursor_, kPageSize));
   if (page.empty() && !std::exchange(cursor_, std::nullopt)) {
     co_return MakeError(ErrorCode::kNoSpace, "no copy is left to evict for {} bytes", byte_count);
   }

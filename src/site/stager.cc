@@ -189,7 +189,8 @@ Task<Status> Stager::ReclaimSpace() {
 Task<Status> Stager::DeleteOrphanObjects() {
   ObjectLog& log = context_.payload.log();
   for (std::optional<ObjectId> last_object;;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, log.ListObjects(last_object, kDeletionPageSize));
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page,
+                              co_await log.ListObjects(last_object, kDeletionPageSize));
     if (page.empty()) co_return {};
     for (const StoredObject& stored : page) {
       if (maps_.replica().IsObjectReferenced(SitePayload::GetCopiedObject(stored.object))) continue;

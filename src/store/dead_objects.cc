@@ -57,4 +57,15 @@ Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> ob
   co_return verdicts;
 }
 
+Task<std::set<VolumeId>> FindPurgedVolumes(ClusterView& cluster, std::set<VolumeId> volumes) {
+  std::set<VolumeId> purged_volumes;
+  for (const VolumeId volume : volumes) {
+    cluster.ForgetVolume(volume);
+    const Result<std::optional<GroupId>> shard = co_await FindShard(cluster, volume);
+    if (!shard.ok()) break;
+    if (!*shard) purged_volumes.insert(volume);
+  }
+  co_return purged_volumes;
+}
+
 }  // namespace rowan

@@ -21,5 +21,7 @@ struct ObjectVerdicts {
 
 // `objects` and the verdicts are stored ids.
 Task<ObjectVerdicts> CheckObjects(ClusterView& cluster, std::vector<ObjectId> objects);
+// Those of `volumes` that the catalog says have been purged. It stops at the first failure.
+Task<std::set<VolumeId>> FindPurgedVolumes(ClusterView& cluster, std::set<VolumeId> volumes);
 
 }  // namespace rowan

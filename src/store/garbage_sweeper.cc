@@ -6,125 +6,151 @@ namespace rowan {
 namespace {
 
 constexpr size_t kPageSize = 1024;
-constexpr Duration kDropInterval = 2s;
-
-Result<std::vector<ObjectId>> ListPage(ObjectLog& log, const std::optional<ObjectId>& cursor) {
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, log.ListObjects(cursor, kPageSize));
-  std::vector<ObjectId> objects;
-  for (const StoredObject& stored : page) objects.push_back(stored.object);
-  return objects;
-}
+// The pause after a sweep of all objects or all volumes, as a multiple of its duration.
+constexpr int kPausePerSweepDuration = 50;
+// However often those sweeps are requested, they are this many times sweep_page_interval apart.
+constexpr int kMinPausePerPageInterval = 10;
+// A scan that asks no shard goes this many times as fast as a sweep.
+constexpr int kLocalScanSpeedup = 25;
 
 }  // namespace
 
 GarbageSweeper::GarbageSweeper(const StoreContext& context) : context_(context) {
-  tasks_.Spawn(SweepPeriodically());
-  tasks_.Spawn(DropPartitionsWhenLeft());
+  tasks_.Spawn(SweepAllPeriodically());
+  tasks_.Spawn(SweepChangesPeriodically());
+  tasks_.Spawn(SweepPurgedVolumesPeriodically());
 }
 
 Task<Result<StoreGarbageReport>> GarbageSweeper::CollectNow() {
   const uint64_t initial_disk_bytes = context_.log.GetUsage().disk_bytes;
-  const Result<uint64_t> deleted_count = co_await Sweep(Duration::zero());
+  const Result<uint64_t> deleted_count = co_await SweepAll(Duration::zero());
   ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.Compact());
   ROWAN_CO_RETURN_IF_ERROR(deleted_count);
   const uint64_t disk_bytes = context_.log.GetUsage().disk_bytes;
   co_return StoreGarbageReport{*deleted_count, initial_disk_bytes - std::min(initial_disk_bytes, disk_bytes)};
 }
 
-Task<> GarbageSweeper::SweepPeriodically() {
-  // Soon after a start, which may have undone deletions, and after a failure.
-  const Duration short_interval = context_.options.sweep_interval / 10;
-  for (Duration delay = short_interval;;) {
-    const TimePoint due_time = context_.runtime.Now() + delay / 2 + context_.runtime.GetRandomDuration(delay / 2);
-    // sweep_page_interval bounds the load on the shards, however often sweeps are requested.
-    std::ignore = co_await WaitUntil(context_.runtime, sweep_requested_, due_time);
-    const bool has_succeeded = (co_await Sweep(context_.options.sweep_page_interval)).ok();
-    delay = has_succeeded ? context_.options.sweep_interval : short_interval;
+Task<> GarbageSweeper::WaitForRequest(Duration interval) {
+  Runtime& runtime = context_.runtime;
+  co_await WaitUntil(runtime, sweep_requested_, runtime.Now() + interval / 2 + runtime.GetRandomDuration(interval / 2));
+}
+
+Duration GarbageSweeper::GetPause(TimePoint start_time) const {
+  return std::min(kPausePerSweepDuration * (context_.runtime.Now() - start_time), context_.options.sweep_interval);
+}
+
+Task<Status> GarbageSweeper::ScanObjects(Duration page_interval, PageHandler handle_page) {
+  Status last_error;
+  for (std::optional<ObjectId> cursor;; co_await context_.runtime.Sleep(page_interval)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects, co_await context_.ListObjectIds(cursor, kPageSize));
+    const bool is_last_page = objects.size() < kPageSize;
+    if (!is_last_page) cursor = objects.back();
+    if (Status status = co_await handle_page(std::move(objects)); !status.ok()) last_error = std::move(status);
+    if (is_last_page) co_return last_error;
   }
 }
 
-Task<Result<uint64_t>> GarbageSweeper::Sweep(Duration page_interval) {
+Task<Status> GarbageSweeper::SweepObjects(std::vector<ObjectId> objects, uint64_t& deleted_count) {
+  context_.runtime.metrics().GetValue("store_sweep_checks_total") += objects.size();
+  const ObjectVerdicts verdicts = co_await CheckObjects(context_.cluster, std::move(objects));
+  for (const ObjectId& object : verdicts.not_proven_dead) {
+    volumes_.insert(object.volume);
+    if (verdicts.referenced.contains(object)) continue;
+    context_.changes.MarkUnswept(GetBucket(object));
+    // The shard that a volume has left calls all its objects undecided.
+    context_.cluster.ForgetVolume(object.volume);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.DeleteObjects(verdicts.dead));
+  deleted_count += verdicts.dead.size();
+  context_.runtime.metrics().GetValue("store_swept_objects_total") += verdicts.dead.size();
+  co_return verdicts.status;
+}
+
+Task<> GarbageSweeper::SweepAllPeriodically() {
+  const StoreOptions& options = context_.options;
+  // Opening the index may undo deletions, and an overflow loses puts.
+  const auto count_losses = [this] { return context_.log.index_open_count() + context_.changes.overflow_count(); };
+  uint64_t swept_loss_count = 0;
+  for (TimePoint earliest_time;;) {
+    const uint64_t loss_count = count_losses();
+    const bool is_required = loss_count != swept_loss_count;
+    co_await WaitForRequest(is_required ? options.sweep_interval / 10 : options.sweep_interval);
+    const TimePoint start_time = context_.runtime.Now();
+    if (!is_required && start_time < earliest_time) continue;
+    // What it cannot check becomes unswept, and a failure of the log counts as a loss.
+    std::ignore = co_await SweepAll(options.sweep_page_interval);
+    swept_loss_count = loss_count;
+    earliest_time = start_time + kPausePerSweepDuration * (context_.runtime.Now() - start_time);
+    co_await context_.runtime.Sleep(kMinPausePerPageInterval * options.sweep_page_interval);
+  }
+}
+
+Task<Result<uint64_t>> GarbageSweeper::SweepAll(Duration page_interval) {
   uint64_t deleted_count = 0;
-  Status last_error;
   std::set<VolumeId> seen_volumes;
-  for (std::optional<ObjectId> cursor;;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects, ListPage(context_.log, cursor));
-    if (objects.empty()) break;
-    cursor = objects.back();
+  const auto sweep_page = [&](std::vector<ObjectId> objects) {
     for (const ObjectId& object : objects) {
-      // The shard that a volume has left calls all its objects undecided.
+      // The volume may have moved, or have been purged.
       if (seen_volumes.insert(object.volume).second) context_.cluster.ForgetVolume(object.volume);
     }
-    const ObjectVerdicts verdicts = co_await CheckObjects(context_.cluster, std::move(objects));
-    for (const ObjectId& object : verdicts.dead) ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(object));
-    deleted_count += verdicts.dead.size();
-    context_.runtime.metrics().GetValue("store_swept_objects_total") += verdicts.dead.size();
-    if (!verdicts.status.ok()) last_error = verdicts.status;
-    co_await context_.runtime.Sleep(page_interval);
+    return SweepObjects(std::move(objects), deleted_count);
+  };
+  ROWAN_CO_RETURN_IF_ERROR(co_await ScanObjects(page_interval, sweep_page));
+  co_return deleted_count;
+}
+
+Task<> GarbageSweeper::SweepChangesPeriodically() {
+  const StoreOptions& options = context_.options;
+  for (bool has_failed = false;;) {
+    co_await WaitForRequest(has_failed ? options.sweep_interval / 10 : options.sweep_interval);
+    const TimePoint start_time = context_.runtime.Now();
+    const Result<uint64_t> deleted_count = co_await SweepChanges();
+    has_failed = !deleted_count.ok();
+    // A full store requests sweeps all the time, and its objects may stay undecided.
+    const bool was_useless = deleted_count.ok() && *deleted_count == 0;
+    co_await context_.runtime.Sleep(options.sweep_page_interval +
+                                    (was_useless ? GetPause(start_time) / 10 : Duration()));
+  }
+}
+
+Task<Result<uint64_t>> GarbageSweeper::SweepChanges() {
+  uint64_t deleted_count = 0;
+  Status last_error;
+  for (std::optional<BucketId> bucket = BucketId();;
+       co_await context_.runtime.Sleep(context_.options.sweep_page_interval)) {
+    std::vector<ObjectId> objects;
+    while (objects.size() < kPageSize && (bucket = context_.changes.TakeUnsweptBucket(*bucket))) {
+      ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ObjectId> listed, co_await context_.log.ListBucketObjects(*bucket));
+      objects.insert(objects.end(), listed.begin(), listed.end());
+      co_await context_.runtime.Yield();
+    }
+    if (Status status = co_await SweepObjects(std::move(objects), deleted_count); !status.ok()) {
+      last_error = std::move(status);
+    }
+    if (!bucket) break;
   }
   ROWAN_CO_RETURN_IF_ERROR(last_error);
   co_return deleted_count;
 }
 
-Task<> GarbageSweeper::DropPartitionsWhenLeft() {
+Task<> GarbageSweeper::SweepPurgedVolumesPeriodically() {
+  const StoreOptions& options = context_.options;
   while (true) {
-    co_await context_.runtime.Sleep(kDropInterval);
-    for (const Placement partition : context_.log.ListPartitions()) {
-      if (ShouldDrop(partition)) std::ignore = co_await DropPartition(partition);  // The next round tries again.
+    co_await WaitForRequest(options.sweep_interval);
+    const TimePoint start_time = context_.runtime.Now();
+    const std::set<VolumeId> purged_volumes = co_await FindPurgedVolumes(context_.cluster, volumes_);
+    const Duration pause = GetPause(start_time);
+    const auto delete_page = [&](std::vector<ObjectId> objects) {
+      std::erase_if(objects, [&](const ObjectId& object) { return !purged_volumes.contains(object.volume); });
+      context_.runtime.metrics().GetValue("store_swept_objects_total") += objects.size();
+      return context_.log.DeleteObjects(std::move(objects));
+    };
+    if (!purged_volumes.empty() &&
+        (co_await ScanObjects(options.sweep_page_interval / kLocalScanSpeedup, delete_page)).ok()) {
+      for (const VolumeId volume : purged_volumes) volumes_.erase(volume);
     }
+    co_await context_.runtime.Sleep(pause + kMinPausePerPageInterval * options.sweep_page_interval);
   }
-}
-
-bool GarbageSweeper::ShouldDrop(Placement partition) const {
-  return context_.cluster.is_topology_confirmed() && context_.FindGroup(partition.group()) != nullptr &&
-         !context_.HoldsPartition(partition);
-}
-
-Task<Status> GarbageSweeper::DropPartition(Placement partition) {
-  for (ObjectId cursor{.placement = partition}; ShouldDrop(partition);) {
-    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects, ListPage(context_.log, cursor));
-    std::erase_if(objects, [&](const ObjectId& object) { return object.placement.GetPartition() != partition; });
-    if (objects.empty()) break;
-    cursor = objects.back();
-    ROWAN_CO_RETURN_IF_ERROR(co_await HandOverObjects(partition.group(), std::move(objects)));
-  }
-  co_return Status();
-}
-
-Task<Status> GarbageSweeper::HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects) {
-  const PlacementGroup group = *context_.FindGroup(id);
-  std::vector<size_t> present_counts(objects.size());
-  StoreList reachable_stores;
-  for (size_t member_index = 0; member_index < group.stores.size(); ++member_index) {
-    const NodeId store = group.stores[member_index];
-    if (!context_.IsLive(store)) continue;
-    InspectObjectsRequest request;
-    for (const ObjectId& object : objects) request.objects.push_back(GetStoredId(object, member_index));
-    const auto copies = co_await context_.CallPeer(store, std::move(request));
-    if (!copies.ok() || copies->size() != objects.size()) continue;
-    reachable_stores.push_back(store);
-    for (size_t index = 0; index < objects.size(); ++index) {
-      present_counts[index] += (*copies)[index].state == CopyState::kPresent ? 1 : 0;
-    }
-  }
-  if (reachable_stores.size() < group.GetWriteQuorum() || context_.FindGroup(id)->epoch != group.epoch) {
-    co_return MakeError(ErrorCode::kUnavailable, "placement group {} is not ready for a handover", id);
-  }
-  const size_t required_count = group.is_coded() ? group.stores.size() : group.GetWriteQuorum();
-  std::vector<ObjectId> remaining_objects;
-  for (size_t index = 0; index < objects.size(); ++index) {
-    if (present_counts[index] < required_count) {
-      remaining_objects.push_back(objects[index]);
-    } else {
-      ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(objects[index]));
-    }
-  }
-  if (remaining_objects.empty()) co_return Status();
-  // A member that finds an object dead deletes it here.
-  for (const NodeId store : reachable_stores) {
-    std::ignore = co_await context_.CallPeer(store, PullObjectsRequest{context_.GetSelf(), remaining_objects});
-  }
-  co_return Status();
 }
 
 }  // namespace rowan

@@ -1,9 +1,12 @@
-// Deletes what this store need not keep: dead objects whose deletion it missed, orphans that no commit ever named, and
-// the groups that it has left.
+// Deletes the objects that are proven dead (I13), but whose deletion no shard will ask for.
 //
-// An object that is not proven dead (I13) goes only when this store no longer holds its partition, and the current
-// members show two copies or all fragments of it. Otherwise they are asked to pull it first.
+// An orphan, which no commit ever named, is found by checking the buckets that have received puts. The objects of a
+// purged volume are found by one scan after the purge. A deletion that only some members of a group have missed is left
+// to repair. Only one that all have missed, or lost in a crash, needs a sweep of all objects. That runs after a start,
+// and otherwise for at most 2% of the time.
 #pragma once
+
+#include <set>
 
 #include "store/store_context.h"
 
@@ -13,22 +16,33 @@ class GarbageSweeper {
  public:
   explicit GarbageSweeper(const StoreContext& context);
 
-  // One sweep without pauses, and then compaction.
+  // One sweep of all objects without pauses, and then compaction.
   Task<Result<StoreGarbageReport>> CollectNow();
-  // Starts the next periodic sweep early. Failed puts leave orphans, which may be what fills the store.
+  // Starts the periodic sweeps early. Failed puts leave orphans, which may be what fills the store.
   void RequestSweep() { sweep_requested_.NotifyAll(); }
 
  private:
-  Task<> SweepPeriodically();
-  // Returns the number of deleted objects, or the last error if some could not be checked.
-  Task<Result<uint64_t>> Sweep(Duration page_interval);
+  using PageHandler = std::function<Task<Status>(std::vector<ObjectId>)>;
 
-  Task<> DropPartitionsWhenLeft();
-  bool ShouldDrop(Placement partition) const;
-  Task<Status> DropPartition(Placement partition);
-  Task<Status> HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects);
+  // Returns at a request, or after about `interval`.
+  Task<> WaitForRequest(Duration interval);
+  // After work that began at `start_time`. It is at most sweep_interval.
+  Duration GetPause(TimePoint start_time) const;
+  // Continues after a failure of `handle_page`, and returns the last one.
+  Task<Status> ScanObjects(Duration page_interval, PageHandler handle_page);
+  // Deletes the dead ones of `objects`, adds them to `deleted_count`, and marks the undecided ones as unswept.
+  Task<Status> SweepObjects(std::vector<ObjectId> objects, uint64_t& deleted_count);
+
+  Task<> SweepAllPeriodically();
+  // Returns the number of deleted objects, or the last error if some could not be checked.
+  Task<Result<uint64_t>> SweepAll(Duration page_interval);
+  Task<> SweepChangesPeriodically();
+  Task<Result<uint64_t>> SweepChanges();
+  Task<> SweepPurgedVolumesPeriodically();
 
   const StoreContext& context_;
+  // Those of all objects that have been swept.
+  std::set<VolumeId> volumes_;
   WaitQueue sweep_requested_;
   TaskGroup tasks_;
 };

@@ -1,6 +1,7 @@
 #include "store/object_repairer.h"
 
 #include "base/log.h"
+#include "store/bucket_comparison.h"
 #include "store/dead_objects.h"
 
 namespace rowan {
@@ -28,34 +29,27 @@ ObjectRepairer::ObjectRepairer(const StoreContext& context)
 }
 
 Task<Status> ObjectRepairer::PullGroup(NodeId source, uint64_t incarnation, PlacementGroupId group) {
-  const Placement partition = GetPartition(group, *context_.FindGroup(group), source);
+  const Placement remote_partition = GetPartition(group, *context_.FindGroup(group), source);
   while (!busy_groups_.insert(group).second) co_await group_released_.Wait();
   Status result;
-  for (std::optional<BucketId> next = BucketId{partition}; next && CanContinue(result);) {
-    const auto buckets = co_await context_.CallPeer(source, ListBucketsRequest{incarnation, *next});
-    next.reset();
-    MergeStatus(result, buckets.status());
-    if (!buckets.ok()) break;
-    for (const BucketDigest& bucket : *buckets) {
-      if (CanContinue(result)) MergeStatus(result, co_await PullBucket(source, incarnation, bucket));
-    }
-    if (buckets->size() >= kMaxStoreListSize) ++next.emplace(buckets->back().bucket).quotient;
+  if (context_.HoldsGroup(group)) {
+    const ComparedPartition compared{source, incarnation, remote_partition,
+                                     GetPartition(group, *context_.FindGroup(group), context_.GetSelf())};
+    const auto pull_bucket = [&](BucketId bucket) { return PullBucket(source, incarnation, bucket, result); };
+    MergeStatus(result, co_await VisitDifferingBuckets(context_, compared, pull_bucket));
+  } else {
+    result = MakeNotMemberError(group);
   }
   busy_groups_.erase(group);
   group_released_.NotifyAll();
   co_return result;
 }
 
-Task<Status> ObjectRepairer::PullBucket(NodeId source, uint64_t incarnation, BucketDigest remote) {
-  const PlacementGroupId group = remote.bucket.partition.group();
-  if (!context_.HoldsGroup(group)) co_return MakeNotMemberError(group);
-  BucketId local_bucket = remote.bucket;
-  local_bucket.partition = GetPartition(group, *context_.FindGroup(group), context_.GetSelf());
-  ROWAN_CO_ASSIGN_OR_RETURN(const ObjectDigest local_digest, context_.log.GetBucketDigest(local_bucket));
-  if (local_digest == remote.digest) co_return Status();
+Task<Status> ObjectRepairer::PullBucket(NodeId source, uint64_t incarnation, BucketId bucket, Status& result) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects,
-                            co_await context_.CallPeer(source, ListBucketObjectsRequest{incarnation, remote.bucket}));
-  co_return co_await PullObjects(source, std::move(objects));
+                            co_await context_.CallPeer(source, ListBucketObjectsRequest{incarnation, bucket}));
+  MergeStatus(result, co_await PullObjects(source, std::move(objects)));
+  co_return CanContinue(result) ? Status() : result;
 }
 
 Result<ObjectId> ObjectRepairer::GetLocalId(const ObjectId& object) const {
@@ -65,13 +59,18 @@ Result<ObjectId> ObjectRepairer::GetLocalId(const ObjectId& object) const {
 }
 
 Task<Status> ObjectRepairer::PullObjects(NodeId source, std::vector<ObjectId> objects) {
-  std::erase_if(objects, [this](const ObjectId& object) {
-    const Result<ObjectId> target = GetLocalId(object);
-    return target.ok() && context_.log.GetObjectSize(*target).ok();
-  });
-  ROWAN_CO_RETURN_IF_ERROR(context_.log.status());
-  if (objects.empty()) co_return Status();
-  ObjectVerdicts verdicts = co_await CheckObjects(context_.cluster, std::move(objects));
+  std::vector<ObjectId> targets;
+  for (const ObjectId& object : objects) {
+    ROWAN_CO_ASSIGN_OR_RETURN(targets.emplace_back(), GetLocalId(object));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes,
+                            co_await context_.log.GetObjectSizes(std::move(targets)));
+  std::vector<ObjectId> missing_objects;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (sizes[index] == 0) missing_objects.push_back(objects[index]);
+  }
+  if (missing_objects.empty()) co_return Status();
+  ObjectVerdicts verdicts = co_await CheckObjects(context_.cluster, std::move(missing_objects));
   if (!verdicts.dead.empty()) {
     std::ignore = co_await context_.CallPeer(source, DeleteObjectsRequest{std::move(verdicts.dead)});
   }
@@ -90,7 +89,8 @@ Task<> ObjectRepairer::PullObject(ObjectSource source, bool is_referenced, [[may
                                   Status& result) {
   const Result<ObjectId> target = GetLocalId(source.object);
   if (!target.ok()) co_return MergeStatus(result, target.status());
-  if (context_.log.GetObjectSize(*target).ok()) co_return;  // Its put was in flight.
+  const Result<std::vector<uint32_t>> sizes = co_await context_.log.GetObjectSizes({*target});
+  if (sizes.ok() && sizes->front() > 0) co_return;  // Its put was in flight.
   Result<Buffer> blocks = co_await FetchObject(context_, *target, source);
   if (blocks.ok()) co_return MergeStatus(result, co_await StoreBlocks(*target, *std::move(blocks)));
   // Waiting for an object that nobody can supply would block the group's repair for ever. `rowan fsck` reports it. But

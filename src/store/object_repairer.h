@@ -25,7 +25,8 @@ class ObjectRepairer {
   size_t CountIrreparableObjects() const;
 
  private:
-  Task<Status> PullBucket(NodeId source, uint64_t incarnation, BucketDigest remote);
+  // Merges its outcome into `result`, and fails if the pull of the group should end.
+  Task<Status> PullBucket(NodeId source, uint64_t incarnation, BucketId bucket, Status& result);
   // This store's copy or fragment of the same object. kUnavailable unless it holds the group.
   Result<ObjectId> GetLocalId(const ObjectId& object) const;
   Task<> PullObject(ObjectSource source, bool is_referenced, Semaphore::Permit permit, Status& result);

@@ -15,7 +15,7 @@ constexpr int kMinPausePerReadDuration = 3;
 Task<> ScrubObjects(const StoreContext& context, ObjectRepairer& repairer, ObjectId cursor) {
   Duration accumulated_delay{};
   while (true) {
-    const Result<std::vector<StoredObject>> objects = context.log.ListObjects(cursor, kPageSize);
+    const Result<std::vector<StoredObject>> objects = co_await context.log.ListObjects(cursor, kPageSize);
     if (!objects.ok()) {
       co_await context.runtime.Sleep(1s);
       continue;

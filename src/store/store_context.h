@@ -5,6 +5,7 @@
 #include "payload/block_checksums.h"
 #include "payload/placement.h"
 #include "runtime/synchronization.h"
+#include "store/change_tracker.h"
 #include "store/store_options.h"
 
 namespace rowan {
@@ -46,8 +47,18 @@ struct StoreContext : NodeContext {
     co_return co_await rpc_client.Call(node->address, request, kPeerTimeout, kPeerSilenceTimeout);
   }
 
+  // As ObjectLog::ListObjects, without the sizes.
+  Task<Result<std::vector<ObjectId>>> ListObjectIds(std::optional<ObjectId> after, size_t limit) const {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, co_await log.ListObjects(after, limit));
+    std::vector<ObjectId> objects;
+    objects.reserve(page.size());
+    for (const StoredObject& stored : page) objects.push_back(stored.object);
+    co_return objects;
+  }
+
   const StoreOptions& options;
   ObjectLog& log;
+  ChangeTracker& changes;
 };
 
 }  // namespace rowan

@@ -5,8 +5,10 @@
 
 #include "cluster/worker_group.h"
 #include "runtime/space_reserve.h"
+#include "store/bucket_comparison.h"
 #include "store/garbage_sweeper.h"
 #include "store/host_service.h"
+#include "store/partition_dropper.h"
 #include "store/replicator.h"
 #include "store/scrubber.h"
 #include "store_client/range_rewrite.h"
@@ -37,7 +39,8 @@ class StoreService {
     RegisterHandlers(&StoreService::PutObject, &StoreService::ReadBlocks, &StoreService::DeleteObjects,
                      &StoreService::InspectObjects, &StoreService::GetReplicaStates, &StoreService::ListBuckets,
                      &StoreService::ListBucketObjects, &StoreService::PullObjects, &StoreService::CollectGarbage,
-                     &StoreService::GetStoreStatus, &StoreService::HandleRewrite);
+                     &StoreService::GetStoreStatus, &StoreService::HandleRewrite,
+                     &StoreService::HandleListRecentBuckets);
     context_.cluster.SetReportFiller([this](NodeReport& report) { FillReport(report); });
     co_return Status();
   }
@@ -60,6 +63,9 @@ class StoreService {
     report.is_disk_unwritable = is_full || !status.ok();
     if (!status.ok()) report.problems.push_back(status.ToString());
     if (is_full) report.problems.push_back("the store is more than 95% full; delete data or add a store");
+    if (context_.log.IsCompactionBehind()) {
+      report.problems.push_back("delays writes because log compaction cannot keep up; delete data or add a store");
+    }
     if (const size_t count = repairer_.CountIrreparableObjects(); count > 0) {
       report.AddProblem(
           Severity::kDataAtRisk,
@@ -146,9 +152,9 @@ class StoreService {
     if (auto recent = context_.log.FindRecentBlocks(request.object, request.first_block, request.block_count)) {
       co_return *std::move(recent);
     }
+    if (Buffer pending = FindPendingBlocks(request); !pending.empty()) co_return pending;
     Result<Buffer> blocks = co_await repairer_.ReadBlocks(request.object, request.first_block, request.block_count);
     if (blocks.code() == ErrorCode::kNotFound) {
-      if (Buffer pending = FindPendingBlocks(request); !pending.empty()) co_return pending;
       const PlacementGroup* group = context_.FindGroup(request.object.placement.group());
       if (group != nullptr && group->epoch > request.epoch) co_return MakeError(ErrorCode::kStaleEpoch);
     }
@@ -157,24 +163,23 @@ class StoreService {
 
   Task<Result<Empty>> DeleteObjects(const PeerIdentity&, DeleteObjectsRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
-    for (const ObjectId& object : request.objects) ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(object));
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.DeleteObjects(std::move(request.objects)));
     co_return Empty();
   }
 
   Task<Result<std::vector<CopyInfo>>> InspectObjects(const PeerIdentity&, InspectObjectsRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
-    ROWAN_CO_RETURN_IF_ERROR(context_.log.status());
-    std::vector<CopyInfo> copies;
-    for (const ObjectId& object : request.objects) {
-      const Result<uint32_t> size = context_.log.GetObjectSize(object);
-      Status status = size.status();
-      if (size.ok() && request.verifies_checksums) {
-        status = (co_await repairer_.ReadBlocks(object, 0, kMaxObjectBlocks)).status();
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, co_await context_.log.GetObjectSizes(request.objects));
+    std::vector<CopyInfo> copies(sizes.size());
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      if (sizes[index] == 0) continue;
+      Status status;
+      if (request.verifies_checksums) {
+        status = (co_await repairer_.ReadBlocks(request.objects[index], 0, kMaxObjectBlocks)).status();
       }
       if (status.code == ErrorCode::kUnavailable) co_return status;
-      copies.push_back(status.code == ErrorCode::kNotFound
-                           ? CopyInfo()
-                           : CopyInfo{status.ok() ? CopyState::kPresent : CopyState::kCorrupt, *size});
+      if (status.code == ErrorCode::kNotFound) continue;
+      copies[index] = {status.ok() ? CopyState::kPresent : CopyState::kCorrupt, sizes[index]};
     }
     co_return copies;
   }
@@ -185,12 +190,17 @@ class StoreService {
 
   Task<Result<std::vector<BucketDigest>>> ListBuckets(const PeerIdentity&, ListBucketsRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(replicator_.CheckIncarnation(request.incarnation));
-    co_return context_.log.ListBuckets(request.first, kMaxStoreListSize);
+    co_return co_await context_.log.ListBuckets(request.first, kMaxStoreListSize);
   }
 
   Task<Result<std::vector<ObjectId>>> ListBucketObjects(const PeerIdentity&, ListBucketObjectsRequest request) {
     ROWAN_CO_RETURN_IF_ERROR(replicator_.CheckIncarnation(request.incarnation));
-    co_return context_.log.ListBucketObjects(request.bucket);
+    co_return co_await context_.log.ListBucketObjects(request.bucket);
+  }
+
+  Task<Result<RecentBuckets>> HandleListRecentBuckets(const PeerIdentity&, ListRecentBucketsRequest request) {
+    ROWAN_CO_RETURN_IF_ERROR(replicator_.CheckIncarnation(request.incarnation));
+    co_return co_await ListRecentBuckets(context_, std::move(request));
   }
 
   Task<Result<Empty>> PullObjects(const PeerIdentity&, PullObjectsRequest request) {
@@ -228,6 +238,7 @@ class StoreService {
   ObjectRepairer repairer_{context_};
   GroupReplicator replicator_{context_, repairer_};
   GarbageSweeper sweeper_{context_};
+  PartitionDropper dropper_{context_};
   HostService hosts_{context_};
   PayloadClient payload_{context_, kRewritePayloadOptions};
   Semaphore rewrite_buffer_space_{4 * kMaxObjectBytes};
@@ -239,6 +250,7 @@ class StoreService {
 struct StoreServer::State {
   NodeContext context;
   StoreOptions options;
+  ChangeTracker changes;
   std::unique_ptr<ObjectLog> log;
   std::optional<StoreService> service;
   SpaceReserve reserve{context.runtime, kLogDirectory, kReserveBytes};
@@ -255,16 +267,19 @@ StoreServer::~StoreServer() = default;
 
 Task<Status> StoreServer::Start() {
   State& state = *state_;
-  Result<std::unique_ptr<ObjectLog>> log =
-      co_await ObjectLog::Open(state.context.runtime, kLogDirectory, state.options.log);
+  const auto open_log = [&state] {
+    return ObjectLog::Open(state.context.runtime, kLogDirectory, state.options.log,
+                           std::bind_front(&ChangeTracker::RecordChange, &state.changes));
+  };
+  Result<std::unique_ptr<ObjectLog>> log = co_await open_log();
   if (log.code() == ErrorCode::kNoSpace) {
     co_await state.reserve.Release();
-    log = co_await ObjectLog::Open(state.context.runtime, kLogDirectory, state.options.log);
+    log = co_await open_log();
   }
   ROWAN_CO_ASSIGN_OR_RETURN(state.log, std::move(log));
   state.tasks.Spawn(state.reserve.Maintain());
   ROWAN_CO_RETURN_IF_ERROR(
-      co_await state.service.emplace(StoreContext{state.context, state.options, *state.log}).Start());
+      co_await state.service.emplace(StoreContext{state.context, state.options, *state.log, state.changes}).Start());
   // The log belongs to the main loop.
   state.workers.emplace(state.context, state.options.workers,
                         [](NodeContext, size_t) { return std::make_unique<ForwardingWorker>(); });

@@ -86,7 +86,7 @@ class ObjectLogTest : public testing::TestWithParam<uint64_t> {
 
   // A crash may undo deletions.
   void DeleteUnknownObjects() {
-    const Result<std::vector<StoredObject>> listed = log_->ListObjects(std::nullopt, SIZE_MAX);
+    const Result<std::vector<StoredObject>> listed = simulator_.Run(log_->ListObjects(std::nullopt, SIZE_MAX));
     for (const StoredObject& stored : *listed) {
       if (!sizes_.contains(stored.object)) ASSERT_EQ(log_->Delete(stored.object), Status());
     }
@@ -102,9 +102,9 @@ class ObjectLogTest : public testing::TestWithParam<uint64_t> {
       }
       EXPECT_EQ(log_->GetPartitionDigest(group), expected);
       ObjectDigest bucket_total;
-      const Result<std::vector<BucketDigest>> buckets = log_->ListBuckets({group}, SIZE_MAX);
+      const Result<std::vector<BucketDigest>> buckets = simulator_.Run(log_->ListBuckets({group}, SIZE_MAX));
       for (const auto& [bucket, digest] : *buckets) {
-        EXPECT_EQ(log_->ListBucketObjects(bucket)->size(), digest.object_count);
+        EXPECT_EQ(simulator_.Run(log_->ListBucketObjects(bucket))->size(), digest.object_count);
         bucket_total = {bucket_total.object_count + digest.object_count, bucket_total.hash ^ digest.hash};
       }
       EXPECT_EQ(bucket_total, expected);
@@ -367,6 +367,97 @@ TEST_P(ObjectLogTest, RepeatedPutReplacesTheObjectAlsoAfterARestart) {
   }
 }
 
+TEST_P(ObjectLogTest, IndexReadsDoNotBlockTheLoop) {
+  options_.index_cache_entries = 1024;
+  ASSERT_EQ(Start(), Status());
+  for (int count = 0; count < 100; ++count, last_sequence_ += BucketId::kSequencesPerBucket) PutObjects(2, 5000);
+  ASSERT_EQ(simulator_.Run(log_->Compact()), Status());
+  const auto restart = [this] {
+    EXPECT_EQ(GetMetric("blocking_index_reads_total"), 0);
+    host_.Kill();
+    ASSERT_EQ(Start(), Status());
+  };
+  restart();
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+  EXPECT_GT(GetMetric("background_index_reads_total"), 0);
+  restart();
+  std::vector<ObjectId> deleted_objects;
+  while (sizes_.size() > 100) {
+    deleted_objects.push_back(sizes_.extract(std::next(sizes_.begin(), random_() % sizes_.size())).key());
+  }
+  ASSERT_EQ(simulator_.Run(log_->DeleteObjects(deleted_objects)), Status());
+  ASSERT_EQ(simulator_.Run(log_->Compact()), Status());
+  EXPECT_GT(GetMetric("relocated_bytes_total"), 0);
+  ExpectDigestsMatchModel();
+  restart();
+}
+
+// Nine of ten overwrites go to a tenth of the objects.
+class OverwrittenLogTest : public ObjectLogTest {
+ protected:
+  static constexpr size_t kObjectBytes = 16 * kKiB;
+  static constexpr size_t kObjectCount = 1000;
+
+  void Fill(double live_fraction) {
+    options_.capacity_bytes = static_cast<uint64_t>(kObjectCount * kObjectBytes / live_fraction);
+    ASSERT_EQ(Start(), Status());
+    PutObjects(kObjectCount, kObjectBytes);
+    for (const auto& [object, size] : sizes_) slots_.push_back(object);
+  }
+
+  Task<Status> Overwrite(size_t put_count, Duration interval) {
+    for (; put_count > 0; --put_count) {
+      const ObjectId object = MakeObjectId(++last_sequence_);
+      ROWAN_CO_RETURN_IF_ERROR(co_await log_->Put(object, MakeObjectData(object, kObjectBytes)));
+      sizes_[object] = kObjectBytes;
+      const size_t slot_count = random_() % 10 == 0 ? kObjectCount : kObjectCount / 10;
+      const ObjectId replaced = std::exchange(slots_[random_() % slot_count], object);
+      sizes_.erase(replaced);
+      ROWAN_CO_RETURN_IF_ERROR(co_await log_->DeleteObjects({replaced}));
+      was_compaction_behind_ |= log_->IsCompactionBehind();
+      co_await host_.runtime().Sleep(interval);
+    }
+    co_return Status();
+  }
+
+  double MeasureCopiedBytesPerPutByte() {
+    constexpr size_t kPutCount = 5 * kObjectCount;
+    EXPECT_EQ(simulator_.Run(Overwrite(kPutCount, 20ms)), Status());
+    const uint64_t initial_bytes = GetMetric("relocated_bytes_total");
+    EXPECT_EQ(simulator_.Run(Overwrite(kPutCount, 20ms)), Status());
+    EXPECT_EQ(CountUnreadableObjects(), 0);
+    EXPECT_FALSE(was_compaction_behind_);
+    return static_cast<double>(GetMetric("relocated_bytes_total") - initial_bytes) / (kPutCount * kObjectBytes);
+  }
+
+  std::vector<ObjectId> slots_;
+  bool was_compaction_behind_ = false;
+};
+
+TEST_P(OverwrittenLogTest, CopiesLittleWhileThereIsFreeSpaceAndReturnsItWhenIdle) {
+  Fill(0.1);
+  EXPECT_LT(MeasureCopiedBytesPerPutByte(), 0.15);
+  simulator_.RunFor(90s);
+  EXPECT_LT(log_->GetUsage().disk_bytes, log_->GetUsage().live_bytes * 13 / 10);
+}
+
+TEST_P(OverwrittenLogTest, FullLogKeepsSurvivorsApartFromNewRecords) {
+  Fill(0.75);
+  EXPECT_LT(MeasureCopiedBytesPerPutByte(), 2.0);
+}
+
+TEST_P(OverwrittenLogTest, DelaysPutsAndReportsItWhenCompactionCannotKeepUp) {
+  Fill(0.75);
+  std::vector<Task<Status>> writers;
+  while (writers.size() < 32) writers.push_back(Overwrite(500, 0ms));
+  EXPECT_EQ(simulator_.Run(RunAll(std::move(writers))), std::vector<Status>(32));
+  EXPECT_GT(GetMetric("delayed_puts_total"), 1000);
+  EXPECT_TRUE(was_compaction_behind_);
+  simulator_.RunFor(10s);
+  EXPECT_FALSE(log_->IsCompactionBehind());
+  EXPECT_EQ(CountUnreadableObjects(), 0);
+}
+
 class RecentPutsTest : public ObjectLogTest {
  protected:
   static constexpr uint32_t kObjectBytes = 256 * kKiB;
@@ -428,6 +519,7 @@ TEST_P(RecentPutsTest, RetainedObjectHidesNeitherDeletionNorDiskDamage) {
   EXPECT_FALSE(log_->FindRecentBlocks(damaged, 0, 1));
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, OverwrittenLogTest, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, RecentPutsTest, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, ObjectLogTest, testing::Range<uint64_t>(1, 9));
 

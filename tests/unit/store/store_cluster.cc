@@ -17,6 +17,7 @@ StoreCluster::StoreCluster(uint32_t data_fragment_count)
     : store_count_(data_fragment_count + kParityFragmentCount + 2) {
   SetLogLevel(LogLevel::kError);
   topology_.version = LogIndex(1);
+  topology_.feature_version = kFeatureVersion3;
   for (const GroupId group : {kCatalogGroup, kShard}) {
     topology_.groups[group] = {.id = group, .members = {{NodeId(100), kCatalogAddress}}, .has_started = true};
   }
@@ -61,7 +62,8 @@ Task<> StoreCluster::RunCatalog(Runtime& runtime) {
         if (!is_shard_available_) co_return MakeError(ErrorCode::kUnavailable);
         std::vector<ObjectState> states;
         for (const ObjectId& object : request.objects) {
-          const ObjectState live_state = object.sequence % 2 == 0 ? ObjectState::kReferenced : ObjectState::kUndecided;
+          const bool is_referenced = are_all_objects_referenced_ || object.sequence % 2 == 0;
+          const ObjectState live_state = is_referenced ? ObjectState::kReferenced : ObjectState::kUndecided;
           states.push_back(dead_objects_.contains(object) ? ObjectState::kDead : live_state);
         }
         co_return states;

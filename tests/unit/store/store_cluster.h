@@ -63,6 +63,8 @@ class StoreCluster : public testing::TestWithParam<uint64_t> {
   std::set<ObjectId> dead_objects_;
   bool is_volume_deleted_ = false;
   bool is_volume_purged_ = false;
+  // Otherwise the shard calls every second object undecided.
+  bool are_all_objects_referenced_ = false;
   bool is_shard_available_ = true;
 
   PayloadClient* client_ = nullptr;

@@ -1,0 +1,74 @@
+#include "store/partition_dropper.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kPageSize = 512;
+constexpr Duration kDropInterval = 2s;
+
+}  // namespace
+
+Task<> PartitionDropper::DropPartitionsWhenLeft() {
+  while (true) {
+    co_await context_.runtime.Sleep(kDropInterval);
+    for (const Placement partition : context_.log.ListPartitions()) {
+      if (ShouldDrop(partition)) std::ignore = co_await DropPartition(partition);  // The next round tries again.
+    }
+  }
+}
+
+bool PartitionDropper::ShouldDrop(Placement partition) const {
+  return context_.cluster.is_topology_confirmed() && context_.FindGroup(partition.group()) != nullptr &&
+         !context_.HoldsPartition(partition);
+}
+
+Task<Status> PartitionDropper::DropPartition(Placement partition) {
+  for (ObjectId cursor{.placement = partition}; ShouldDrop(partition);) {
+    ROWAN_CO_ASSIGN_OR_RETURN(std::vector<ObjectId> objects, co_await context_.ListObjectIds(cursor, kPageSize));
+    std::erase_if(objects, [&](const ObjectId& object) { return object.placement.GetPartition() != partition; });
+    if (objects.empty() || !ShouldDrop(partition)) break;
+    cursor = objects.back();
+    ROWAN_CO_RETURN_IF_ERROR(co_await HandOverObjects(partition.group(), std::move(objects)));
+  }
+  co_return Status();
+}
+
+Task<Status> PartitionDropper::HandOverObjects(PlacementGroupId id, std::vector<ObjectId> objects) {
+  const PlacementGroup group = *context_.FindGroup(id);
+  std::vector<size_t> present_counts(objects.size());
+  StoreList reachable_stores;
+  for (size_t member_index = 0; member_index < group.stores.size(); ++member_index) {
+    const NodeId store = group.stores[member_index];
+    if (!context_.IsLive(store)) continue;
+    InspectObjectsRequest request;
+    for (const ObjectId& object : objects) request.objects.push_back(GetStoredId(object, member_index));
+    const auto copies = co_await context_.CallPeer(store, std::move(request));
+    if (!copies.ok() || copies->size() != objects.size()) continue;
+    reachable_stores.push_back(store);
+    for (size_t index = 0; index < objects.size(); ++index) {
+      present_counts[index] += (*copies)[index].state == CopyState::kPresent ? 1 : 0;
+    }
+  }
+  // Loads the index entries, because the deletions must follow the check of the epoch without a suspension.
+  ROWAN_CO_RETURN_IF_ERROR(co_await context_.log.PreloadObjects(objects));
+  if (reachable_stores.size() < group.GetWriteQuorum() || context_.FindGroup(id)->epoch != group.epoch) {
+    co_return MakeError(ErrorCode::kUnavailable, "placement group {} is not ready for a handover", id);
+  }
+  const size_t required_count = group.is_coded() ? group.stores.size() : group.GetWriteQuorum();
+  std::vector<ObjectId> remaining_objects;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (present_counts[index] < required_count) {
+      remaining_objects.push_back(objects[index]);
+    } else {
+      ROWAN_CO_RETURN_IF_ERROR(context_.log.Delete(objects[index]));
+    }
+  }
+  if (remaining_objects.empty()) co_return Status();
+  // A member that finds an object dead deletes it here.
+  for (const NodeId store : reachable_stores) {
+    std::ignore = co_await context_.CallPeer(store, PullObjectsRequest{context_.GetSelf(), remaining_objects});
+  }
+  co_return Status();
+}
+
+}  // namespace rowan
