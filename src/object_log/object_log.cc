@@ -388,6 +388,7 @@ Task<Status> ObjectLog::DeleteObjects(std::vector<ObjectId> objects) {
   ObjectIndex& index = state_->index;
   ROWAN_CO_RETURN_IF_ERROR(co_await state_->RunOnIndex(index.VisitInChunks(
       objects, std::bind_front(&ObjectIndex::TouchEntries, &index), std::bind_front(&ObjectIndex::Erase, &index))));
+  if (!objects.empty()) state_->budget.RecordDeletion();
   if (state_->IsCheckpointDue() || state_->budget.GetDebtBytes() > 0) state_->RequestMaintenance();
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace rowan {
 namespace {
@@ -26,8 +27,16 @@ constexpr double kMinDutyCycle = 0.25;
 constexpr double kReclamationRateWeight = 0.25;
 // Of the rate of compaction.
 constexpr double kMinPutRateFraction = 0.25;
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+
+// Above this fraction of the limit of live bytes, puts are paced so that the rest would last for kMinTimeToFull.
+constexpr double kMinDelayFill = 0.85;
+constexpr Duration kMinTimeToFull = 2s;
+// A log without a deletion for this long is simply filling up, and a delay would only postpone the error.
+constexpr Duration kRecentDeletionPeriod = 15s;
+
 // Far below the timeout of a put.
-constexpr Duration kMaxPutDelay = 200ms;
+constexpr Duration kMaxPutDelay = 400ms;
 // Delays that are closer together than this are one series, which is reported once it has lasted as long.
 constexpr Duration kDelayReportPeriod = 5s;
 
@@ -114,12 +123,26 @@ void SpaceBudget::RecordReclamation(uint64_t bytes, Duration duration) {
 
 // The allowed rate falls continuously over the last part of the slack. It equals the rate of
 // compaction in the middle, so that is where an overloaded log settles.
-Duration SpaceBudget::ReservePutDelay(uint64_t size, uint64_t queued_put_bytes) {
+double SpaceBudget::GetGarbageRateLimit(uint64_t queued_put_bytes) const {
   const double pressure = Interpolate(GetGarbageBytes() + queued_put_bytes,
                                       ScaleBytes(GetSlackBytes(), kMinDelaySlackFraction), GetSlackBytes());
-  if (pressure == 0 || reclaimed_bytes_per_second_ == 0) return {};
-  const double bytes_per_second =
-      reclaimed_bytes_per_second_ * std::max((1 - pressure) / pressure, kMinPutRateFraction);
+  if (pressure == 0 || reclaimed_bytes_per_second_ == 0) return kUnlimitedRate;
+  return reclaimed_bytes_per_second_ * std::max((1 - pressure) / pressure, kMinPutRateFraction);
+}
+
+double SpaceBudget::GetFillRateLimit(uint64_t queued_put_bytes) const {
+  const uint64_t limit = GetLiveBytesLimit(PutKind::kNew);
+  const uint64_t live_bytes = index_.live_bytes() + queued_put_bytes;
+  const double pressure = Interpolate(live_bytes, ScaleBytes(limit, kMinDelayFill), limit);
+  if (pressure == 0 || !last_deletion_time_ || runtime_.Now() > *last_deletion_time_ + kRecentDeletionPeriod) {
+    return kUnlimitedRate;
+  }
+  return static_cast<double>(SubtractSaturating(limit, live_bytes) + 1) / ConvertToSeconds(kMinTimeToFull) / pressure;
+}
+
+Duration SpaceBudget::ReservePutDelay(uint64_t size, uint64_t queued_put_bytes) {
+  const double bytes_per_second = std::min(GetGarbageRateLimit(queued_put_bytes), GetFillRateLimit(queued_put_bytes));
+  if (std::isinf(bytes_per_second)) return {};
   const auto cost = std::chrono::duration_cast<Duration>(1.0s * static_cast<double>(size) / bytes_per_second);
   const TimePoint now = runtime_.Now();
   const TimePoint start_time = std::max(next_put_time_, now);

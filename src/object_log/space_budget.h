@@ -3,6 +3,9 @@
 // New objects never use the reserve, which holds the live records of any one segment. So compaction can always proceed,
 // and a full log can still delete. The *slack* is the rest of the capacity, less the live bytes. As garbage takes more
 // of the slack, compaction starts, then stops pausing, then delays puts, and only at the end blocks them.
+//
+// Live bytes include the dead ranges of objects, which only the owner frees, by rewriting and deleting those objects.
+// While it deletes, puts are also delayed as the live bytes approach their limit, so that they settle at its rate.
 #pragma once
 
 #include "object_log/object_index.h"
@@ -18,6 +21,7 @@ class SpaceBudget {
   // Measures the file system again, and lets recent_put_bytes() decay.
   Task<> Refresh();
   void RecordPut(uint64_t size) { recent_put_bytes_ += size; }
+  void RecordDeletion() { last_deletion_time_ = runtime_.Now(); }
   // Compaction has freed `bytes` more than it wrote in `duration`, which excludes its pauses.
   void RecordReclamation(uint64_t bytes, Duration duration);
   // Compaction has found no victim, so delaying puts would gain nothing.
@@ -48,6 +52,9 @@ class SpaceBudget {
   uint64_t GetSlackBytes() const;
   uint64_t GetGarbageBytes() const;
   uint64_t GetAllowedGarbage() const;
+  // The bytes per second of puts that the garbage and the live bytes allow. Infinite without pressure.
+  double GetGarbageRateLimit(uint64_t queued_put_bytes) const;
+  double GetFillRateLimit(uint64_t queued_put_bytes) const;
 
   Runtime& runtime_;
   const ObjectLogOptions& options_;
@@ -59,6 +66,7 @@ class SpaceBudget {
   uint64_t recent_put_bytes_ = 0;
   TimePoint last_refresh_time_;
   double reclaimed_bytes_per_second_ = 0;  // 0 if unknown.
+  std::optional<TimePoint> last_deletion_time_;
   TimePoint next_put_time_;
   // Of the current series of delayed puts.
   TimePoint first_delay_time_;

@@ -61,8 +61,9 @@ void ChangeTracker::MarkRecent(const BucketId& bucket) {
     return;
   }
   buckets.push_back(bucket);
-  while (buckets.size() > std::min(kMaxRecentChangeCount, kMaxBucketCount / recent_buckets_.size()))
+  while (buckets.size() > std::min(kMaxRecentChangeCount, kMaxBucketCount / recent_buckets_.size())) {
     buckets.pop_front();
+  }
 }
 
 std::vector<BucketId> ChangeTracker::ListRecentBuckets(Placement partition, size_t change_count) const {

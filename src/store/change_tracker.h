@@ -52,7 +52,7 @@ class ChangeTracker {
   void MarkUnswept(const BucketId& bucket);
   // Removes and returns the first unswept bucket after `previous`.
   std::optional<BucketId> TakeUnsweptBucket(const BucketId& previous);
-  // Counts the calls of MarkUnswept that found no room.
+  // Counts the calls of MarkUnswept that found the set full.
   uint64_t overflow_count() const { return overflow_count_; }
 
  private:

@@ -32,13 +32,14 @@ std::vector<ObjectSource> ListSources(const StoreContext& context, const ObjectI
 }  // namespace
 
 Task<Result<Buffer>> FetchObject(const StoreContext& context, ObjectId target, std::optional<ObjectSource> source) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> local_sizes, co_await context.log.GetObjectSizes({target}));
   const PlacementGroup& group = *context.FindGroup(target.placement.group());
   const Epoch epoch = group.epoch;
   const size_t required_count = group.data_fragment_count;
   const std::vector<ObjectSource> sources = ListSources(context, target, source);
   std::vector<FragmentRows> fragments;
   Status error = MakeError(ErrorCode::kCorrupt, "the other stores have too little of object {} intact", target);
-  bool has_damaged_source = context.log.GetObjectSize(target).ok();
+  bool has_damaged_source = local_sizes.front() > 0;
   for (auto next = sources.begin(); next != sources.end();) {
     const size_t read_count = next->object == target ? 1 : required_count - fragments.size();
     std::vector<Task<Result<Buffer>>> reads;

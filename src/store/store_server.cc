@@ -64,7 +64,7 @@ class StoreService {
     if (!status.ok()) report.problems.push_back(status.ToString());
     if (is_full) report.problems.push_back("the store is more than 95% full; delete data or add a store");
     if (context_.log.IsCompactionBehind()) {
-      report.problems.push_back("delays writes because log compaction cannot keep up; delete data or add a store");
+      report.problems.push_back("delays writes because compaction cannot keep up; delete data or add a store");
     }
     if (const size_t count = repairer_.CountIrreparableObjects(); count > 0) {
       report.AddProblem(

@@ -458,6 +458,20 @@ TEST_P(OverwrittenLogTest, DelaysPutsAndReportsItWhenCompactionCannotKeepUp) {
   EXPECT_EQ(CountUnreadableObjects(), 0);
 }
 
+TEST_P(OverwrittenLogTest, SlowsPutsToTheRateOfDeletionsInsteadOfRefusingThem) {
+  Fill(0.6);
+  const auto delete_periodically = [this]() -> Task<> {
+    while (true) {
+      EXPECT_EQ(co_await log_->DeleteObjects({sizes_.extract(sizes_.begin()).key()}), Status());
+      co_await host_.runtime().Sleep(50ms);
+    }
+  };
+  TaskGroup deleter;
+  deleter.Spawn(delete_periodically());
+  PutObjects(2 * kObjectCount, kObjectBytes);
+  EXPECT_TRUE(log_->IsCompactionBehind());
+}
+
 class RecentPutsTest : public ObjectLogTest {
  protected:
   static constexpr uint32_t kObjectBytes = 256 * kKiB;
