@@ -67,11 +67,27 @@ beside a busy loop, at a load average of 36 to 54; the last runs also had the wh
 | Another host | 8 in 15,825 rewrites | 0 in 72,051 |
 | The same host | 416 in 2,001 | 0 in 3,249, at about half the rate of rewrites |
 
+### Beside other calls on this host
+
+The kernel also ignores a short read because of an `unlink`, `link`, `fallocate`, copy or truncation of that file on this host,
+which it may begin without asking. And a page fault's own read of a partial page cannot be refused. Both were first taken for
+theoretical. With one process that repeats such a call beside four copiers, 10 of 12 runs of 2,000 rewrites had 2 to 29 wrong copies.
+
+| Option | Outcome |
+|---|---|
+| Make short reads wait for each such call | Truncation already did, and still failed: the kernel marks the size as unstable before it sends the request. |
+| Fail every splice that reads short below the kernel's size | Reasoned. An open does not always lower that size, so copies would fail long after a truncation. Faults must still be answered. |
+| Read the kernel's size through the caller's `/proc/TID/fd`, and lower it by a `stat` before the read is answered | Built (`KernelSizeProbe`). 2 of 12 runs had wrong copies. |
+| Also: short reads wait for the reply to a copy or `fallocate`, and a growth drops a page that a fault has read meanwhile | Built. Beside copies, 5 of 8 runs still had wrong ones. |
+| Also: refuse a short read while a writer waits for its page, after which the kernel raises the size | Built. None in 10 runs beside copies. |
+
+The `stat` needs a process of its own, and starts only if the kernel's size really is too large.
+
 What remains, by the source, and was not observed:
 
-- The kernel also ignores a short read because of an `unlink`, `link`, `fallocate`, copy or truncation of that file on this
-  host, which it may begin without asking. That call, another host's truncation and a splice must coincide.
-- A page fault's own read of a partial page cannot be refused, so a simultaneous splice may see its padding.
+- A reader has no probe if `/proc` hides it, if it has closed the descriptor of its mapping, or if it has files with that inode number
+  open on two mounts. It depends on the repeated read alone.
+- A fault's partial page is accepted even if the probe fails, which takes a size change by this host at the same instant.
 - A reply that brings both new permissions and a new size reaches the kernel without a notification, as the one to a seek does.
   The former now does so only while no page of the file is cached.
 - Threads that `/proc` does not show still get 250 ms.

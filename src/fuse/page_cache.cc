@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "fuse/file_users.h"
+#include "fuse/kernel_size_probe.h"
 #include "fuse/system_call.h"
 
 namespace rowan {
@@ -20,6 +21,8 @@ constexpr Duration kReadRetryTimeout = 100ms;
 constexpr Duration kTruncationTimeout = 5s;
 // During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
 constexpr Duration kTruncationDropTimeout = 100ms;
+// The kernel ignores every GETATTR while this host changes the size.
+constexpr int kMaxProbeCount = 3;
 
 bool HasSamePermissions(const Attributes& left, const Attributes& right) {
   return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
@@ -67,6 +70,10 @@ struct PageCache::File : KernelInode {
       co_await WaitForPreemptedFileUsers(runtime, InodeId(node));
     }
   }
+  void RecordShortRead(uint64_t end_offset) {
+    ++short_read_count;
+    min_size = std::min(min_size, end_offset);
+  }
   // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
   bool IsShrinking(TimePoint now) {
     return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged, now);
@@ -76,8 +83,10 @@ struct PageCache::File : KernelInode {
   fuse_ino_t node = 0;
   std::map<uint64_t, int> handle_flags;
   std::optional<Attributes> attributes;
-  uint64_t min_size = 0;   // Of the kernel's size, and of the data behind every cached page.
-  uint64_t next_size = 0;  // While pages are dropped before a growth.
+  uint64_t min_size = 0;             // Of the kernel's size, and of the data behind every cached page.
+  uint64_t next_size = 0;            // While pages are dropped before a growth.
+  uint64_t raised_size = 0;          // While the kernel is notified of a growth.
+  uint64_t lowering_read_count = 0;  // Of the short reads that were accepted below the kernel's size or `next_size`.
   bool was_readable = false;
   // No cached page is older.
   Version page_version;
@@ -92,6 +101,8 @@ struct PageCache::File : KernelInode {
   Semaphore mutex{1};
   TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
+  // The processes of LowerKernelSize, with the size for their replies while their read waits.
+  std::map<pid_t, uint64_t> probe_sizes;
 };
 
 PageCache::PageCache(FuseSession& session, NodeMap nodes, AttributeFetcher fetch_attributes)
@@ -183,11 +194,22 @@ Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
   if (inode.has_had_other_size) WatchReplyWithSize(inode, attributes.size);
 }
 
-Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
+Task<> PageCache::PrepareReply(Attributes attributes) {
   if (!S_ISREG(attributes.mode)) co_return;
   const auto file = FindFile(attributes.inode);
-  co_await (file ? Synchronize(file, attributes, is_for_seek ? Purpose::kSeekReply : Purpose::kReply)
-                 : PrepareReplyOfClosedFile(attributes));
+  co_await (file ? Synchronize(file, attributes, Purpose::kReply) : PrepareReplyOfClosedFile(attributes));
+}
+
+Task<> PageCache::PrepareReply(Attributes& attributes, bool is_for_seek) {
+  const auto file = FindFile(attributes.inode);
+  if (file && !file->probe_sizes.empty()) {
+    const auto probe = file->probe_sizes.find(session_.WatchCurrentReply()->thread_id);
+    if (probe != file->probe_sizes.end()) {
+      attributes.size = std::min(probe->second, file->size.bytes);
+      co_return WatchReply(*file, {.zeroed_offset = attributes.size});
+    }
+  }
+  co_await (file && is_for_seek ? Synchronize(file, attributes, Purpose::kSeekReply) : PrepareReply(attributes));
 }
 
 Task<Status> PageCache::RefreshSize(InodeId inode) {
@@ -237,8 +259,9 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
   const auto is_outdated = [&] {
     return file->attributes && file->attributes->content_version > attributes.content_version;
   };
+  // RecordExactSize has run, and reads may be waiting for the reply.
+  if (purpose != Purpose::kSizeRefresh && file->replies.HasCurrentReply()) co_return;
   if (!is_outdated()) file->attributes = attributes;
-  if (file->replies.HasCurrentReply()) co_return;  // RecordExactSize has run, and reads may be waiting for the reply.
 
   const Semaphore::Permit permit = co_await LockFile(*file);
   if (FindFile(file->inode) != file) {  // It has been closed meanwhile.
@@ -291,6 +314,8 @@ Task<bool> PageCache::RecordSmallerSize(File& file, uint64_t size) {
 Task<> PageCache::RaiseSize(File& file, uint64_t size) {
   file.size.RecordOffer(size);
   file.size.may_be_smaller = true;
+  file.raised_size = size;
+  const absl::Cleanup finish = [&] { file.raised_size = 0; };
   if (size > 0 && file.was_readable) co_await session_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
   if (size > 0 && !file.was_readable) session_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
   file.size.may_be_smaller = file.size.bytes != size;
@@ -301,6 +326,7 @@ Task<> PageCache::RaiseSize(File& file, uint64_t size) {
 Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
   const uint64_t read_count = file.started_read_count;
   const uint64_t short_read_count = file.short_read_count;
+  const uint64_t lowering_read_count = file.lowering_read_count;
   file.next_size = next_size;
   const absl::Cleanup finish = [&] { file.next_size = 0; };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
@@ -326,6 +352,10 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
     co_await file.WaitForSplices(session_.runtime());
     file.retired_short_read_count = short_read_count;
   }
+  // A page fault cannot be refused, so it may have left another padded page.
+  if (next_size > file.min_size && file.lowering_read_count != lowering_read_count) {
+    co_await DropPages(file, {.offset = file.min_size}, next_size);
+  }
 }
 
 Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferList>> read) {
@@ -346,9 +376,9 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
     co_await file->replies.WaitForSizeChanges(session_.runtime(), MakeZeroingFilter(end_offset));
   }
   if (data.size() == range.length) co_return data;
-  ++file->short_read_count;
-  file->min_size = std::min(file->min_size, end_offset);
+  file->RecordShortRead(end_offset);
   if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
+  file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
   co_return data;
 }
 
@@ -371,17 +401,25 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   const auto may_interfere = [&](const ReplyEffect& effect) {
     return effect.old_size > end_offset || IsShortRead(effect) || (IsLocalChange(effect) && may_exceed_end());
   };
-  if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout)) {
+  const auto is_extension = [&](const ReplyEffect& effect) {
+    return effect.is_extension && effect.old_size > end_offset;
+  };
+  if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout) ||
+      file.replies.HasReply(is_extension, ReplyStage::kApplied, runtime.Now())) {
     co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
   }
   if (!may_exceed_end()) co_return true;
   if (is_repetition() || may_be_fault) {
-    file.size = {.bytes = end_offset,
-                 .max_bytes = is_repetition() ? end_offset : std::max(file.size.max_bytes, next_size),
-                 .may_be_smaller = true};
+    const bool was_repetition = is_repetition();
+    file.size = {.bytes = end_offset, .max_bytes = std::max(file.size.max_bytes, next_size), .may_be_smaller = true};
     file.retry_deadline = TimePoint::min();
     file.refused_ranges.clear();
     WatchReply(file, {.is_short_read = true});
+    ++file.lowering_read_count;
+    if (!co_await LowerKernelSize(file, read.thread_id, end_offset)) {
+      co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
+    }
+    if (was_repetition && file.size.bytes == end_offset) file.size.max_bytes = end_offset;
     co_return true;
   }
   // The kernel then ignores the replies that are on their way.
@@ -392,6 +430,37 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   }
   file.retry_deadline = runtime.Now() + kReadRetryTimeout;
   co_return false;
+}
+
+Task<bool> PageCache::LowerKernelSize(File& file, pid_t thread_id, uint64_t size) {
+  PosixRuntime& runtime = session_.runtime();
+  const auto probe = co_await KernelSizeProbe::Find(runtime, thread_id, InodeId(file.node));
+  if (!probe) co_return true;
+  const TimePoint deadline = runtime.Now() + kTruncationTimeout;
+  // A notification raises the size before it waits for any page.
+  while (probe->ReadSize().value_or(kMaxFileBytes) < file.raised_size && runtime.Now() < deadline) {
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  pid_t process_id = 0;
+  const absl::Cleanup finish = [&] { file.probe_sizes.erase(process_id); };
+  // A process that has lowered the size then waits for the page of this read, so only one that has failed ends.
+  for (int probe_count = 0; probe->ReadSize().value_or(0) > size;) {
+    if (runtime.Now() >= deadline) co_return false;
+    if (!file.probe_sizes.contains(process_id)) {
+      if (++probe_count > kMaxProbeCount) co_return false;
+      process_id = probe->StartStatProcess();
+      if (process_id == 0) co_return true;
+      file.probe_sizes[process_id] = size;
+      notification_waits_.Spawn(ReapProbe(FindFile(file.inode), process_id));
+    }
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  co_return true;
+}
+
+Task<> PageCache::ReapProbe(std::shared_ptr<File> file, pid_t process_id) {
+  co_await KernelSizeProbe::ReapProcess(session_.runtime(), process_id);
+  if (file) file->probe_sizes.erase(process_id);
 }
 
 Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
@@ -427,7 +496,7 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thr
     file->min_size = end_offset;
   }
   // The writer touches the attributes when it wakes up.
-  if (thread_id != 0 && file->started_read_count > 0) WatchReply(*file, {.old_size = end_offset});
+  if (file->started_read_count > 0) WatchReply(*file, {.old_size = end_offset, .is_extension = true});
   if (end_offset <= file->size.bytes) co_return;
   file->size.RecordOffer(end_offset);
   file->size.extending_thread_id = thread_id;

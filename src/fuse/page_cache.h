@@ -29,9 +29,11 @@ class PageCache {
   PageCache(FuseSession& session, NodeMap nodes, AttributeFetcher fetch_attributes);
   ~PageCache();
 
-  // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
-  // the reply's.
-  Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
+  // Call it before any reply that has `attributes`.
+  Task<> PrepareReply(Attributes attributes);
+  // The same for GETATTR. It changes the size if LowerKernelSize has caused the request. With `is_for_seek`, the caller
+  // gets the kernel's size instead of the reply's.
+  Task<> PrepareReply(Attributes& attributes, bool is_for_seek);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
   // The same for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.
@@ -107,6 +109,9 @@ class PageCache {
   Task<> RaiseSize(File& file, uint64_t size);
   Task<> DropPages(File& file, ByteRange range, uint64_t next_size = 0);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
+  // Returns false if the kernel's size is known to exceed `size` still.
+  Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);
+  Task<> ReapProbe(std::shared_ptr<File> file, pid_t process_id);
   void StartPolling();
   Task<> PollFiles();
 

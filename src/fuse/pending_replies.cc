@@ -16,7 +16,7 @@ ReplyStage PendingReplies::Entry::UpdateStage(TimePoint now) {
   if (!reply->is_written) return stage;
   if (!progress.HasAdvanced().value_or(!effect.is_short_read || now >= start_time + kHiddenThreadTimeout)) {
     stage = std::min(stage, ReplyStage::kSizeChanged);
-  } else if (effect.zeroed_offset != UINT64_MAX && IsWaitingForPage(reply->thread_id)) {
+  } else if ((effect.zeroed_offset != UINT64_MAX || effect.is_extension) && IsWaitingForPage(reply->thread_id)) {
     progress = ThreadProgress(reply->thread_id);
     stage = ReplyStage::kWaitingForPage;
   } else {

@@ -16,6 +16,8 @@ struct ReplyEffect {
   uint64_t old_size = 0;
   // The reply is a short read, which lowers the size only if nothing touches the attributes first.
   bool is_short_read = false;
+  // The kernel drops the written pages, for which it may wait, and only then raises its size to `old_size`.
+  bool is_extension = false;
 };
 
 enum class ReplyStage : uint8_t {
