@@ -44,7 +44,7 @@ The hard case is a CREATE that finds its file, because the kernel then never tru
 
 | Option | Outcome |
 |---|---|
-| Fail with ESTALE, so that the kernel looks the name up again | Reasoned. It repeats a call only once, so hosts that create and remove one name would see the error. Used for invisible callers. |
+| Fail with ESTALE, so that the kernel looks the name up again | Reasoned. It repeats a call only once, so hosts that create and remove one name would see the error. Used for invisible callers if the kernel already has the inode. Otherwise the mount delays lookups of it, so that only the creator can send the GETATTR. |
 | Truncate if the file is not being executed | Reasoned. A security module or fanotify can still refuse. |
 | Truncate in the GETATTR that follows an accepted CREATE | Chosen. A refused open sends RELEASE first. |
 
@@ -53,8 +53,37 @@ The hard case is a CREATE that finds its file, because the kernel then never tru
 | Option | Outcome |
 |---|---|
 | The mount repeats every check | Reasoned. It reads `/proc` for most lookups, and refuses members of a group whom it cannot see. |
-| Force the attributes into the kernel | Reasoned. Only the replies to SETATTR and creations are never discarded, and the mount cannot cause one without the inode's lock. |
+| Force the attributes into the kernel | Reasoned. Only the replies to SETATTR and creations are never discarded, and the mount cannot cause one without the inode's lock. A verified GETATTR does it now: see below. |
 | Repeat the checks of inodes whose mode or owner the mount has seen change | Chosen. The random comparison with ext4 runs with and without such a change. |
 
 The check and the commit are two steps, and a loop of `fchmod` can win a race against `chown`. So the mutation names the owner that
 it needs.
+
+## What the kernel decides alone
+
+Repeating a check corrects only a wrong grant that a request follows. `access`, inotify and every wrong refusal remained, and the
+model test accepted them. Evidence from `fs/fuse/dir.c` at Linux commit `b2128290`, and from `fs/fuse/notify.c`, `fs/fuse/acl.c` and
+`get_acl` in `fs/posix_acl.c`:
+
+| Fact | Where |
+|---|---|
+| A check sends one GETATTR, and then reads the inode and not the reply. After a refusal it asks again only if it has not just asked. | `fuse_permission` |
+| The reply is applied on the condition of the `attr_version` from before the request. Only SETATTR's is unconditional. | `fuse_do_getattr`, `fuse_do_setattr` |
+| The owner is checked before any request. Only a mount without `default_permissions` skips that. | `setattr_prepare` in `fuse_do_setattr` |
+| No notification carries a mode or an owner. | `fuse_notify` |
+| An ACL is cached without a timeout, but only if nothing has forgotten the inode's ACLs since the request. | The sentinel in `get_acl` |
+| `AT_STATX_DONT_SYNC` returns the kernel's copy, and `AT_STATX_FORCE_SYNC` sends a GETATTR without any lock. | `fuse_update_get_attr` |
+
+| Wrong result | Options | Outcome |
+|---|---|---|
+| An old ACL from `fgetxattr` | Invalidate at the lease's revocation | Reasoned. It fails without a lease. Used only for the directories of `--kernel-cache`. |
+| | Invalidate before each reply with an ACL | Chosen: one more system call, and no window. |
+| An old mode during writes | Answer the GETATTR with ESTALE | Reasoned. The kernel repeats a call once at most, and a write can overtake that reply too. |
+| | Delay writes until the caller has applied its reply | Reasoned. The write that overtakes it may have returned already. |
+| | Delay writes, and `stat` the inode by handle until the kernel's copy is right | Chosen. It costs one validation for each change of permissions. |
+| EPERM for a new owner's `fchmod` | Update the kernel before acknowledging the revocation | Impossible: a revocation precedes the commit, so the new owner is not known yet. |
+| | Poll from 1 ms after the revocation, for open inodes | Chosen. A window remains, which ext4 does not have. Closing it needs a second round of acknowledgements after each `chown`. |
+| A refused write removed `security.capability` | Remove it in the write's own commit | Chosen. |
+
+A request has no supplementary groups, and the thread id of a caller outside the PID namespace is 0. So a CREATE that finds a file whose
+permissions depend on such a group can only make the kernel repeat the call, which it does once.

@@ -147,6 +147,13 @@ Task<> ViewReader::Prefetch(Query query) {
   std::ignore = co_await RunUntypedQuery(std::move(query), /*is_prefetch=*/true);
 }
 
+Task<std::optional<Attributes>> ViewReader::PeekAttributes(GetAttributesQuery query) {
+  std::optional<Result<Answer>> answer = overlay_ != nullptr ? overlay_->AnswerLocally(query) : std::nullopt;
+  if (!answer) answer = co_await RunUntypedQuery(query, /*is_prefetch=*/true);
+  const Attributes* const attributes = GetAttributes(*answer);
+  co_return attributes != nullptr ? std::optional(*attributes) : std::nullopt;
+}
+
 Task<> ViewReader::PrefetchFile(InodeId inode) {
   co_await Prefetch(GetAttributesQuery{inode});
   const auto file = leased_->FindAttributes(leased_->leases.BeginRead(), view_.volume, {inode});

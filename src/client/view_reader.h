@@ -21,6 +21,8 @@ class ReadOverlay {
   virtual ~ReadOverlay() = default;
   // The session whose write leases need no recall, because the overlay has their changes.
   virtual SessionId GetLeaseHolder() const = 0;
+  // The answer, if the overlay has it without a message.
+  virtual std::optional<Result<Answer>> AnswerLocally(const Query& query) = 0;
   virtual Task<Result<Answer>> AnswerQuery(Query query) = 0;
   virtual Task<Result<BufferList>> ReadRange(InodeId inode, ByteRange range) = 0;
 };
@@ -51,6 +53,8 @@ class ViewReader {
 
   // Caches the answer, if it can be leased.
   Task<> Prefetch(Query query);
+  // As Prefetch, and returns the answer. It recalls no write lease, and so omits what another host has buffered.
+  Task<std::optional<Attributes>> PeekAttributes(GetAttributesQuery query);
   // Caches the data of a small file, if it can be leased.
   Task<> PrefetchFile(InodeId inode);
 

@@ -108,7 +108,7 @@ class WriteBackCache final : public ReadOverlay {
   std::shared_ptr<Lease> FindLease(InodeId inode) const;
   // Returns the lease of `inode` if its buffer certainly has the file's current state.
   std::shared_ptr<Lease> FindCurrentLease(InodeId inode) const;
-  std::optional<Result<Answer>> AnswerLocally(const Query& query);
+  std::optional<Result<Answer>> AnswerLocally(const Query& query) override;
   Task<Result<Answer>> FetchAttributes(Query query);
   // Differs from every later value of `link_change_count_` if such a mutation is in flight.
   uint64_t GetStableLinkChangeCount() const { return link_changes_in_flight_ == 0 ? link_change_count_ : 0; }

@@ -1,5 +1,6 @@
 #include "fuse/fuse_session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/syscall.h>
@@ -7,6 +8,7 @@
 
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <fstream>
 
 #include "base/log.h"
@@ -326,6 +328,22 @@ Task<> FuseSession::SendNotification(std::function<void(fuse_session*)> notify) 
       [session = session_, device = fuse_session_fd(session_.get()), notify = std::move(notify)] {
         RunWithPrivateDescriptors(device, [&] { notify(session.get()); });
       });
+}
+
+Task<std::optional<InodePermissions>> FuseSession::RefreshInode(fuse_ino_t node) {
+  if (!dispatcher_) co_return std::nullopt;
+  ++refresh_count_;
+  const absl::Cleanup finish = [this] { --refresh_count_; };
+  const auto permissions = std::make_shared<std::optional<InodePermissions>>();
+  co_await runtime_.RunBlocking(
+      [permissions, node, path = options_.mount_point, device_number = supervisor_.mount().device_number] {
+        RunWithPrivateDescriptors(-1, [&] { *permissions = ProbeInode(path, device_number, node); });
+      });
+  co_return *permissions;
+}
+
+bool FuseSession::IsRefreshThread(pid_t thread_id) const {
+  return refresh_count_ > 0 && tgkill(getpid(), thread_id, 0) == 0;
 }
 
 Task<> FuseSession::LookUpPath(std::string path) {

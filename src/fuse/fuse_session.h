@@ -12,6 +12,7 @@
 #include <string>
 
 #include "fuse/directory_offsets.h"
+#include "fuse/inode_probe.h"
 #include "fuse/interrupt_policy.h"
 #include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
@@ -73,6 +74,10 @@ class FuseSession {
   void RaiseCachedSizeWithoutPages(fuse_ino_t node, uint64_t size);
   // How many bytes of the page lie within the kernel's file size; 0 if it is not cached. It waits for no kernel lock.
   Task<size_t> CountCachedBytes(fuse_ino_t node, ByteRange page);
+  // As ProbeInode, on a worker thread.
+  Task<std::optional<InodePermissions>> RefreshInode(fuse_ino_t node);
+  // Whether a request of `thread_id` comes from RefreshInode.
+  bool IsRefreshThread(pid_t thread_id) const;
   // Makes the kernel look up `path`, which is relative to the mount point.
   Task<> LookUpPath(std::string path);
 
@@ -116,6 +121,7 @@ class FuseSession {
   ReplyDeadline* next_reply_deadline_ = nullptr;
   // The results of the CountCachedBytes calls in progress. libfuse refers to them by address until the kernel replies.
   std::list<Future<size_t>> retrievals_;
+  size_t refresh_count_ = 0;  // Of the RefreshInode calls in progress.
   TaskGroup handlers_;
 };
 

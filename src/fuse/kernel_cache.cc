@@ -34,8 +34,13 @@ Duration GetNameExpiry() {
 
 }  // namespace
 
-KernelCache::KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled)
-    : session_(session), nodes_(nodes), reader_(reader), is_enabled_(is_enabled) {
+KernelCache::KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled,
+                         std::function<void(LeaseKey)> on_revocation)
+    : session_(session),
+      nodes_(nodes),
+      reader_(reader),
+      is_enabled_(is_enabled),
+      on_revocation_(std::move(on_revocation)) {
   reader_.SetExternalCache(this);
 }
 
@@ -88,6 +93,21 @@ bool KernelCache::TryReplyAttributes(fuse_req_t request, InodeId inode) {
   session_.ReplyAttributesBefore(directory->expiry_time - kTermMargin, request,
                                  ConvertToStat(directory->attributes, nodes_.GetNode(inode)), kTimeout);
   return true;
+}
+
+bool KernelCache::TryKeepAcl(InodeId inode) {
+  const std::optional<LeasedAttributes> directory = FindDirectory(GetAttributesQuery{inode});
+  Record* record = directory && acl_timers_.size() < kMaxRecordCount ? UseRecord(directory->keys.subject) : nullptr;
+  if (record == nullptr) return false;
+  record->cached_inode = inode;
+  acl_timers_.Spawn(DropAclAfterTimeout(inode));
+  return true;
+}
+
+// The kernel gives an ACL no timeout of its own.
+Task<> KernelCache::DropAclAfterTimeout(InodeId inode) {
+  co_await session_.runtime().Sleep(kTermMargin / 2);
+  session_.InvalidateAttributes(nodes_.GetNode(inode));
 }
 
 void KernelCache::RecordRequest(fuse_req_t request) {
@@ -144,6 +164,7 @@ bool KernelCache::TryDrop(LeaseKey key) {
 
 // Not a coroutine: the attributes are dropped before this returns.
 Task<> KernelCache::Drop(std::vector<LeaseKey> keys) {
+  std::ranges::for_each(keys, on_revocation_);
   std::erase_if(keys, [this](LeaseKey key) { return TryDrop(key); });
   return WaitForExpiry(std::move(keys));
 }

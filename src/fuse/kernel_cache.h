@@ -19,12 +19,15 @@ namespace rowan {
 
 class KernelCache final : public ExternalCache {
  public:
-  KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled);
+  KernelCache(FuseSession& session, NodeMap nodes, ViewReader& reader, bool is_enabled,
+              std::function<void(LeaseKey)> on_revocation);
   ~KernelCache() override;
 
   // Each returns true if it has replied, with a timeout.
   bool TryReplyEntry(fuse_req_t request, const LookupQuery& lookup);
   bool TryReplyAttributes(fuse_req_t request, InodeId inode);
+  // Returns true if the kernel may keep the ACL of `inode`, which is then dropped within the lease's term.
+  bool TryKeepAcl(InodeId inode);
   // For a request that its thread waits for. That thread has started the timeout of its previous reply.
   void RecordRequest(fuse_req_t request);
   // Makes every path walk through `directory` send a GETATTR, for the next second.
@@ -54,6 +57,7 @@ class KernelCache final : public ExternalCache {
   // Null if there are too many.
   Record* UseRecord(LeaseKey key);
   void DropAttributes(Record& record);
+  Task<> DropAclAfterTimeout(InodeId inode);
   bool MayHaveName(LeaseKey key) const;
   Task<> WaitForExpiry(std::vector<LeaseKey> keys);
 
@@ -61,10 +65,12 @@ class KernelCache final : public ExternalCache {
   const NodeMap nodes_;
   ViewReader& reader_;
   bool is_enabled_;
+  std::function<void(LeaseKey)> on_revocation_;
   absl::flat_hash_map<LeaseKey, Record> records_;
   absl::flat_hash_map<pid_t, UnconfirmedName> unconfirmed_names_;
   TimePoint next_sweep_time_;
   size_t expiry_wait_count_ = 0;
+  TaskGroup acl_timers_;
 };
 
 }  // namespace rowan

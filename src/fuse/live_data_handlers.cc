@@ -39,14 +39,15 @@ bool LiveFileSystem::MayHaveDirtyPages(fuse_ino_t node) const {
   return file && file->is_page_cached() && file->has_writable_handles();
 }
 
+Task<Result<Attributes>> LiveFileSystem::GetPrivileges(InodeId inode) {
+  if (const std::optional<Attributes> attributes = page_cache_.FindLastAttributes(inode)) co_return *attributes;
+  co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+}
+
 Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId inode) {
-  std::optional<Attributes> attributes = page_cache_.FindLastAttributes(inode);
-  if (!attributes) {
-    ROWAN_CO_ASSIGN_OR_RETURN(attributes,
-                              co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
-  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await GetPrivileges(inode));
   Caller caller = GetCaller(request);
-  co_return co_await privileges_.PrepareChange(caller, *attributes);
+  co_return co_await privileges_.PrepareChange(caller, file);
 }
 
 Task<Status> LiveFileSystem::RemoveSetgid(fuse_req_t request, InodeId inode) {
@@ -142,8 +143,11 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
     ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
   } else {
     write.is_append = (file.flags & O_APPEND) != 0;
-    ROWAN_CO_ASSIGN_OR_RETURN(write.clears_privilege_bits, co_await RemovePrivileges(request, part.inode));
-    const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0;
+    co_await kernel_permissions_.WaitForUpdate(part.inode);
+    Caller caller = GetCaller(request);
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
+    ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
+    const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
     const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
         part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));

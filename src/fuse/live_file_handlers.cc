@@ -45,6 +45,7 @@ class LiveFileSystem::PendingHandle {
     if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode);
     file->AddHandle(handle_, IsWritable(flags));
     file_ = file.get();
+    owner.kernel_permissions_.AddHandle(inode, handle_);
   }
   PendingHandle(const PendingHandle&) = delete;
   PendingHandle& operator=(const PendingHandle&) = delete;
@@ -77,6 +78,7 @@ void LiveFileSystem::InheritOpenFiles() {
     const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
     for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
+      kernel_permissions_.AddHandle(file->inode(), handle);
     }
     if (session().fails_inherited_requests()) file->RecordFailure(UnfinishedCause::kWriteFailed);
     if (file->has_handles()) open_files_[file->inode()] = file;
@@ -98,9 +100,6 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
   CreateInode creation = MakeCreation(request, directory, name, mode);
   creation.is_open_for_writing = IsWritable(file.flags);
   creation.is_anonymous = name == kTemporaryFileName;
-  if (creation.is_anonymous && client_.feature_version() < kFeatureVersion2) {
-    co_return MakeError(ErrorCode::kNotSupported);
-  }
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
     const Result<Attributes> created = co_await MutateInode(request, creation);
     if (created.ok()) {
@@ -125,13 +124,17 @@ Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, st
 Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags) {
   Caller caller = GetCaller(request);
   const bool needs_truncation = (flags & O_TRUNC) != 0 && file.size > 0;
-  if (needs_truncation && caller.thread_id() == 0) co_return MakeError(ErrorCode::kStale);
   const Status permission = co_await permissions_.CheckOpenInsteadOfCreation(caller, directory, file, flags);
   // The kernel knows the caller's groups, and decides when it repeats the call.
   if (permission.code == ErrorCode::kPermissionDenied && !caller.HasKnownGroups()) {
     co_return MakeError(ErrorCode::kStale);
   }
   ROWAN_CO_RETURN_IF_ERROR(permission);
+  // A GETATTR without a thread id is certain to be of this call only if no other call can have reached the file.
+  if (needs_truncation && caller.thread_id() == 0 &&
+      (kernel_permissions_.Find(file.inode) != nullptr || open_files_.contains(file.inode))) {
+    co_return MakeError(ErrorCode::kStale);
+  }
   kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
   PendingHandle handle(*this, file.inode, flags);
   if (needs_truncation) pending_truncations_.Add(caller.thread_id(), file.inode, handle.id());
@@ -202,6 +205,7 @@ Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_f
 
 Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
   pending_truncations_.Remove(handle);
+  kernel_permissions_.RemoveHandle(inode, handle);
   const auto file = FindOpenFile(inode.value());
   if (!file) co_return;  // The predecessor has removed it.
   page_cache_.RemoveHandle(inode, handle);

@@ -17,6 +17,7 @@ namespace {
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
 constexpr auto kMutation = RequestKind::kMutation;
+constexpr std::string_view kAclNamePrefix = "system.posix_acl_";
 
 uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
 
@@ -29,7 +30,8 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
       nodes_(nodes),
       snapshots_(snapshots),
       allows_split_io_(options.allows_split_io),
-      kernel_cache_(session, nodes, client.reader(), options.uses_kernel_cache),
+      kernel_cache_(session, nodes, client.reader(), options.uses_kernel_cache,
+                    [this](LeaseKey key) { kernel_permissions_.HandleRevocation(key); }),
       baselines_(session.runtime(), *client.retained_memory(), getpagesize(),
                  options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
                  [&session, nodes](InodeId inode, ByteRange range) {
@@ -42,8 +44,10 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
       recent_lookups_(session.runtime(), client.reader()),
       repeated_lookups_(session.runtime(), client.reader(), options.uses_kernel_cache),
       open_checks_(session.runtime(), client.reader()),
-      pending_truncations_(*client.retained_memory()),
-      permissions_(client.reader(), kernel_permissions_,
+      pending_truncations_(session.runtime(), *client.retained_memory()),
+      kernel_permissions_(session.runtime(), client,
+                          [&session, nodes](InodeId inode) { return session.RefreshInode(nodes.GetNode(inode)); }),
+      permissions_(client.reader(), &kernel_permissions_,
                    [this](InodeId inode) {
                      const auto file = FindOpenFile(inode.value());
                      return file && file->has_writable_handles();
@@ -181,7 +185,8 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   }
   if (found.code() == ErrorCode::kNotFound) co_return found.status();
   if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
-  kernel_permissions_.RecordReply(*found, open_files_.contains(found->inode));
+  co_await pending_truncations_.WaitForHiddenCreator(found->inode);
+  co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
   if (S_ISDIR(found->mode) &&
       co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, found->inode)) {
     co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, *found));
@@ -219,6 +224,8 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
 Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
+  file.fh = current_task_context;
+  kernel_permissions_.AddHandle(InodeId(node), file.fh);
   fuse_reply_open(request, &file);
   co_return Status{};
 }
@@ -226,16 +233,30 @@ Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, 
 Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
   Caller caller = GetCaller(request);
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
+  const InodeId inode(node);
+  // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
+  if (name.starts_with(kAclNamePrefix) && !kernel_cache_.TryKeepAcl(inode)) {
+    co_await kernel_permissions_.WaitForUpdate(inode);
+    if (const std::optional<Attributes> file = page_cache_.FindLastAttributes(inode)) {
+      co_await page_cache_.PreparePartialReply(*file);  // Waits until no short read depends on the attributes.
+    }
+    session().InvalidateAttributes(nodes_.GetNode(inode));
+  }
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
 }
 
 Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   kernel_cache_.RecordRequest(request);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (session().IsRefreshThread(thread_id)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await kernel_permissions_.AnswerUpdate(InodeId(node)));
+    co_await page_cache_.PrepareReply(attributes);
+    co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
+  }
   recent_lookups_.ForgetThread(thread_id);
   if (co_await directory_checks_.IsUnleasedCheck(thread_id, InodeId(node))) {
     ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions, co_await directory_checks_.AnswerCheck(InodeId(node)));
-    kernel_permissions_.RecordReply(permissions, /*is_open=*/false);
+    co_await kernel_permissions_.PrepareReply(permissions, /*is_open=*/false);
     co_return ReplyAttributes(request, permissions, nodes_.GetNode(InodeId(node)), 0);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await FetchAttributes(InodeId(node)));
@@ -244,7 +265,7 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, *handle));
     pending_truncations_.Remove(*handle);
   }
-  kernel_permissions_.RecordReply(attributes, open_files_.contains(attributes.inode));
+  co_await kernel_permissions_.PrepareReply(attributes, open_files_.contains(attributes.inode));
   if (S_ISREG(attributes.mode)) open_checks_.RecordAttributes(thread_id, attributes);
   if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);
   page_cache_.RecordWriterReturn(attributes.inode, thread_id);
@@ -334,8 +355,7 @@ Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target,
 Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name) {
   CreateLink link{InodeId(node), InodeId(directory), std::move(name)};
   if (const auto file = FindOpenFile(node)) {
-    link.is_being_written =
-        file->is_unfinished() && file->has_writable_handles() && client_.feature_version() >= kFeatureVersion2;
+    link.is_being_written = file->is_unfinished() && file->has_writable_handles();
   }
   co_return co_await MutateAndReplyEntry(request, std::move(link));
 }
@@ -367,7 +387,7 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {
-  const bool is_acl = name.starts_with("system.posix_acl_");
+  const bool is_acl = name.starts_with(kAclNamePrefix);
   const auto result =
       co_await Mutate(request, SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});
   // As on a local file system, removing an absent ACL succeeds.

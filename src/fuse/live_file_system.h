@@ -41,6 +41,7 @@ class LiveFileSystem final : public FileSystem {
 
   fuse_lowlevel_ops GetOperations() const override;
   bool HasOpenFiles() const { return !open_files_.empty(); }
+  void ReleaseDirectory(InodeId inode, uint64_t handle) { kernel_permissions_.RemoveHandle(inode, handle); }
   Task<> PrepareHandover() override;
   // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
   void JoinSplitCalls(size_t request_page_count);
@@ -108,6 +109,8 @@ class LiveFileSystem final : public FileSystem {
   // Data: live_data_handlers.cc.
   Task<> RecordExtension(fuse_ino_t node);
   bool MayHaveDirtyPages(fuse_ino_t node) const;
+  // The attributes by which a change of data removes privileges. Those of an open file may be as old as its open.
+  Task<Result<Attributes>> GetPrivileges(InodeId inode);
   // As PrivilegeRemover::PrepareChange.
   Task<Result<bool>> RemovePrivileges(fuse_req_t request, InodeId inode);
   // As PrivilegeRemover::RemoveSetgid.

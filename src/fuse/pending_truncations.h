@@ -12,18 +12,21 @@
 
 #include "base/ids.h"
 #include "client/retained_memory.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
 class PendingTruncations {
  public:
-  explicit PendingTruncations(RetainedMemory& memory);
+  PendingTruncations(Runtime& runtime, RetainedMemory& memory);
 
-  // `thread_id` must not be 0, which stands for many threads.
+  // `thread_id` may be 0, which stands for many threads, only if the kernel does not have `inode` yet.
   void Add(pid_t thread_id, InodeId inode, uint64_t handle);
   // The handle for which `inode` must be truncated before the thread's GETATTR is answered.
   std::optional<uint64_t> FindHandle(pid_t thread_id, InodeId inode) const;
-  void Remove(uint64_t handle) { truncations_.erase(handle); }
+  void Remove(uint64_t handle);
+  // Call it before a LOOKUP returns `inode`, so that only the creator can send a GETATTR with the thread id 0.
+  Task<> WaitForHiddenCreator(InodeId inode);
 
  private:
   struct Truncation {
@@ -32,7 +35,9 @@ class PendingTruncations {
     uint64_t handle = 0;
   };
 
+  Runtime& runtime_;
   RetainedMemory& memory_;
+  WaitQueue removed_;
   std::map<uint64_t, std::pair<Truncation, RetainedRecord>> truncations_;  // By handle.
 };
 

@@ -96,26 +96,31 @@ Task<Result<Attributes>> PermissionChecker::GetPermissions(InodeId inode) {
 
 bool PermissionChecker::TrustsKernel(Caller& caller, InodeId inode) {
   if (caller.is_squashed()) return false;
-  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
   if (entry != nullptr && !entry->has_changed) return true;
   // Without the caller's groups the mount would refuse their members, so it does that only to enforce a restriction.
   return !caller.HasKnownGroups() && (entry == nullptr || !entry->has_pending_restriction);
 }
 
+bool PermissionChecker::TrustsKernelOwner(Caller& caller, InodeId inode) {
+  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
+  return (entry == nullptr || entry->former_owner_id != caller.user_id()) && TrustsKernel(caller, inode);
+}
+
 Task<Result<Attributes>> PermissionChecker::GetCheckedPermissions(Caller& caller, InodeId inode) {
-  const KernelPermissions::Entry* const entry = kernel_permissions_.Find(inode);
+  const KernelPermissions::Entry* const entry = kernel_permissions_->Find(inode);
   if (entry != nullptr && TrustsKernel(caller, inode)) co_return entry->attributes;
   co_return co_await GetPermissions(inode);
 }
 
 Task<Result<Attributes>> PermissionChecker::RefreshPermissions(GetAttributesQuery query) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await reader_.RunQuery(query));
-  kernel_permissions_.RecordUnsentAttributes(attributes);
+  kernel_permissions_->RecordUnsentAttributes(attributes);
   co_return attributes;
 }
 
 Status PermissionChecker::CheckOwner(Caller& caller, const Attributes& inode) {
-  return RequirePrivilege(TrustsKernel(caller, inode.inode) || caller.MayActAsOwner(inode));
+  return RequirePrivilege(TrustsKernelOwner(caller, inode.inode) || caller.MayActAsOwner(inode));
 }
 
 Task<Result<bool>> PermissionChecker::IsGranted(Caller& caller, Attributes inode, uint32_t bits) {
@@ -249,14 +254,14 @@ Task<Status> PermissionChecker::CheckAttributeChange(Caller& caller, SetAttribut
   }
   const bool sets_current_times = change.sets_access_time_to_now && change.sets_modification_time_to_now;
   if (!sets_current_times) change.required_owner_id = GetRequiredOwner(caller, inode, feature_version);
-  if (TrustsKernel(caller, change.inode)) co_return Status{};
+  if (TrustsKernelOwner(caller, change.inode)) co_return Status{};
 
   if (changes_owner) ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(MayChangeOwner(caller, inode, change)));
   if (change.mode) {
     // The kernel sends such a mode in the name of any writer, for example before an allocation. It is the current mode
-    // if another write has just cleared the bits, but after a restriction that is taken for a former owner's fchmod.
-    const bool is_former_owner_call =
-        *change.mode == (inode.mode & ALLPERMS) && kernel_permissions_.Find(change.inode)->has_pending_restriction;
+    // if another write has just cleared the bits, but from a former owner that is taken for an fchmod.
+    const bool is_former_owner_call = *change.mode == (inode.mode & ALLPERMS) &&
+                                      kernel_permissions_->Find(change.inode)->former_owner_id == caller.user_id();
     const bool is_for_write = !changes_owner && !is_former_owner_call && !caller.is_squashed() &&
                               is_open_for_writing_(change.inode) && RemovesOnlyPrivilegeBits(inode, *change.mode);
     ROWAN_CO_RETURN_IF_ERROR(RequirePrivilege(is_for_write || caller.MayActAsOwner(inode)));

@@ -15,7 +15,8 @@ namespace rowan {
 
 class PermissionChecker {
  public:
-  PermissionChecker(ViewReader& reader, KernelPermissions& kernel_permissions,
+  // `kernel_permissions` may be null if CheckAccess of a squashed caller is the only use.
+  PermissionChecker(ViewReader& reader, KernelPermissions* kernel_permissions,
                     std::function<bool(InodeId)> is_open_for_writing)
       : reader_(reader),
         kernel_permissions_(kernel_permissions),
@@ -36,6 +37,8 @@ class PermissionChecker {
   Task<Result<Attributes>> GetPermissions(InodeId inode);
   // Whether the kernel's check of `caller` against `inode` needs no repetition.
   bool TrustsKernel(Caller& caller, InodeId inode);
+  // The same for a check that the kernel makes without a request.
+  bool TrustsKernelOwner(Caller& caller, InodeId inode);
   // As GetPermissions, for an inode that the kernel has looked up or checked in this call.
   Task<Result<Attributes>> GetCheckedPermissions(Caller& caller, InodeId inode);
   // As GetPermissions, for an inode that the kernel may have checked without a request.
@@ -55,7 +58,7 @@ class PermissionChecker {
   Task<Status> CheckXattrChange(Caller& caller, SetXattr& change, FeatureVersion feature_version);
 
   ViewReader& reader_;
-  KernelPermissions& kernel_permissions_;
+  KernelPermissions* kernel_permissions_;
   std::function<bool(InodeId)> is_open_for_writing_;
 };
 

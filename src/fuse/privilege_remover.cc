@@ -8,28 +8,41 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxFileCount = 4096;
-constexpr const char* kCapabilityXattrName = "security.capability";
 
 // On a squashed host the servers refuse these removals, which must not make the file unwritable.
 Status IgnoreRefusal(const Status& status) {
   return status.code == ErrorCode::kNoAttribute || status.code == ErrorCode::kNotPermitted ? Status{} : status;
 }
 
+bool ClearsPrivilegeBits(Caller& caller, const Attributes& file) {
+  return (file.mode & (S_ISUID | S_ISGID)) == 0 ? caller.user_id() != 0 : !caller.HasCapability(CAP_FSETID, file);
+}
+
 }  // namespace
 
 PrivilegeRemover::PrivilegeRemover(VolumeClient& client) : client_(client), checked_versions_(kMaxFileCount) {}
 
-Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes file) {
+Task<bool> PrivilegeRemover::HasCapabilities(Attributes file) {
   const Version* checked_version = checked_versions_.Find(file.inode);
-  if (file.has_xattrs && (checked_version == nullptr || *checked_version != file.content_version || IsPartial(file))) {
-    if ((co_await client_.reader().RunQuery(GetXattrQuery{file.inode, kCapabilityXattrName})).ok()) {
-      const SetXattr removal{.inode = file.inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
-      ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));
-    }
-    checked_versions_.Insert(file.inode, file.content_version);
+  if (checked_version != nullptr && *checked_version == file.content_version && !IsPartial(file)) co_return false;
+  const Result<std::string> value = co_await client_.reader().RunQuery(GetXattrQuery{file.inode, kCapabilityXattrName});
+  if (value.code() == ErrorCode::kNoAttribute) checked_versions_.Insert(file.inode, file.content_version);
+  co_return value.ok();
+}
+
+Task<Result<bool>> PrivilegeRemover::PrepareChange(Caller& caller, Attributes file) {
+  if (file.has_xattrs && co_await HasCapabilities(file)) {
+    const SetXattr removal{.inode = file.inode, .name = kCapabilityXattrName, .mode = XattrMode::kRemove};
+    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(removal)).status()));
   }
-  if ((file.mode & (S_ISUID | S_ISGID)) == 0) co_return caller.user_id() != 0;
-  co_return !caller.HasCapability(CAP_FSETID, file);
+  co_return ClearsPrivilegeBits(caller, file);
+}
+
+Task<Status> PrivilegeRemover::PrepareWrite(Caller& caller, Attributes file, WriteData& write) {
+  write.clears_privilege_bits = ClearsPrivilegeBits(caller, file);
+  if (client_.feature_version() < kFeatureVersion3) co_return (co_await PrepareChange(caller, file)).status();
+  write.removes_capabilities = file.has_xattrs && co_await HasCapabilities(file);
+  co_return Status{};
 }
 
 Task<Status> PrivilegeRemover::RemoveSetgid(Caller& caller, Attributes file) {

@@ -74,6 +74,13 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
     SnapshotFileSystem::OwnsNode(node) ? Forward<&Operations::forget, kRead>(request, node, lookup_count)
                                        : fuse_reply_none(request);
   };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
+    const VolumeTable::Volume* volume = FromRequest(request).FindVolume(node);
+    if (volume != nullptr && volume->attachment.file_system) {
+      volume->attachment.file_system->ReleaseDirectory(volume->GetNodeMap().GetInode(node), file->fh);
+    }
+    fuse_reply_err(request, 0);
+  };
   // SYNCFS: see TranslateRequest.
   operations.bmap = [](fuse_req_t request, auto...) {
     RoutingFileSystem& self = FromRequest(request);

@@ -100,8 +100,8 @@ Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, 
     co_return Status{};
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(id));
-  KernelPermissions no_permissions;
-  co_return co_await PermissionChecker(*location.reader, no_permissions, /*is_open_for_writing=*/nullptr)
+  co_return co_await PermissionChecker(*location.reader, /*kernel_permissions=*/nullptr,
+                                       /*is_open_for_writing=*/nullptr)
       .CheckAccess(caller, location.inode, bits);
 }
 

@@ -47,6 +47,8 @@ LeaseKeys GetLookupKeys(VolumeId volume, const LookupQuery& lookup, const Result
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kContent); }
 
+LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode) { return MakeKey(volume, inode, kPermissions); }
+
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing) {
   const VolumeId volume = query.view.volume;
   if (query.view.snapshot) return {};

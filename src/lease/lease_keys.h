@@ -15,6 +15,7 @@ namespace rowan {
 using ChildFinder = absl::FunctionRef<InodeId(VolumeId, const LookupQuery&)>;
 
 LeaseKey GetContentKey(VolumeId volume, InodeId inode);
+LeaseKey GetPermissionsKey(VolumeId volume, InodeId inode);
 // LeaseKeys::subject is LeaseKey() if the answer cannot be leased. With `is_file_changing`, a lookup that accepts a
 // partial answer depends only on the permissions of the file that it has found.
 LeaseKeys GetAnswerKeys(const ViewQuery& query, const Result<Answer>& answer, bool is_file_changing);

@@ -127,6 +127,10 @@ Status CheckOwner(const Inode& inode, std::optional<uint32_t> required_owner_id)
 
 }  // namespace
 
+void RemoveCapabilities(LiveVolume& volume, Inode& inode) {
+  StoreXattr(volume, inode, kCapabilityXattrName, std::nullopt);
+}
+
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask) {
   uint32_t& mode = inode.attributes.mode;
   std::optional<PosixAcl> acl = FindAcl(volume, parent, kDefaultAclName);

@@ -107,6 +107,11 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
   }
   OperationResult result = WriteExtents(context, *file, range, {&extent, 1}, payload.object_size,
                                         operation.clears_privilege_bits, operation.final_times);
+  if (result.ok() && operation.removes_capabilities) {
+    RemoveCapabilities(context.volume, file->value);
+    context.SaveChanged(*file);
+    result->attributes = file->value.attributes;
+  }
   if (result.ok() && operation.closes_file && FinishFile(context, file->value)) context.volume.SaveInode(*file);
   return result;
 }

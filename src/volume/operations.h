@@ -48,6 +48,8 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
 // attribute_operations.cc
 OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation);
 OperationResult ApplyOperation(const OperationContext& context, const SetXattr& operation);
+// The caller saves the inode.
+void RemoveCapabilities(LiveVolume& volume, Inode& inode);
 // Sets the mode and ACLs of a new inode from the default ACL of `parent`, or else from `umask`.
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask);
 

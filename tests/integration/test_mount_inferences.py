@@ -223,3 +223,88 @@ def test_invisible_caller_keeps_its_groups_and_obeys_a_chmod(shots_cluster, name
         assert run_as_user(": < file", namespaced_mount, "--groups=3001")
         path.chmod(0o600)
         assert not run_as_user(": < file", namespaced_mount, "--groups=3001")
+        for mode in (0o666, 0o660):
+            path.chmod(mode)
+            assert run_as_user(": < file", namespaced_mount, "--groups=3001")
+
+
+def test_invisible_caller_truncates_a_file_that_another_host_keeps_creating(shots_cluster, namespaced_mount):
+    script = ("import contextlib, os, pathlib, sys\n"
+              "os.chdir(sys.argv[1])\n"
+              "print(flush=True)\n"
+              "while True:\n"
+              "    pathlib.Path(sys.argv[2]).write_text('old')\n"
+              "    with contextlib.suppress(FileExistsError): os.link(sys.argv[2], 'file')\n"
+              "    with contextlib.suppress(FileNotFoundError): os.unlink('file')\n"
+              "    os.unlink(sys.argv[2])")
+    with run_in_background(script, shots_cluster.mount("shots").path, "source"):
+        for _ in range(300):
+            with open(namespaced_mount / "file", "w+b") as file:
+                assert os.fstat(file.fileno()).st_size == 0
+            (namespaced_mount / "file").unlink(missing_ok=True)
+
+
+def call_libc(name, *arguments):
+    if getattr(LIBC, name)(*arguments) < 0:
+        raise OSError(ctypes.get_errno(), name)
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+@pytest.mark.parametrize("writer_count", [1, 2])
+def test_checks_without_a_later_request_use_the_current_mode_during_writes(shots_cluster, options, writer_count):
+    roots = [shots_cluster.mount("shots", *options).path for _ in range(2)]
+    calls = [lambda: call_libc("access", b"file", os.R_OK), lambda: os.open("file", os.O_RDONLY),
+             lambda: call_libc("inotify_add_watch", LIBC.inotify_init(), b"file", 1)]
+    with contextlib.ExitStack() as writers:
+        for root in roots[:writer_count]:
+            writers.enter_context(append_in_background(root / "file"))
+        for call in calls * 3:
+            for mode, expected_error in ((0o600, errno.EACCES), (0o644, 0)):
+                (roots[1] / "file").chmod(mode)
+                assert call_as(USER, roots[0], call) == expected_error
+        for user_id, expected_error in ((USER.user_id, 0), (0, errno.EPERM)) * 3:
+            os.chown(roots[1] / "file", user_id, 0)
+            assert call_as(USER, roots[0], lambda: os.chmod("file", 0o640)) == expected_error
+
+
+@pytest.mark.parametrize("options", [[], ["--kernel-cache"]])
+def test_acl_through_a_descriptor_is_current(shots_cluster, options):
+    root, other_host_root = (shots_cluster.mount("shots", *options).path for _ in range(2))
+    for create_inode in (os.mknod, os.mkdir):
+        path = other_host_root / create_inode.__name__
+        create_inode(path)
+        descriptor = os.open(root / path.name, os.O_RDONLY)
+        acquire_leases(lambda: os.fstat(descriptor))
+        with expect_errno(errno.ENODATA):
+            os.getxattr(descriptor, ACCESS_ACL)
+        for user_id in range(1001, 1004):
+            run("setfacl", "-m", f"u:{user_id}:r", path)
+            assert os.getxattr(descriptor, ACCESS_ACL) == os.getxattr(path, ACCESS_ACL)
+        os.close(descriptor)
+
+
+def test_new_owner_needs_no_stat_to_use_a_descriptor(mounts):
+    for create_inode in (os.mknod, os.mkdir):
+        path = mounts[1] / create_inode.__name__
+        create_inode(path)
+        descriptor = os.open(mounts[0] / path.name, os.O_RDONLY)
+        os.chown(path, USER.user_id, 0)
+        # The kernel sends no request for an fchmod that it refuses.
+        wait_until(lambda: call_as(USER, "/", lambda: os.fchmod(descriptor, 0o750)) == 0, "fchmod succeeds")
+        os.close(descriptor)
+        assert stat.S_IMODE(path.stat().st_mode) == 0o750
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+def test_only_a_successful_write_removes_capabilities(shots_cluster, options):
+    root, other_host_root = (shots_cluster.mount("shots", *options).path for _ in range(2))
+    shots_cluster.run("volume", "resize", "shots", "--quota", 4096)
+    (root / "file").write_text("program")
+    os.setxattr(root / "file", "security.capability", struct.pack("5I", 0x02000001, 1, 0, 0, 0))
+    with open(root / "file", "ab", 0) as file:
+        with expect_errno(errno.EDQUOT):
+            file.write(b"x" * 8192)
+        acquire_leases(lambda: os.listxattr(other_host_root / "file"))
+        assert os.listxattr(other_host_root / "file") == ["security.capability"]
+        file.write(b"x")
+        assert os.listxattr(other_host_root / "file") == os.listxattr(root / "file") == []

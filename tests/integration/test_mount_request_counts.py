@@ -107,7 +107,11 @@ def test_path_walk_costs_three_requests_per_component(shots_cluster, tmp_path):
     assert run_as_user(f"for index in $(seq {walk_count}); do test -f a/b/c/f || exit; done", mount.path)
     tracer.terminate()
     tracer.communicate()
-    assert round(len(re.findall(r"writev?\(", (tmp_path / "replies").read_text())) / walk_count) == 13
+    trace = (tmp_path / "replies").read_text()
+    # FUSE_NOTIFY_INVAL_INODE has the length 40 and the code 2. One precedes each reply with an ACL.
+    notification_count = trace.count(r'"(\0\0\0\2\0\0\0')
+    assert round(notification_count / walk_count) == 4
+    assert round((len(re.findall(r"writev?\(", trace)) - notification_count) / walk_count) == 13
 
 
 @pytest.mark.parametrize("options", [[], ["--no-direct-path"]])

@@ -149,6 +149,8 @@ struct FileTimes {
   WallTime modification_time{};
 };
 
+inline constexpr const char* kCapabilityXattrName = "security.capability";
+
 struct WriteData {
   using Format = FrozenValueFormat;
   InodeId inode;
@@ -165,10 +167,12 @@ struct WriteData {
   static constexpr size_t kBaseFieldCount = 7;
   bool closes_file = false;  // Includes a CloseFile.
   std::optional<BufferedChange> buffered;
+  bool removes_capabilities = false;  // Removes the xattr kCapabilityXattrName. Feature version 3.
 
   OperationProperties GetProperties() const {
+    const auto kind = removes_capabilities ? OperationTarget::kPermissions : OperationTarget::kContent;
     return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kNone,
-            OperationTargets{{buffered ? OperationTarget::kLeased : OperationTarget::kContent, inode}}};
+            OperationTargets{{buffered ? OperationTarget::kLeased : kind, inode}}};
   }
 };
 

@@ -8,6 +8,7 @@ import stat
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD, MS_BIND, MNT_DETACH = -100, 4096, 2
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_UID = 0x1000, 0x4000, 8
 
 
 @dataclasses.dataclass(frozen=True, repr=False)
@@ -70,6 +71,12 @@ class Tree:
 
     def close(self, number):
         os.close(self._descriptors.pop(number))
+
+    def get_cached_owner(self, number):
+        """The kernel's copy of stx_uid, without a request to the file system."""
+        words = (ctypes.c_uint32 * 64)()
+        check_libc_result(LIBC.statx(self._resolve(number), b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID, words))
+        return words[5]
 
     def fsync(self, number):
         os.fsync(self._resolve(number))

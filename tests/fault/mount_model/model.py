@@ -10,6 +10,7 @@ import re
 import stat
 import time
 
+from harness import wait_until
 from mount_model.calls import Attributes, FileState, Tree, count_data_bytes
 from mount_model.hosts import ROOT, CallError, format_value
 
@@ -61,15 +62,18 @@ class Model:
 
     def check_call(self, host, name, *arguments, user_id=ROOT):
         """Makes the call on the mount and on the reference. Returns the reference's result."""
-        # docs/permissions.md: a call without a path lookup meets the kernel's old owner and ACL, until a stat.
         target = arguments[0]
-        has_lookup = isinstance(target, str) and not re.fullmatch(r"@\d+", target)
-        if not has_lookup and name == "getxattr" and arguments[1] in ACL_NAMES:
-            self.check_call(host, "stat", target)
         actual = host.call_mount(name, *arguments, user_id=user_id)
+        has_lookup = isinstance(target, str) and not re.fullmatch(r"@\d+", target)
+        # docs/permissions.md: the kernel refuses a new owner without a request. The mount updates the owner of an open
+        # file by itself, and that of a bind mount at the next stat.
         if not has_lookup and actual == CallError(errno.EPERM):
             if host.call_reference("stat", target).user_id == user_id:
-                self.check_call(host, "stat", target)
+                if isinstance(target, str):
+                    self.check_call(host, "stat", target)
+                else:
+                    wait_until(lambda: host.call_mount("get_cached_owner", target) == user_id,
+                               f"the kernel has the owner {user_id}")
                 actual = host.call_mount(name, *arguments, user_id=user_id)
         if name == "chown" and self._check_quota_of_new_owner(host, actual, target, arguments[1]):
             return actual

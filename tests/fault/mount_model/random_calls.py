@@ -533,7 +533,7 @@ class RandomCalls:
         self._has_background_reader = False
 
     def _append_in_background(self):
-        """A chmod that removes access must hold on a host that never stops writing the file."""
+        """A chmod must hold on a host that never stops writing the file."""
         host, other_host = self._random.sample(self._testbed.hosts, 2)
         self._raise_quotas()
         self._close_descriptor(self._open_descriptor(other_host, LOG_NAME, "WRONLY|CREAT", ROOT))
@@ -544,8 +544,7 @@ class RandomCalls:
                 time.sleep(self._random.uniform(0, 0.2))
                 number = next(self._numbers)
                 result = host.call_mount("open", LOG_NAME, number, "RDONLY", user_id=self._random.choice(USER_IDS[1:]))
-                # docs/permissions.md: the old mode may refuse a call while the host writes without a pause.
-                assert result == CallError(errno.EACCES) or (result is None and mode == 0o644), (
+                assert result == (None if mode == 0o644 else CallError(errno.EACCES)), (
                     f"open of root's file with mode {mode:o} returned {result}")
                 if result is None:
                     host.require_call("close", number)
