@@ -132,6 +132,57 @@ TEST_F(GatewayTest, WriteOfAnotherGenerationReachesTheShardWithoutPayload) {
   EXPECT_EQ(std::get<WriteData>(mutations_[0].operation).payload.range.length, 0);
 }
 
+TEST_F(GatewayTest, DiscardsThePayloadRangeThatAClientNames) {
+  WriteData write;
+  write.payload.range.length = 4;
+  EXPECT_EQ(Mutate(Generation(77), write, Buffer::Copy("data")), ErrorCode::kFenced);
+  ASSERT_EQ(mutations_.size(), 1);
+  EXPECT_EQ(std::get<WriteData>(mutations_[0].operation).payload.range.length, 0);
+}
+
+TEST_F(GatewayTest, ReplacesThePrincipalThatAClientNames) {
+  const Generation generation = *Call(GetGenerationRequest{kVolume});
+  for (const PrincipalId principal : {PrincipalId(1), PrincipalId(2)}) {
+    Mutation mutation{.volume = kVolume, .operation = RemoveEntry{}};
+    mutation.principal = principal;
+    ASSERT_TRUE(Call(MutateRequest{generation, mutation}).ok());
+    EXPECT_NE(mutations_.back().principal, principal);
+  }
+  EXPECT_EQ(mutations_.front().principal, mutations_.back().principal);
+}
+
+TEST_F(GatewayTest, ReadOnlyClientCannotWriteByNamingAMirrorRound) {
+  topology_.grants[0].is_writable = false;
+  PublishTopology();
+  Mutation mutation{.volume = kVolume, .operation = WriteData{}};
+  mutation.needs_mirror_round = true;
+  EXPECT_EQ(Call(MutateRequest{Generation(77), mutation, Buffer::Copy("data")}).code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(Call(ReserveUploadsRequest{kVolume}).code(), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(mutations_.empty());
+  ExpectAnswers(1);
+}
+
+TEST_F(GatewayTest, RemovedGrantEndsAccessToACachedVolume) {
+  ExpectAnswers(1);
+  topology_.grants.clear();
+  PublishTopology();
+  EXPECT_EQ(Call(MakeQuery(1)).code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(Call(ReadRequest{.view = {kVolume}}).code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(Call(GetGenerationRequest{kVolume}).code(), ErrorCode::kPermissionDenied);
+  EXPECT_THAT(batch_sizes_, ElementsAre(1));
+}
+
+TEST_F(GatewayTest, AttachesAgainAfterAFence) {
+  const Generation fenced_generation = *Call(GetGenerationRequest{kVolume});
+  generation_ = generation_ + 1;
+  EXPECT_EQ(Mutate(fenced_generation, RemoveEntry{}), ErrorCode::kFenced);
+  const Generation generation = *Call(GetGenerationRequest{kVolume});
+  EXPECT_GT(generation, fenced_generation);
+  // A retry keeps the generation that its client gave it (I3).
+  EXPECT_EQ(Mutate(fenced_generation, RemoveEntry{}), ErrorCode::kFenced);
+  EXPECT_EQ(Mutate(generation, RemoveEntry{}), ErrorCode::kOk);
+}
+
 TEST_F(GatewayTest, WriteIsNotCommittedWithoutStores) {
   EXPECT_EQ(Mutate(*Call(GetGenerationRequest{kVolume}), WriteData{}, Buffer::Copy("data")), ErrorCode::kUnavailable);
   EXPECT_TRUE(mutations_.empty());
