@@ -25,10 +25,9 @@ Task<Result<ReadResponse>> DirectReader::Read(ServerPool::Attempts& attempts, Re
   // It outlasts a hedge that wins, so that a store's silence is noticed.
   store_reads_.Spawn(ReadFromStores(*std::move(planned.plan), std::move(planned.read), result, store_status));
   const Duration hedge_delay = std::clamp(kHedgeDelayFactor * typical_duration_, kMinHedgeDelay, kMaxHedgeDelay);
-  hedge_budget_ = std::min(hedge_budget_ + kHedgesPerRead, kMaxHedgeBudget);
+  hedge_budget_.RecordRead();
   std::ignore = co_await RunWithTimeout(pool_.runtime(), hedge_delay, store_status.Get());
-  const bool is_hedged = !store_status.is_set() && hedge_budget_ >= 1;
-  hedge_budget_ -= is_hedged ? 1 : 0;
+  const bool is_hedged = !store_status.is_set() && hedge_budget_.TrySpendHedge();
   TaskGroup hedge;
   if (is_hedged || !(co_await store_status.Get()).ok()) {
     ++pool_.runtime().metrics().GetValue("client_direct_read_fallbacks_total");

@@ -2,6 +2,7 @@
 // through the gateway (I6), which can ask other stores, decode, and follow the forwards of recoded objects.
 #pragma once
 
+#include "base/hedge_budget.h"
 #include "client/server_pool.h"
 
 namespace rowan {
@@ -20,10 +21,6 @@ class DirectReader {
   Task<Result<ReadResponse>> Read(ServerPool::Attempts& attempts, ReadRequest request);
 
  private:
-  // When all stores are slow, unlimited hedges would fetch most bytes twice (journal/direct-path.md).
-  static constexpr double kHedgesPerRead = 0.02;
-  static constexpr double kMaxHedgeBudget = 32;
-
   // These two race to set `result`. The first does so only if it succeeds, and always sets `status`.
   Task<> ReadFromStores(DirectReadPlan plan, ReadResponse response, Future<Result<ReadResponse>> result,
                         Future<Status> status);
@@ -35,7 +32,7 @@ class DirectReader {
   bool expects_plans_ = true;
   // A moving average of the plans' durations.
   Duration typical_duration_ = 25ms;
-  double hedge_budget_ = kMaxHedgeBudget;
+  HedgeBudget hedge_budget_;
   Cooldown cooldown_;
   // Further reads wait here instead of in the network, where a long queue would look like a failed store.
   Semaphore window_{16 * kMiB};

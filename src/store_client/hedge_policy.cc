@@ -6,11 +6,8 @@ bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_ti
   const TimePoint now = context_.runtime.Now();
   const bool is_late = now - start_time >= options_.max_hedge_delay;
   const bool is_silent = IsSilentSince(store, now - options_.max_hedge_delay);
-  if (budget_ >= 1 && (is_late || IsSilentSince(store, wait_time))) {
-    --budget_;
-  } else if (!(is_late && is_silent) && now - start_time < options_.timeout / 3) {
-    return false;
-  }
+  const bool is_within_budget = (is_late || IsSilentSince(store, wait_time)) && budget_.TrySpendHedge();
+  if (!is_within_budget && !(is_late && is_silent) && now - start_time < options_.timeout / 3) return false;
   // A busy store is often silent for one hedge delay, and a suspicion also moves the puts away from it.
   if (is_silent) health_.RecordFailure(store, ErrorCode::kOutcomeUnknown);
   ++hedge_count_;
