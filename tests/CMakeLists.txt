@@ -35,6 +35,10 @@ add_executable(object_log_benchmark benchmark/object_log_benchmark.cc)
 target_link_libraries(object_log_benchmark PRIVATE rowan_object_log)
 add_dependencies(tests object_log_benchmark)
 
+add_executable(object_log_filler benchmark/object_log_filler.cc)
+target_link_libraries(object_log_filler PRIVATE rowan_object_log)
+add_dependencies(tests object_log_filler)
+
 add_executable(path_benchmark benchmark/path_benchmark.cc)
 target_link_libraries(path_benchmark PRIVATE rowan_base)
 add_dependencies(tests path_benchmark)
