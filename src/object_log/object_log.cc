@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "object_log/log_compactor.h"
+#include "object_log/read_watchdog.h"
 #include "object_log/recent_puts.h"
 
 namespace rowan {
@@ -265,7 +266,8 @@ struct ObjectLog::State {
     }
     const size_t length = std::min(uint64_t{block_count} * kEncodedBlockBytes, encoded_size - offset);
     ROWAN_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await segments.Open(location.segment));
-    ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks, co_await file->Read(location.GetBlocksOffset() + offset, length));
+    ROWAN_CO_ASSIGN_OR_RETURN(Buffer blocks,
+                              co_await watchdog.WatchRead(file->Read(location.GetBlocksOffset() + offset, length)));
     if (blocks.size() < length) co_return MakeError(ErrorCode::kCorrupt, "object {} is truncated", object);
     ROWAN_CO_RETURN_IF_ERROR(VerifyBlocks(object, first_block, blocks.view()));
     co_return blocks;
@@ -280,6 +282,7 @@ struct ObjectLog::State {
   SpaceBudget budget;
   LogCompactor compactor;
   RecentPuts recent_puts{runtime};
+  ReadWatchdog watchdog{runtime};
 
   bool is_recovering = true;
   bool is_put_blocked = false;
@@ -448,6 +451,8 @@ ObjectLogUsage ObjectLog::GetUsage() const {
 }
 
 bool ObjectLog::IsCompactionBehind() const { return state_->budget.IsCompactionBehind(); }
+
+bool ObjectLog::HasDiskStalledRecently() const { return state_->watchdog.HasStalledRecently(); }
 
 uint64_t ObjectLog::index_open_count() const { return state_->index.open_count(); }
 

@@ -115,6 +115,8 @@ class ObjectLog : public RangeReader {
   ObjectLogUsage GetUsage() const;
   // True while puts keep being delayed so that compaction can keep up.
   bool IsCompactionBehind() const;
+  // See ReadWatchdog.
+  bool HasDiskStalledRecently() const;
   // Random. It changes when the index is created or rebuilt, that is, when objects may have been lost.
   uint64_t index_id() const;
   // It grows whenever deletions may have been undone.

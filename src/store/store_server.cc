@@ -168,6 +168,10 @@ class StoreService {
   }
 
   Task<Result<std::vector<CopyInfo>>> InspectObjects(const PeerIdentity&, InspectObjectsRequest request) {
+    // An empty request is the probe of a client that suspects this store, and that should keep avoiding it.
+    if (request.objects.empty() && context_.log.HasDiskStalledRecently()) {
+      co_return MakeError(ErrorCode::kUnavailable, "the disk of {} is stalled", context_.cluster.self().name);
+    }
     ROWAN_CO_RETURN_IF_ERROR(CheckListSize(request.objects));
     ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> sizes, co_await context_.log.GetObjectSizes(request.objects));
     std::vector<CopyInfo> copies(sizes.size());

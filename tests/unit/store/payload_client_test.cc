@@ -176,6 +176,19 @@ TEST_P(PayloadClientTest, DeletionFailsUnlessAStoreOfEachGroupConfirmsIt) {
   EXPECT_EQ(CountCopies(1) + CountCopies(2) + CountCopies(3), 0);
 }
 
+TEST_P(PayloadClientTest, ReadsLeaveAStalledDiskWithoutWaitingForALateHedge) {
+  payload_options_.timeout = 30s;
+  payload_options_.min_hedge_delay = 5s;
+  payload_options_.max_hedge_delay = 10s;
+  StartCluster();
+  PutObjects(30);
+  simulator_.RunFor(2s);
+  GetStore(1).SetDiskStalled(true);
+  ExpectAllReadable();
+  // After one failed read, the store refuses the probes and so stays suspected.
+  EXPECT_EQ(GetMetric(1, "store_reads_total"), 1);
+}
+
 TEST_P(PayloadClientTest, StoreThatRefusesAPutSweepsItsOrphans) {
   store_options_.capacity_bytes = 4 * kMiB;
   store_options_.sweep_interval = 24h;
