@@ -98,7 +98,8 @@ TEST_F(ReleaseRollTest, PublishCompletesWhicheverLeaderOrSourceSiteDiesAtAnyStep
   SimulatedClient& host = MountChannel();
   std::set<PublishPhase> phases;
   ReleaseNumber current(1);
-  for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
+  // A publish takes about 20 ms, and the faults must also reach its last phase.
+  for (Duration delay = 0ms; delay < (phases.contains(PublishPhase::kActivated) ? 20ms : 25ms); delay += 1ms) {
     for (const bool kills_catalog_leader : {true, false}) {
       Complete(releases_->EditNextRevision());
       const std::string victim =
