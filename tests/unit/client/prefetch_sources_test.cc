@@ -1,0 +1,98 @@
+#include "client/prefetch_sources.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/rpc_server.h"
+#include "simulator/simulator.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kGuessBytes = 128 * kKiB;
+
+BufferList MakeData(ByteRange range) { return BufferList(Buffer::Copy(std::string(range.length, 'x'))); }
+
+class PrefetchSourcesTest : public testing::Test {
+ protected:
+  // Before kFeatureVersion3, the site has no handler for PrefetchRequest.
+  void StartSite(FeatureVersion feature_version) {
+    site_.Register<ListServersRequest>(
+        [this, feature_version](const PeerIdentity&, ListServersRequest) -> Task<Result<ServerList>> {
+          co_return ServerList{.sites = {endpoint_}, .feature_version = feature_version};
+        });
+    site_.Register<ReadRequest>([this](const PeerIdentity&, ReadRequest request) -> Task<Result<ReadResponse>> {
+      ++read_count_;
+      co_return ReadResponse{.data = MakeData(request.range)};
+    });
+    if (feature_version >= kFeatureVersion3) {
+      site_.Register<PrefetchRequest>(
+          [this](const PeerIdentity&, PrefetchRequest request) -> Task<Result<PrefetchResponse>> {
+            co_return PrefetchResponse{retry_delay_ > 0s ? BufferList() : MakeData(request.range), bytes_per_second_,
+                                       retry_delay_};
+          });
+    }
+    ASSERT_TRUE(site_.Listen(endpoint_.address).ok());
+    ASSERT_TRUE(simulator_.Run(pool_.Connect()).ok());
+  }
+
+  Task<Result<BufferList>> StartGuess() { return sources_.FetchGuess({.range = {0, kGuessBytes}}); }
+  Duration GetGuessDelay() { return sources_.GetGuessTime() - pool_.runtime().Now(); }
+
+  // Runs as many guesses at once as the window permits, and returns their count.
+  size_t FillWindow() {
+    std::vector<Task<Result<BufferList>>> guesses;
+    while (sources_.GetGuessTime() <= pool_.runtime().Now()) guesses.push_back(StartGuess());
+    return simulator_.Run(RunAll(std::move(guesses))).size();
+  }
+
+  const Endpoint endpoint_{"site", "site:1"};
+  uint64_t bytes_per_second_ = 0;
+  Duration retry_delay_{};
+  size_t read_count_ = 0;
+  Simulator simulator_{1};
+  RpcServer site_{simulator_.AddHost("site").runtime()};
+  RpcClient rpc_client_{simulator_.AddHost("host", Role::kClient).runtime()};
+  ServerPool pool_{rpc_client_, {.kind = NodeKind::kSite, .servers = {endpoint_}}};
+  PrefetchSources sources_{pool_};
+};
+
+TEST_F(PrefetchSourcesTest, WindowDoublesWithEachRoundTrip) {
+  StartSite(kLatestFeatureVersion);
+  for (const size_t expected_count : {2, 4, 8}) EXPECT_EQ(FillWindow(), expected_count);
+}
+
+TEST_F(PrefetchSourcesTest, GuessesFollowTheRateOfTheSite) {
+  StartSite(kLatestFeatureVersion);
+  bytes_per_second_ = kGuessBytes;
+  for (int index = 0; index < 2; ++index) ASSERT_TRUE(simulator_.Run(StartGuess()).ok());
+  EXPECT_GT(GetGuessDelay(), 900ms);
+  EXPECT_LE(GetGuessDelay(), 1s);
+}
+
+TEST_F(PrefetchSourcesTest, RefusalDelaysGuessesAndResetsTheWindow) {
+  StartSite(kLatestFeatureVersion);
+  FillWindow();
+  retry_delay_ = 200ms;
+  EXPECT_EQ(simulator_.Run(StartGuess()).code(), ErrorCode::kOverloaded);
+  EXPECT_TRUE(sources_.AreSitesBusy());
+  EXPECT_GE(GetGuessDelay(), 100ms);
+
+  retry_delay_ = {};
+  simulator_.RunFor(400ms);
+  EXPECT_EQ(FillWindow(), 1U);
+  EXPECT_FALSE(sources_.AreSitesBusy());
+  EXPECT_EQ(read_count_, 0U);
+}
+
+TEST_F(PrefetchSourcesTest, GuessesAreReadsOnASiteOfThePreviousRelease) {
+  StartSite(kFeatureVersion2);
+  for (int index = 0; index < 3; ++index) {
+    const Result<BufferList> data = simulator_.Run(StartGuess());
+    ASSERT_TRUE(data.ok());
+    EXPECT_EQ(data->size(), kGuessBytes);
+  }
+  EXPECT_EQ(read_count_, 3U);
+}
+
+}  // namespace
+}  // namespace rowan
