@@ -25,11 +25,14 @@ The options below were compared by reasoning. Only the chosen ones were built.
 - The limit is cumulative over the lease, and only grows. A "remaining bytes" figure would be wrong whenever replies through
   different gateways pass each other.
 - Overwrites use allowance too, because the host does not know the holes. The commit's result returns it.
-- A buffered change never gets `kRecallNeeded`: two holders would wait for each other.
+- A buffered change never gets `kRecallNeeded`: two holders would wait for each other. The late change of a broken lease is
+  the exception, because no recall waits for it.
 - A refused operation stops grants from that quota for 3 s. Otherwise new leases could take each byte that a recall frees.
   The pause is per quota, so one user at the limit does not end the others' buffering.
 - A broken lease must free its bytes, or a dead host would block a volume. Its late writes could then fail or exceed the
-  quota. They exceed it, because a program has seen them succeed.
+  quota. At first they exceeded it, because a program has seen them succeed. That bounded nothing: it was
+  64 MiB for each file of each silent host. Now they need room, and fail as after a conflicting write (I18). Keeping the bytes
+  reserved until the session expires would refuse others for 60 s although there is room, and need the same rule afterwards.
 - A change of the owner is not buffered under an allowance. Only the shard knows the new owner's room.
 - A volume without a quota has no allowance rows and no accounts, and sends no additional message.
 

@@ -21,6 +21,9 @@ constexpr size_t kMaxListedAllowanceCount = 512;
 struct Budget {
   bool HasRoom(uint64_t byte_count) const { return quota_bytes == 0 || used_bytes + byte_count <= quota_bytes; }
   bool HasUnreservedRoom(uint64_t byte_count) const { return HasRoom(reservation.reserved_bytes + byte_count); }
+  bool NeedsRecall(uint64_t byte_count) const {
+    return byte_count > 0 && reservation.reserved_bytes > 0 && !HasUnreservedRoom(byte_count);
+  }
   // A `shortage_time` far in the future comes from another leader's clock.
   bool HasShortage(WallTime time) const {
     return reservation.shortage_time != WallTime() &&
@@ -59,6 +62,22 @@ Status CheckUserRoom(uint32_t user_id, const Budget& user, uint64_t byte_count) 
                    user_id, user.used_bytes, byte_count, user.quota_bytes);
 }
 
+// kRecallNeeded if reserved bytes are in the way of `volume_bytes` more, or of `user_bytes` more for `user_id`.
+Status CheckReservations(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id,
+                         uint64_t user_bytes) {
+  LiveVolume& volume = context.volume;
+  if (GetVolumeBudget(volume).NeedsRecall(volume_bytes)) {
+    volume.header.quotas.reservation.shortage_time = context.time;
+  } else if (LoadUserBudget(volume, user_id).NeedsRecall(user_bytes)) {
+    Cached<UserAccount>& account = volume.LoadUserAccount(user_id);
+    account->reservation.shortage_time = context.time;
+    volume.SaveUserAccount(account);
+  } else {
+    return {};
+  }
+  return MakeError(ErrorCode::kRecallNeeded, "the quota for {} bytes is reserved for buffered writes", user_bytes);
+}
+
 // Checks that the volume may use `volume_bytes` more, and the user `user_id` may use `user_bytes` more.
 Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id, uint64_t user_bytes) {
   LiveVolume& volume = context.volume;
@@ -69,18 +88,9 @@ Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint3
                      total.used_bytes, volume_bytes, total.quota_bytes);
   }
   ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
-  // A recall waits for buffered changes, so they must not wait for a recall.
+  // A recall waits for buffered changes, so they must not wait for a recall. See CheckLateChange for broken leases.
   if (context.is_buffered) return {};
-  if (!total.HasUnreservedRoom(volume_bytes)) {
-    volume.header.quotas.reservation.shortage_time = context.time;
-  } else if (!user.HasUnreservedRoom(user_bytes)) {
-    Cached<UserAccount>& account = volume.LoadUserAccount(user_id);
-    account->reservation.shortage_time = context.time;
-    volume.SaveUserAccount(account);
-  } else {
-    return {};
-  }
-  return MakeError(ErrorCode::kRecallNeeded, "the quota for {} bytes is reserved for buffered writes", user_bytes);
+  return CheckReservations(context, volume_bytes, user_id, user_bytes);
 }
 
 // Returns how many bytes the lease on a file of `user_id` should have reserved.
@@ -115,7 +125,8 @@ bool IsBlockedByOwnAllowance(LiveVolume& volume, const SetAttributes& change) {
 std::optional<uint32_t> FindChargedUser(LiveVolume& volume, const Operation& operation) {
   if (const auto* set = std::get_if<SetAttributes>(&operation)) return set->user_id;
   for (const OperationTarget& target : GetProperties(operation).targets) {
-    if (target.kind == OperationTarget::kContent || target.kind == OperationTarget::kPermissions) {
+    if (target.kind == OperationTarget::kContent || target.kind == OperationTarget::kPermissions ||
+        target.kind == OperationTarget::kLeased) {
       return volume.map.Load<Inode>(target.inode)->attributes.user_id;
     }
   }
@@ -127,7 +138,7 @@ std::optional<uint32_t> FindChargedUser(LiveVolume& volume, const Operation& ope
 Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
   LiveVolume& volume = context.volume;
   if (!HasQuotas(volume) && !file.has_allowance) return {};
-  if (context.is_buffered && context.feature_version >= kFeatureVersion3 &&
+  if (context.is_buffered && file.attributes.write_lease_holder && context.feature_version >= kFeatureVersion3 &&
       ConsumeAllowance(volume, file, mapped_bytes)) {
     return {};
   }
@@ -141,6 +152,12 @@ Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange&
     added_bytes -= std::min<uint64_t>(added_bytes, replaced.source.length);
   }
   return CheckGrowth(context, added_bytes, user_id, added_bytes);
+}
+
+Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes) {
+  if (!HasQuotas(context.volume) || context.feature_version < kFeatureVersion3) return {};
+  const uint64_t byte_count = file.write_lease.queued_mask != 0 ? kMaxAllowanceBytes : payload_bytes;
+  return CheckReservations(context, byte_count, file.attributes.user_id, byte_count);
 }
 
 Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length) {

@@ -4,8 +4,8 @@
 // never fails. Any other operation is kQuotaExceeded if the used bytes leave no room for it. If only reserved bytes
 // are in its way it is kRecallNeeded, and that quota grants no allowance until the operation has had time to retry.
 //
-// A broken lease reserves nothing, but its late writes keep their allowance, because a program has seen them succeed.
-// Only they, and writes that were buffered when a quota was set, can take the used bytes beyond a quota.
+// An allowance ends when its lease is broken, so the late writes need room as any others do. No write takes the used
+// bytes beyond a quota, except that those which were buffered when it was set count as earlier than the quota.
 #pragma once
 
 #include "volume/operations.h"
@@ -15,6 +15,9 @@ namespace rowan::volume {
 // Admits the replacement of `range` of `file` with `mapped_bytes` of data. An overwrite needs no quota. After success
 // the operation must not fail, and must save `file`.
 Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes);
+// kRecallNeeded if allowances may be in the way of the next change of the broken lease on `file`, which has
+// `payload_bytes`, or of its queued successors. Those cannot be retried, so their room must be freed beforehand.
+Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes);
 // For fallocate, which reserves nothing: kQuotaExceeded if the owner has no room for `file` to have `length` bytes of
 // data. The host checks the volume's quota.
 Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length);

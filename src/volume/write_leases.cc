@@ -1,6 +1,7 @@
 #include "volume/write_leases.h"
 
 #include "volume/posix_acl.h"
+#include "volume/quotas.h"
 #include "volume/sessions.h"
 #include "volume/unfinished_files.h"
 
@@ -179,6 +180,9 @@ OperationResult ApplyBufferedWrite(const OperationContext& context, const WriteD
   if (index > lease.next_index) {
     ROWAN_RETURN_IF_ERROR(QueueChange(context.volume, *file, write, index));
     return MakeResult(*file);
+  }
+  if (!file->value.attributes.write_lease_holder) {
+    ROWAN_RETURN_IF_ERROR(CheckLateChange(context, file->value, write.payload.range.length));
   }
   ROWAN_RETURN_IF_ERROR(ApplyNextChange(context, *file, write));
   Status status;

@@ -40,17 +40,27 @@ def test_buffering_hosts_fill_the_quota_exactly_and_lose_no_write(shots_cluster)
     assert write_until_error(roots[0] / "late") == 0
 
 
-def test_allowance_of_a_paused_host_is_taken_back_and_its_write_is_saved(shots_cluster):
+@pytest.mark.parametrize("frees_room", [False, True])
+def test_late_write_of_a_paused_host_is_saved_only_within_the_quota(shots_cluster, frees_room):
     shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
     holder, other = shots_cluster.mount("shots", "--write-back"), shots_cluster.mount("shots")
+    log_bytes = MIB // 16
     with open(holder.path / "log", "wb", buffering=0) as file:
-        file.write(bytes(MIB // 16))
+        file.write(bytes(log_bytes))
         os.kill(holder.get_pid(), signal.SIGSTOP)
         try:
-            assert write_until_error(other.path / "frame") >= 4 * MIB - MIB // 16
+            frame_bytes = write_until_error(other.path / "frame")
+            # The holder may have saved its write before the pause.
+            assert frame_bytes in (4 * MIB, 4 * MIB - log_bytes)
+            if frees_room:
+                frame_bytes = 4 * MIB - log_bytes
+                os.truncate(other.path / "frame", frame_bytes)
         finally:
             os.kill(holder.get_pid(), signal.SIGCONT)
-    assert (other.path / "log").stat().st_size == MIB // 16
+        if frame_bytes == 4 * MIB:
+            with pytest.raises(OSError, match="quota exceeded"):
+                file.close()
+    assert (other.path / "log").stat().st_size == 4 * MIB - frame_bytes
 
 
 def test_new_quota_applies_to_an_open_file_and_loses_no_buffered_write(shots_cluster):

@@ -80,8 +80,7 @@ class RefusalWorkload final : public Workload {
   Task<> RunRead(SimulatedClient& client) override {
     const Result<VolumeUsage> usage = co_await client.reader().RunQuery(GetUsageQuery{});
     if (!context_.CheckStatus(client, "usage query", usage.status())) co_return;
-    // The late writes of a broken lease are saved even beyond the quota.
-    if (usage->used_bytes > quota_bytes_ && CountBreaks() == 0) {
+    if (usage->used_bytes > quota_bytes_) {
       context_.ReportViolation(client,
                                fmt::format("{} bytes are used of a quota of {}", usage->used_bytes, quota_bytes_));
     }

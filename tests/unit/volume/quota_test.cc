@@ -119,14 +119,37 @@ TEST_F(QuotaTest, ReservedBytesAreRecalledAndNotGrantedAgainMeanwhile) {
   EXPECT_EQ(Append(file.inode, 1), ErrorCode::kQuotaExceeded);
 }
 
-TEST_F(QuotaTest, BrokenLeaseReservesNothingAndItsLateWritesAreSaved) {
+TEST_F(QuotaTest, BrokenLeaseReservesNothingAndItsLateWritesNeedRoom) {
   SetVolumeQuota(kMiB);
   LeasedFile file = CreateLeasedFile();
   ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, file.inode, file.epoch}).ok());
-  EXPECT_EQ(Append(CreateOwnedFile(kArtist), kMiB), ErrorCode::kOk);
-  EXPECT_EQ(AppendBuffered(file, file.limit_bytes.value_or(0)), ErrorCode::kOk);
+  EXPECT_EQ(Append(CreateOwnedFile(kArtist), kMiB - 10), ErrorCode::kOk);
+  EXPECT_EQ(AppendBuffered(file, 10), ErrorCode::kOk);
   EXPECT_EQ(file.limit_bytes, 0);
   EXPECT_EQ(AppendBuffered(file, 1), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(RunQuery(GetUsageQuery())->used_bytes, kMiB);
+}
+
+TEST_F(QuotaTest, LateWritesDoNotUseTheRoomOfAnotherAllowance) {
+  SetUserQuota(kArtist, kMiB);
+  LeasedFile broken = CreateLeasedFile();
+  ASSERT_TRUE(Apply(BreakWriteLeaseCommand{kVolume, broken.inode, broken.epoch}).ok());
+  ASSERT_EQ(Append(CreateOwnedFile(kArtist), kMiB - 100 * kKiB), ErrorCode::kOk);
+  LeasedFile leased = CreateLeasedFile();
+  ASSERT_EQ(leased.limit_bytes, 25 * kKiB);
+  broken.next_index = 1;
+  ASSERT_EQ(AppendBuffered(broken, 90 * kKiB), ErrorCode::kOk) << "it is only queued";
+
+  const Mutation first_write = MakeMutation(
+      WriteData{.inode = broken.inode, .payload = MakePayload(kKiB), .buffered = BufferedChange{broken.epoch, 0}});
+  EXPECT_EQ(Commit(first_write).code(), ErrorCode::kRecallNeeded);
+  EXPECT_EQ(state->queries().ListBlockingAllowances(first_write, time), std::vector{leased.inode});
+  EXPECT_EQ(AppendBuffered(leased, 25 * kKiB), ErrorCode::kOk);
+  ASSERT_TRUE(Mutate(ReturnWriteLease{leased.inode, leased.epoch}).ok());
+  const Result<MutationResult> result = Mutate(first_write.operation);
+  ASSERT_TRUE(result.ok());
+  EXPECT_EQ(result->queued_change_error.code, ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(ListUsedBytes()[kArtist], kMiB - 74 * kKiB);
 }
 
 TEST_F(QuotaTest, WritesThatWereBufferedBeforeTheQuotaAreSaved) {
