@@ -69,4 +69,20 @@ Three paths close files without that call:
 |---|---|
 | A client reconnects, and names its previous session | With multi-channel support and SMB 2.1, the new connection moves to the old process of that client GUID, which is still root from the session setup. So `smb-rowan.conf` requires both; with multi-channel support off, the file was not marked. |
 | A client reboots and connects to that process, and its old connection ends later | The process has lost a TCP socket since it first changed the file. That also marks a whole file that was open on another connection. |
-| `smbcontrol close-share` | None was found. |
+| An administrator's message: `smbcontrol close-share` or `close-denied-share`, or `net rpc file close` | The call stack; see below. |
+
+`conn_force_tdis_done` and `msg_close_file` close files with the credentials of the last request. The options, of which only
+the last was built:
+
+| Option | Result |
+|---|---|
+| The log line "Closing share" | It precedes the close, but `msg_close_file` logs only at level 10. |
+| `TCP_INFO` shows an unanswered request | Also true in the middle of a save. |
+| The access time of the process's messaging socket | Change notifications arrive there too, and `noatime` hides it. |
+| A module that handles the same messages | It needs Samba's private ABI. The close of a share also waits for pending I/O, so a request can change the credentials again. |
+| Unwinding the stack with libdw | Exact, but a new dependency of every host. |
+| Scanning the stack for return addresses | Chosen. `libsmbd-base` exports the functions, so it needs no debug symbols. |
+
+A client's CLOSE calls `close_file_smb` directly. The cleanups call `close_file_free`, below `close_cnum`, `file_close_user` or
+`msg_close_file`. A scan cannot miss an active call. It can find a stale address and mark a whole file, so it requires two
+addresses in the right order. If the stack or a symbol cannot be read, the file is marked.

@@ -8,6 +8,8 @@
 #include <array>
 #include <filesystem>
 
+#include "base/log.h"
+#include "fuse/process_stack.h"
 #include "fuse/process_status.h"
 #include "runtime/file_descriptor.h"
 
@@ -55,6 +57,21 @@ bool HasCleanupCredentials(pid_t process_id) {
   return !user_ids.empty() && user_ids.back() == 0 && ParseStatusField(status, "Groups", 10).empty();
 }
 
+// An administrator's message makes smbd close files with the credentials of its client's last request, so only the call
+// stack differs from a CLOSE. Returns true if the stack cannot be read.
+bool HasCleanupOnStack(pid_t process_id) {
+  // The function that closes a file without a CLOSE, and then its callers for a share, a session and a single file.
+  static constexpr std::array<std::string_view, 4> kFunctionNames = {"close_file_free", "close_cnum", "file_close_user",
+                                                                     "msg_close_file"};
+  const auto names = FindFunctionsOnStack(process_id, "/libsmbd-base", kFunctionNames);
+  if (!names.ok()) {
+    LogWarning("a file that smbd has closed stays unfinished: {}", names.status());
+    return true;
+  }
+  return std::any_of(std::ranges::find(*names, kFunctionNames[0]), names->end(),
+                     [](std::string_view name) { return name != kFunctionNames[0]; });
+}
+
 }  // namespace
 
 void SambaWriters::AddProcess(pid_t process_id) {
@@ -69,7 +86,8 @@ bool SambaWriters::RecordClose(pid_t thread_id) {
   if (found == connections.end()) return false;
   // If only one of a client's connections ends, smbd cleans up with the credentials of the others' last request.
   const std::set<uint64_t> previous_sockets = std::exchange(found->second, ListTcpSockets(thread_id));
-  return !std::ranges::includes(found->second, previous_sockets) || HasCleanupCredentials(thread_id);
+  return !std::ranges::includes(found->second, previous_sockets) || HasCleanupCredentials(thread_id) ||
+         HasCleanupOnStack(thread_id);
 }
 
 }  // namespace rowan

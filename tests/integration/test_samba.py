@@ -118,3 +118,25 @@ def test_file_that_a_client_leaves_open_stays_unfinished(shots_cluster, user, op
                 wait_for_causes(shots_cluster, expected_causes, "shots")
             while other_sessions:
                 other_sessions.pop().connection.close()
+
+
+def close_share(client):
+    subprocess.run(["smbcontrol", f"--configfile={client.directory}/smb.conf", "smbd", "close-share", "share"],
+                   check=True)
+
+
+def test_file_that_an_administrator_closes_stays_unfinished(shots_cluster):
+    mount = shots_cluster.mount("shots")
+    with share_directory(shots_cluster, mount.path, "rpc start on demand helpers = yes") as client:
+        session = SmbSession(client.port, os.urandom(16))
+        expected_causes = {}
+        with session.connection:
+            for index in range(3):
+                # No return address that an earlier cleanup has left on smbd's stack may mark this file.
+                session.write_file(file_id := session.create_file(f"{index}.whole"), b"whole")
+                session.close_file(file_id)
+                session.write_file(session.create_file(f"{index}.partial"), b"half")
+                close_share(client)
+                expected_causes[f"/{index}.partial"] = "writer-killed"
+                wait_for_causes(shots_cluster, expected_causes, "shots")
+                session.connect_tree()

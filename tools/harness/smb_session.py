@@ -37,6 +37,9 @@ class SmbSession:
         self.send_request(NEGOTIATE, struct.pack("<HHH6x16s8xH", 36, 1, 1, client_guid, DIALECT_2_1))
         reply = self.send_token(struct.pack("<8sII16x", b"NTLMSSP", 1, NTLM_FLAGS), previous_session_id)
         self.send_token(make_ntlm_authentication(challenge=reply[32:40]), previous_session_id)
+        self.connect_tree()
+
+    def connect_tree(self) -> None:
         path = r"\\127.0.0.1\share".encode("utf-16-le")
         self.send_request(TREE_CONNECT, struct.pack("<H2xHH", 9, HEADER.size + 8, len(path)) + path)
 
