@@ -85,4 +85,5 @@ the last was built:
 
 A client's CLOSE calls `close_file_smb` directly. The cleanups call `close_file_free`, below `close_cnum`, `file_close_user` or
 `msg_close_file`. A scan cannot miss an active call. It can find a stale address and mark a whole file, so it requires two
-addresses in the right order. If the stack or a symbol cannot be read, the file is marked.
+addresses in the right order. If the stack or a symbol cannot be read, the file is marked. `close-share` has a test; the
+other two messages are covered only by reading the source.

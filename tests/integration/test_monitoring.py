@@ -181,6 +181,8 @@ def test_page_shows_load_release_and_failure(cluster, dashboard, import_load, br
     browser.get(dashboard.url)
     wait_until(lambda: get_text(browser, "verdict") == "Healthy" and "assets" in get_text(browser, "volumes"))
     assert "admin" in get_text(browser, "clients")
+    wait_until(lambda: socket.gethostname() in get_text(browser, "hosts"))
+    wait_until(lambda: "Requests/s" in get_text(browser, "users"))
     assert all(name in get_text(browser, "nodes") for name in cluster.list_nodes())
     wait_until(lambda: browser.execute_script(
         "return document.querySelector('#throughput-chart path.orange').getBBox().height") > 0, "the chart has a line")
@@ -266,3 +268,31 @@ def test_page_of_a_large_cluster_is_short_and_keeps_a_selection(dashboard, brows
     assert browser.execute_script("return getSelection().toString()") == "Data at risk: first"
     browser.execute_script("getSelection().empty()")
     wait_until(lambda: get_text(browser, "problems") == "Degraded: second")
+
+
+def test_page_with_a_notice_needs_attention(cluster, dashboard, browser):
+    cluster.run("gateway", "fence", "gateway-0")
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Needs attention")
+    cluster.run("gateway", "unfence", "gateway-0")
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+
+
+def test_page_separates_numbers_at_1024_pixels(dashboard, browser):
+    state = json.loads(fetch(dashboard.url + "state.json")[1])
+    load = dict.fromkeys(state["load"]["total"], 88.8 * MIB)
+    state["load"]["clients"] = [{**load, "name": "render"}]
+    state["history"] = [{**load, "time": state["time"]}]
+    browser.set_window_size(1024, 768)
+    browser.get(dashboard.url)
+    gaps, overflow_count = browser.execute_script("""
+        renderState(arguments[0]);
+        const boxes = [...document.querySelectorAll("#clients td")].map((cell) => {
+          const range = new Range();
+          range.selectNodeContents(cell);
+          return range.getBoundingClientRect();
+        });
+        const legends = [...document.querySelectorAll(".legend")];
+        return [boxes.slice(1).map((box, index) => box.left - boxes[index].right),
+                legends.filter((legend) => legend.scrollWidth > legend.clientWidth).length];""", state)
+    assert min(gaps) >= 5 and overflow_count == 0

@@ -68,6 +68,3 @@ def share_directory(cluster: Cluster, path: Path, *settings: str) -> Iterator[Sa
         finally:
             os.killpg(server.pid, signal.SIGKILL)
             server.wait()
-            # With "rpc start on demand helpers", smbd starts this daemon, which has its own process group.
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                os.kill(int((directory / "samba-dcerpcd.pid").read_text()), signal.SIGTERM)

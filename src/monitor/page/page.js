@@ -265,7 +265,8 @@ function renderState(state) {
     }]);
     for (const id of ["releases", "capacity", "repair", "volume-space"]) replaceContent(id, createNote("Unknown."));
   } else {
-    renderVerdict(...isHealthy ? ["Healthy", "green"] : SEVERITIES[findings[0].severity], findings);
+    const healthyVerdict = findings.length ? ["Needs attention", "blue"] : ["Healthy", "green"];
+    renderVerdict(...isHealthy ? healthyVerdict : SEVERITIES[findings[0].severity], findings);
     renderReleases(state.channels);
     renderStorage(state.status);
     renderVolumeSpace(state.volumes);
@@ -274,8 +275,7 @@ function renderState(state) {
   renderCharts(state.history);
   renderNodes(state);
   renderLoadTable("volumes-by-bytes", state.volumes_by_bytes, state);
-  renderLoadTable("volumes", state.load.volumes, state);
-  renderLoadTable("clients", state.load.clients, state);
+  for (const id of ["volumes", "clients", "hosts", "users"]) renderLoadTable(id, state.load[id], state);
 }
 
 async function refreshPage() {
