@@ -80,6 +80,8 @@ class SimulatedNetwork::Socket {
   }
 
   Task<Status> Write(BufferList data) {
+    // As with TCP's autotuning, the window does not limit the rate on a long link.
+    window_bytes_ = std::max(window_bytes_, GetBandwidthDelayBytes());
     for (size_t offset = 0; offset < data.size();) {
       while (unread_bytes_ == window_bytes_ && !IsBroken()) co_await host_.clock_.WaitForNotification(writable_);
       if (IsBroken()) co_return MakeResetError();
@@ -131,6 +133,11 @@ class SimulatedNetwork::Socket {
   }
 
   bool HasLimitedBandwidth() const { return host_.link_.bits_per_second > 0 || peer_->host_.link_.bits_per_second > 0; }
+
+  size_t GetBandwidthDelayBytes() const {
+    const uint64_t bits_per_second = std::max(host_.link_.bits_per_second, peer_->host_.link_.bits_per_second);
+    return bits_per_second / 8 * (host_.link_.round_trip_time + peer_->host_.link_.round_trip_time) / 1s;
+  }
 
   void DropSegments() {
     unsent_.clear();
