@@ -82,6 +82,8 @@ Task<> CacheGroup::MaintainMembership() {
   for (bool has_warned = false;;) {
     is_renewal_due_ = false;
     const Result<bool> has_changed = co_await RenewMembership();
+    server_->remote().Post(
+        [is_renewed = has_changed.ok()](PeerServer& server) { server.SetSiteReachable(is_renewed); });
     const bool is_expired = !has_changed.ok() && runtime_.Now() >= membership_->expiry_time;
     if (!std::exchange(has_warned, is_expired) && is_expired) {
       LogWarning("cannot join a cache group of channel {:?}: {}", options_.channel, has_changed.status());

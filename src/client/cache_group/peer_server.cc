@@ -45,6 +45,7 @@ Task<Status> PeerServer::CheckCaller(const PeerIdentity& peer, CacheGroupCaller 
 
 Task<Result<Empty>> PeerServer::HandleProbe(const PeerIdentity& peer, ProbeMemberRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckCaller(peer, request.caller));
+  if (!is_site_reachable_) co_return MakeError(ErrorCode::kUnavailable, "cannot reach site {}", membership_->site);
   co_return Empty{};
 }
 

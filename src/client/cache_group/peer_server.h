@@ -15,6 +15,8 @@ class PeerServer {
 
   Status Listen(const Address& address) { return rpc_server_.Listen(address); }
   void SetMembership(std::shared_ptr<const Membership> membership);
+  // Probes fail while this is false, so that peers suspend an owner that cannot fetch its blocks.
+  void SetSiteReachable(bool is_reachable) { is_site_reachable_ = is_reachable; }
   OwnedBlocks& blocks() { return blocks_; }
 
  private:
@@ -27,6 +29,7 @@ class PeerServer {
   const std::function<void()> request_renewal_;
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   WaitQueue membership_changed_;
+  bool is_site_reachable_ = true;
   OwnedBlocks blocks_;
   RpcServer rpc_server_;
 };
