@@ -227,7 +227,7 @@ Task<> ServerPool::ReturnToPreferredServer() {
     const bool had_failed_over = current_address_ != preferred_address_;
     // A revoked server cannot serve, but does not learn of its revocation. Its successor has to tell.
     if (had_failed_over) std::ignore = co_await RefreshServers(current_address_);
-    if (had_failed_over && co_await IsMuchSlower(rpc_client_, preferred_address_, current_address_)) continue;
+    if (had_failed_over && co_await MayBeMuchSlower(rpc_client_, preferred_address_, current_address_)) continue;
     if ((co_await RefreshServers(preferred_address_)).ok()) {
       current_address_ = preferred_address_;
       interval = had_failed_over ? std::min(2 * interval, kMaxReturnInterval) : kMinReturnInterval;
@@ -308,7 +308,7 @@ Task<> ServerPool::FollowAdvice(ChooseGatewayRequest request) {
   const Address target = (*advice)->address;
   if (IsAvoided(target)) co_return;
   // A slow gateway that its clients have left has the lowest load. A new session does not wait for this check.
-  const bool is_slow = !request.is_new_session && co_await IsMuchSlower(rpc_client_, target, origin);
+  const bool is_slow = !request.is_new_session && co_await MayBeMuchSlower(rpc_client_, target, origin);
   // This also opens the connection, so that no operation waits for the handshake.
   if (is_slow || !(co_await RefreshServers(target)).ok()) {
     AvoidServer(target);

@@ -1,7 +1,6 @@
 #include "client/slow_servers.h"
 
 #include <algorithm>
-#include <map>
 
 #include "rpc/schema/gateway.h"
 #include "runtime/synchronization.h"
@@ -25,6 +24,22 @@ Task<bool> IsProbeMuchSlower(RpcClient& rpc_client, Address address, Address ref
   co_return response_time.value_or(threshold) >= threshold;
 }
 
+Task<bool> HasSlowProbes(RpcClient& rpc_client, Address address, Address reference_address, int min_slow_count) {
+  int slow_count = 0;
+  int fast_count = 0;
+  const Future<bool> result;
+  const auto compare = [&](Duration delay) -> Task<> {
+    if (co_await IsProbeMuchSlower(rpc_client, address, reference_address, delay)) {
+      if (++slow_count >= min_slow_count) result.Set(true);
+    } else if (++fast_count > kProbeCount - min_slow_count) {
+      result.Set(false);
+    }
+  };
+  TaskGroup comparisons;
+  for (int index = 0; index < kProbeCount; ++index) comparisons.Spawn(compare(index * kProbeInterval));
+  co_return co_await result.Get();
+}
+
 }  // namespace
 
 Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay, Duration timeout) {
@@ -36,15 +51,11 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
 }
 
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
-  std::map<bool, int> result_counts;
-  const Future<bool> majority_result;
-  const auto compare = [&](Duration delay) -> Task<> {
-    const bool is_slower = co_await IsProbeMuchSlower(rpc_client, address, reference_address, delay);
-    if (++result_counts[is_slower] > kProbeCount / 2) majority_result.Set(is_slower);
-  };
-  TaskGroup comparisons;
-  for (int index = 0; index < kProbeCount; ++index) comparisons.Spawn(compare(index * kProbeInterval));
-  co_return co_await majority_result.Get();
+  return HasSlowProbes(rpc_client, std::move(address), std::move(reference_address), kProbeCount / 2 + 1);
+}
+
+Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
+  return HasSlowProbes(rpc_client, std::move(address), std::move(reference_address), /*min_slow_count=*/2);
 }
 
 }  // namespace rowan
