@@ -5,6 +5,7 @@
 #include "catalog/catalog_commands.h"
 #include "catalog/node_monitor.h"
 #include "catalog/placement.h"
+#include "cluster/slow_nodes.h"
 
 namespace rowan {
 namespace {
@@ -14,6 +15,11 @@ constexpr size_t kMaxListedNames = 4;
 std::string JoinNames(std::span<const std::string> names) {
   if (names.size() <= kMaxListedNames) return fmt::to_string(fmt::join(names, ", "));
   return fmt::format("{} and {} more", JoinNames(names.first(kMaxListedNames)), names.size() - kMaxListedNames);
+}
+
+Duration ComputeLowerMedian(std::vector<Duration> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
 }
 
 class Diagnosis {
@@ -30,6 +36,7 @@ class Diagnosis {
     for (const GroupOverview& group : status_.groups) CheckGroup(group);
     CheckPlacementGroups();
     CheckLinks();
+    CheckRoundTripTimes();
     CheckUpgrade();
     std::ranges::copy(observations_.volume_problems, std::back_inserter(problems_));
     std::vector<Problem> sorted_problems;
@@ -220,6 +227,31 @@ class Diagnosis {
     for (const auto& [node, names] : reporter_names) {
       AddProblem(kDegraded, "{} cannot reach {}; check the network path to {}", JoinNames(names), GetNode(node).name,
                  GetNode(node).address);
+    }
+  }
+
+  // A slow node is slow on most of its links, and any other only on its links to slow nodes.
+  void CheckRoundTripTimes() {
+    std::map<NodeId, std::vector<Duration>> link_times;
+    for (const auto& [reporter, check] : observations_.checks) {
+      const bool is_site = GetNode(reporter).kind == NodeKind::kSite;  // It may be distant by design.
+      for (const auto& [node, time] : check.round_trip_times) {
+        link_times[reporter].push_back(time);
+        if (!is_site && observations_.checks.contains(node)) link_times[node].push_back(time);
+      }
+    }
+    std::map<NodeKind, Duration> best_times;
+    for (const auto& [node, times] : link_times) {
+      Duration& best_time = best_times.try_emplace(GetNode(node).kind, Duration::max()).first->second;
+      best_time = std::min(best_time, ComputeLowerMedian(times));
+    }
+    for (const auto& [id, times] : link_times) {
+      const NodeInfo& node = GetNode(id);
+      const Duration time = ComputeLowerMedian(times);
+      if (!IsRoundTripSlow(time, best_times[node.kind])) continue;
+      AddProblem(node.kind == NodeKind::kSite ? kNotice : kDegraded,
+                 "{} is slow: a round trip takes {} ms, and {} ms for its fastest peer; check its network and its load",
+                 node.name, time / 1ms, best_times[node.kind] / 1ms);
     }
   }
 

@@ -1,5 +1,6 @@
 #include "cluster/node_checker.h"
 
+#include "cluster/slow_nodes.h"
 #include "rpc/schema/relay.h"
 #include "runtime/disk.h"
 
@@ -58,7 +59,7 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
   const auto serves_clients = [](NodeKind kind) { return kind == NodeKind::kGateway || kind == NodeKind::kSite; };
   for (const auto& [id, node] : context_.cluster.topology().nodes) {
     if (!serves_clients(context_.cluster.self().kind) || serves_clients(node.kind)) continue;
-    if (node.is_live && node.state != NodeState::kRemoved) probes.Spawn(ProbeLink(node, check.unreachable_nodes));
+    if (node.is_live && node.state != NodeState::kRemoved) probes.Spawn(ProbeLink(node, check));
   }
   co_await probes.Join();
   check.report = context_.cluster.CreateReport();
@@ -70,7 +71,7 @@ Task<Result<NodeCheck>> NodeChecker::HandleCheck(const PeerIdentity& /*peer*/, C
 }
 
 // One failure proves nothing: calls fail at once for a moment after a node has restarted.
-Task<> NodeChecker::ProbeLink(NodeInfo node, std::set<NodeId>& unreachable_nodes) {
+Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
   constexpr int kAttemptCount = 2;
   constexpr Duration kRetryDelay = 200ms;
   Runtime& runtime = context_.runtime;
@@ -79,9 +80,25 @@ Task<> NodeChecker::ProbeLink(NodeInfo node, std::set<NodeId>& unreachable_nodes
     if (attempt > 0) co_await runtime.Sleep(kRetryDelay);
     std::ignore = co_await context_.rpc_client.Call(node.address, ProbeRequest{},
                                                     (kNodeCheckDuration - kRetryDelay) / kAttemptCount);
-    if (context_.rpc_client.GetLastReceiveTime(node.address) >= start_time) co_return;
+    if (context_.rpc_client.GetLastReceiveTime(node.address) < start_time) continue;
+    if (context_.cluster.topology().feature_version < kFeatureVersion3) co_return;
+    const Duration time = co_await MeasureShortestRoundTrip(node.address, start_time + kNodeCheckDuration);
+    if (time < kNodeCheckDuration) check.round_trip_times[node.id] = time;
+    co_return;
   }
-  unreachable_nodes.insert(node.id);
+  check.unreachable_nodes.insert(node.id);
+}
+
+Task<Duration> NodeChecker::MeasureShortestRoundTrip(Address address, TimePoint deadline) {
+  constexpr int kMaxProbeCount = 8;
+  Duration shortest_time = kNodeCheckDuration;
+  for (int count = 0; count < kMaxProbeCount && shortest_time > kToleratedRoundTripTime / 4; ++count) {
+    const Result<Duration> time =
+        co_await MeasureRoundTripTime(context_.rpc_client, address, deadline - context_.runtime.Now());
+    if (!time.ok()) break;
+    shortest_time = std::min(shortest_time, *time);
+  }
+  co_return shortest_time;
 }
 
 }  // namespace rowan

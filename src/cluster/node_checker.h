@@ -21,7 +21,9 @@ class NodeChecker {
 
  private:
   Task<Result<NodeCheck>> HandleCheck(const PeerIdentity& peer, CheckNodeRequest request);
-  Task<> ProbeLink(NodeInfo node, std::set<NodeId>& unreachable_nodes);
+  Task<> ProbeLink(NodeInfo node, NodeCheck& check);
+  // The shortest of a few probes; kNodeCheckDuration if none succeeds before `deadline`.
+  Task<Duration> MeasureShortestRoundTrip(Address address, TimePoint deadline);
   Task<> CheckDisk();
 
   NodeContext context_;

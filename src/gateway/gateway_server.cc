@@ -2,6 +2,7 @@
 
 #include "gateway/delegation_handlers.h"
 #include "gateway/gateway_worker.h"
+#include "gateway/meta_latency_monitor.h"
 #include "gateway/session_balancer.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/granted_volumes.h"
@@ -50,6 +51,7 @@ struct GatewayServer::State {
 
   NodeContext context;
   const GatewayOptions options;
+  MetaLatencyMonitor latency_monitor{context};
   SessionBalancer balancer{context};
   CallReceiver<SessionBalancer> balancer_receiver{context.runtime, balancer};
   GatewayWorker::Shared shared{options, balancer_receiver.remote(),

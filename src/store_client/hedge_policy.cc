@@ -3,6 +3,7 @@
 namespace rowan {
 
 bool HedgePolicy::TryHedge(NodeId store, TimePoint start_time, TimePoint wait_time) {
+  health_.RecordLateRead(store);
   const TimePoint now = context_.runtime.Now();
   const bool is_late = now - start_time >= options_.max_hedge_delay;
   const bool is_silent = IsSilentSince(store, now - options_.max_hedge_delay);

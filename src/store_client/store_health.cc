@@ -1,5 +1,6 @@
 #include "store_client/store_health.h"
 
+#include "cluster/slow_nodes.h"
 #include "payload/placement.h"
 #include "rpc/schema/store.h"
 
@@ -10,6 +11,7 @@ constexpr Duration kFullStoreRetryDelay = 500ms;
 constexpr Duration kMaxFillAge = 5s;
 // A store that runs in short bursts answers one probe, but is late with the next.
 constexpr Duration kConfirmationDelay = 40ms;
+constexpr Duration kComparisonInterval = 1s;
 
 }  // namespace
 
@@ -19,7 +21,8 @@ bool StoreHealth::IsResponsive(NodeId store) {
 
 bool StoreHealth::IsUsable(NodeId store) {
   const NodeInfo* node = FindStore(context_.cluster.topology(), store);
-  return node != nullptr && node->is_live && !records_[store].is_suspect;
+  const Record& record = records_[store];
+  return node != nullptr && node->is_live && !record.is_suspect && !record.is_slow;
 }
 
 NodeId StoreHealth::FindUsableHolder(const PlacementGroup& group, size_t index) {
@@ -51,6 +54,36 @@ void StoreHealth::RecordFailure(NodeId store, ErrorCode code) {
   const bool is_store_fault =
       code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kIoError;
   if (is_store_fault && !std::exchange(record.is_suspect, true)) probes_.Spawn(ProbeUntilResponsive(store));
+}
+
+void StoreHealth::RecordLateRead(NodeId store) {
+  if (!std::exchange(records_[store].is_being_compared, true)) probes_.Spawn(CompareWhileSlow(store));
+}
+
+Task<> StoreHealth::CompareWhileSlow(NodeId store) {
+  Record& record = records_[store];
+  for (size_t slow_count = 1; co_await IsSlowerThanAnother(store); ++slow_count) {
+    record.is_slow = slow_count >= kMinSlowRoundTripCount;
+    co_await context_.runtime.Sleep(record.is_slow ? kComparisonInterval : kConfirmationDelay);
+  }
+  record.is_slow = false;
+  co_await context_.runtime.Sleep(kComparisonInterval);
+  record.is_being_compared = false;
+}
+
+Task<bool> StoreHealth::IsSlowerThanAnother(NodeId store) {
+  std::vector<const NodeInfo*> others;
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (node.kind == NodeKind::kStore && id != store && IsUsable(id)) others.push_back(&node);
+  }
+  const NodeInfo* node = FindStore(context_.cluster.topology(), store);
+  if (node == nullptr || others.empty()) co_return false;
+  std::vector<Task<Result<Duration>>> probes;
+  for (const NodeInfo* probed : {node, others[context_.runtime.GetRandomBelow(others.size())]}) {
+    probes.push_back(MeasureRoundTripTime(context_.rpc_client, probed->address, options_.timeout));
+  }
+  const std::vector<Result<Duration>> times = co_await RunAll(std::move(probes));
+  co_return times[0].ok() && times[1].ok() && IsRoundTripSlow(*times[0], *times[1]);
 }
 
 Task<> StoreHealth::ProbeUntilResponsive(NodeId store) {

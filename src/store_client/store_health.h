@@ -16,7 +16,7 @@ class StoreHealth {
 
   // False from a failure until a probe succeeds, and for a store that is removed.
   bool IsResponsive(NodeId store);
-  // Responsive, and live in the catalog's opinion.
+  // Responsive, not much slower than other stores, and live in the catalog's opinion.
   bool IsUsable(NodeId store);
   // A usable holder of the fragment `index`, preferably the previous one; NodeId() if there is none.
   NodeId FindUsableHolder(const PlacementGroup& group, size_t index);
@@ -31,12 +31,16 @@ class StoreHealth {
   void RecordFreeSpace(NodeId store) { records_[store].full_until = {}; }
   // Interprets the error of a call.
   void RecordFailure(NodeId store, ErrorCode code);
+  // Starts a comparison with other stores, unless one has just run.
+  void RecordLateRead(NodeId store);
   // The bytes of the puts that the store has not answered, although they succeeded elsewhere.
   size_t& GetBacklogBytes(NodeId store) { return records_[store].backlog_bytes; }
 
  private:
   struct Record {
     bool is_suspect = false;
+    bool is_being_compared = false;
+    bool is_slow = false;
     uint32_t fill = 0;
     TimePoint fill_time;
     TimePoint full_until;
@@ -44,6 +48,9 @@ class StoreHealth {
   };
 
   Task<> ProbeUntilResponsive(NodeId store);
+  Task<> CompareWhileSlow(NodeId store);
+  // Probes `store` and a random usable one at the same time.
+  Task<bool> IsSlowerThanAnother(NodeId store);
 
   NodeContext context_;
   const PayloadOptions& options_;

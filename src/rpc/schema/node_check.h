@@ -1,6 +1,7 @@
 // What the catalog asks of every node for `rowan status`.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "rpc/schema/shard_admin.h"
@@ -15,6 +16,10 @@ struct NodeCheck {
   NodeReport report;
   // Of a gateway or site: the meta servers and stores that the topology calls live, and that did not answer it.
   std::set<NodeId> unreachable_nodes;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  // Of a gateway or site: the shortest of a few calls to each meta server and store that answered.
+  std::map<NodeId, Duration> round_trip_times;
 };
 
 // Makes the node test its disk and its links, and a shard's leader sample its objects.

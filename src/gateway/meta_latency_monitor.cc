@@ -1,0 +1,60 @@
+#include "gateway/meta_latency_monitor.h"
+
+#include "cluster/slow_nodes.h"
+#include "rpc/schema/relay.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kComparisonInterval = 1s;
+constexpr Duration kConfirmationInterval = 200ms;
+constexpr Duration kProbeTimeout = 1s;
+
+}  // namespace
+
+MetaLatencyMonitor::MetaLatencyMonitor(NodeContext context) : context_(context) { tasks_.Spawn(RunComparisons()); }
+
+Task<> MetaLatencyMonitor::RunComparisons() {
+  while (true) {
+    co_await context_.runtime.Sleep(slow_counts_.empty() ? kComparisonInterval : kConfirmationInterval);
+    ReportSlowServers(co_await ProbeMetaServers());
+  }
+}
+
+Task<MetaLatencyMonitor::RoundTripTimes> MetaLatencyMonitor::ProbeMetaServers() {
+  RoundTripTimes times;
+  const auto probe = [&](NodeId node, Address address) -> Task<> {
+    const Result<Duration> time = co_await MeasureRoundTripTime(context_.rpc_client, std::move(address), kProbeTimeout);
+    if (time.ok()) times[node] = *time;
+  };
+  TaskGroup probes;
+  for (const auto& [id, node] : context_.cluster.topology().nodes) {
+    if (node.kind == NodeKind::kMeta && node.is_live && node.state != NodeState::kRemoved) {
+      probes.Spawn(probe(id, node.address));
+    }
+  }
+  co_await probes.Join();
+  co_return times;
+}
+
+void MetaLatencyMonitor::ReportSlowServers(const RoundTripTimes& times) {
+  std::map<NodeId, size_t> previous_counts = std::exchange(slow_counts_, {});
+  for (const auto& [id, group] : context_.cluster.topology().groups) {
+    std::multimap<Duration, const GroupMember*> members_by_time;
+    for (const GroupMember& member : group.members) {
+      if (times.contains(member.node)) members_by_time.emplace(times.at(member.node), &member);
+    }
+    for (const auto& [time, member] : members_by_time) {
+      const auto& [best_time, fastest_member] = *members_by_time.begin();
+      // One report reaches all groups of the server.
+      if (!IsRoundTripSlow(time, best_time) || slow_counts_.contains(member->node)) continue;
+      const size_t slow_count = slow_counts_[member->node] = previous_counts[member->node] + 1;
+      if (slow_count < kMinSlowRoundTripCount) continue;
+      ++context_.runtime.metrics().GetValue("gateway_slow_meta_reports_total");
+      context_.rpc_client.Send(AddRouteKey(fastest_member->address, id.value()),
+                               UnreachableReport{id, member->address});
+    }
+  }
+}
+
+}  // namespace rowan

@@ -1,0 +1,31 @@
+// Compares this gateway's round trips to the meta servers of each cell, and reports one that stays much slower than
+// another as it would an unreachable one. That server hands over its groups if most gateways do so (meta/call_relay.h).
+//
+// The probes go to the servers' main loops, which run no group, so a leader's load does not delay them.
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_view.h"
+
+namespace rowan {
+
+class MetaLatencyMonitor {
+ public:
+  explicit MetaLatencyMonitor(NodeContext context);
+
+ private:
+  using RoundTripTimes = std::map<NodeId, Duration>;
+
+  Task<> RunComparisons();
+  // Omits the servers that do not answer.
+  Task<RoundTripTimes> ProbeMetaServers();
+  void ReportSlowServers(const RoundTripTimes& times);
+
+  NodeContext context_;
+  // The number of consecutive comparisons, up to the last, in which each server was slow.
+  std::map<NodeId, size_t> slow_counts_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
