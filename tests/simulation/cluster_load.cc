@@ -217,6 +217,9 @@ void ClusterLoad::Finish() {
   ASSERT_TRUE(cluster_.simulator().RunUntilComplete(VerifyWorkloads()));
   if (testing::Test::HasFailure()) return;
   ASSERT_TRUE(cluster_.simulator().RunUntilComplete(DeleteEverything()));
+  if (cluster_.WaitUntilOk([&] { return CheckStoresAreEmpty(cluster_); }).ok()) return;
+  // A retransmitted request can create a snapshot after that deletion, and it keeps the files not yet reclaimed.
+  ASSERT_TRUE(cluster_.simulator().RunUntilComplete(DeleteSnapshots()));
   ASSERT_THAT(cluster_.WaitUntilOk([&] { return CheckStoresAreEmpty(cluster_); }), IsOk());
 }
 
@@ -237,14 +240,18 @@ Task<> ClusterLoad::VerifyWorkloads() {
   co_await releases_->Verify();
 }
 
-Task<> ClusterLoad::DeleteEverything() {
+Task<> ClusterLoad::DeleteSnapshots() {
   for (LoadedVolume& volume : volumes_) {
-    co_await RemoveTree(*volume.verifier, kRootInode);
     for (const SnapshotInfo& snapshot : *co_await volume.verifier->reader().RunQuery(ListSnapshotsQuery{})) {
       EXPECT_THAT(co_await cluster_.CallVolume(DeleteSnapshotRequest{volume.info.group, volume.info.id, snapshot.name}),
                   IsOk());
     }
   }
+}
+
+Task<> ClusterLoad::DeleteEverything() {
+  for (LoadedVolume& volume : volumes_) co_await RemoveTree(*volume.verifier, kRootInode);
+  co_await DeleteSnapshots();
   if (!releases_) co_return;
   EXPECT_THAT(co_await cluster_.CallCatalog(DeleteChannelRequest{.channel = ReleaseWorkload::kChannel}), IsOk());
   for (const VolumeInfo& volume : releases_->volumes()) {

@@ -62,6 +62,7 @@ class ClusterLoad {
   void RequireProgress();
   Task<> VerifyWorkloads();
   Task<> DeleteEverything();
+  Task<> DeleteSnapshots();
 
   SimulatedCluster& cluster_;
   ClusterLoadOptions options_;
