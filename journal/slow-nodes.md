@@ -1,16 +1,9 @@
 # Slow nodes, and admission by measured queues
 
-This design is not in the product. Commit `ce2b1e4` has its code, and the next commit reverts it. It fails five simulation tests.
+The election fix, the bound on results and the handling of slow nodes are in the product. All figures are from the simulator.
 
-Five changes were built. Together they fail five older simulation tests (below), and no integration test has run on them.
-
-| Commit subject | Needs |
-|---|---|
-| Let elections complete on slow disks | Nothing |
-| Keep a session within the shard's bound on results | Nothing; its test is in the fourth commit |
-| Admit by the queues that servers measure | The next one, which installs the gateway's policy |
-| Take leadership and reads from slow nodes | The previous two |
-| Keep sessions on a gateway that is only overloaded | Nothing; it has no test |
+Admission by measured queues is not, nor is the change that keeps sessions on a gateway that is only overloaded. Commit `ce2b1e4`
+has their code, and the next commit reverts it. Neither has been measured on real processes, and sites give no pressure signal.
 
 ## Elections on slow disks
 
@@ -36,13 +29,13 @@ mutation needs too. A client now waits until a sequence is within the bound. The
 
 ## Admission
 
-The old limit (`admission.md`) takes all latency above a learned baseline for a queue, and one limit serves all shards.
+The present limit (`admission.md`) takes all latency above a learned baseline for a queue, and one limit serves all shards.
 
 | Option | Verdict |
 |---|---|
 | Lower the limit, and see whether the latency falls | Reasoned: one gateway of many cannot shorten a shared queue, so each would take it for a delay. |
 | Include the gateway's own loop | Reasoned: the bound on starts per turn covers it, and reading excess requests does not shrink with the limit. |
-| Leaders and stores announce the queues of their loops, disks and sockets, and each shard and payload path has a limit | Built. In the simulator, 7,500 operations/s hold with 100 ms at all meta servers, and none takes 1 s. |
+| Leaders and stores announce the queues of their loops, disks and sockets, and each shard and payload path has a limit | Drafted. In the simulator, 7,500 operations/s hold with 100 ms at all meta servers, and none takes 1 s. |
 | Let the limit grow only when requests complete | Failed: 2,000 stalled requests left another host no request at all. |
 
 ## Slow nodes
@@ -54,14 +47,17 @@ call takes 50 ms from 5 s on. The first version compared a store only after a re
 
 Packet loss is not detected, since it delays too few probes. A cluster with one gateway never hands over.
 
-## The failing tests
+## What the new schedules found
 
-The probes change every simulated schedule. Only the first cause is confirmed.
+The probes change every simulated schedule, and six older tests failed.
 
-| Test | Result | Cause |
-|---|---|---|
-| `HealthyHoldersKeepTheirLeasesWhileGatewaysAndLeadersFail` | One break | A deposed leader wakes and proposes it. `RecallManager::RunRecall` should count a break only after its commit. |
-| `SessionsLeaveASlowGatewayUntilItRecovers` | A session returns after 14 s | Probably three of five probes fit around a burst. Entering a gateway should need more fast probes than staying. |
-| `PublishCompletesWhicheverLeaderOrSourceSiteDiesAtAnyStep` | No publish is active within 19 ms | Probably the sweep ends at about a publish's duration. |
-| `BufferedStreamFillsTheLink/20` | 18.3 s, against 16 s | Unknown |
-| `FifthOfTheHostsFailsDuringReads/6` | 5.8 site copies, against 4 | Unknown |
+| Test | Result | Cause | Change |
+|---|---|---|---|
+| `HealthyHoldersKeepTheirLeasesWhileGatewaysAndLeadersFail` | One break | A deposed leader woke and proposed it. | A leader confirms its leadership first. |
+| `SessionsLeaveASlowGatewayUntilItRecovers` | A session returned after 14 s | By reading: three of five probes fit around the bursts. | A move to a server needs four fast probes. |
+| `BufferedStreamFillsTheLink/20` | 18.3 s, against 16 s | Transfers of every size ran at 1.7 of 2.5 MB/s, which fits a simulated socket window near 128 KiB. | That window grows to the bandwidth-delay product. |
+| `FifthOfTheHostsFailsDuringReads/6` | 5.7 site copies, against 4 | By reading: a member without its site still answered probes, so its peers returned to it. | Its probes fail after a failed renewal. |
+| `KeepsEveryPromise`, seed 185 | One object remained | A `CreateSnapshot` arrived 1 s after the test had deleted all snapshots. | The test deletes snapshots once more. |
+| `PublishCompletesWhicheverLeaderOrSourceSiteDiesAtAnyStep` | No publish was active within 19 ms | Probably the sweep ends at about a publish's duration. | None; it depends on the schedule. |
+
+Each change also alters the schedule, so a pass does not confirm the second to fourth causes.
