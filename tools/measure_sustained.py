@@ -138,7 +138,9 @@ def rotate_snapshots(cluster: Cluster, volume_count: int, snapshot_number: int) 
     for index in range(volume_count):
         cluster.run("snapshot", "create", f"bench-load-{index}", f"s{snapshot_number}")
         if snapshot_number > KEPT_SNAPSHOT_COUNT:
-            cluster.run("snapshot", "delete", f"bench-load-{index}", f"s{snapshot_number - KEPT_SNAPSHOT_COUNT}")
+            # Without --purge, a deleted snapshot keeps its space for a day.
+            cluster.run("snapshot", "delete", "--purge", "--yes", f"bench-load-{index}",
+                        f"s{snapshot_number - KEPT_SNAPSHOT_COUNT}")
 
 
 def run_load(cluster: Cluster, arguments: argparse.Namespace) -> tuple[list[Sample], Any]:
