@@ -21,7 +21,7 @@ endforeach()
 # The catalog is tested against real shards.
 target_sources(catalog_test PRIVATE simulation/simulated_cluster.cc simulation/tunables.cc)
 target_link_libraries(catalog_test PRIVATE rowan_node rowan_client)
-add_test_program(simulation simulation rowan_node rowan_client rowan_bench rowan_admin)
+add_test_program(simulation simulation rowan_node rowan_client rowan_bench rowan_admin rowan_fuse)
 
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cc)
 target_link_libraries(rpc_benchmark PRIVATE rowan_rpc)

@@ -5,53 +5,34 @@
 
 #include <algorithm>
 
-#include "fuse/process_status.h"
-
 namespace rowan {
-namespace {
 
-// Each line of the map has the first id inside the namespace, the first id in the reader's, and a count.
-bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
-  const std::vector<uint64_t> numbers = ParseNumbers(ReadProcessFile(thread_id, map_name), 10);
-  for (size_t index = 0; index + 2 < numbers.size(); index += 3) {
-    if (id - numbers[index + 1] < numbers[index + 2]) return true;
-  }
-  return false;
-}
-
-}  // namespace
-
-Caller::Caller(fuse_req_t request, bool squashes_root)
-    : user_id_(fuse_req_ctx(request)->uid),
-      group_id_(fuse_req_ctx(request)->gid),
-      thread_id_(fuse_req_ctx(request)->pid),
+Caller::Caller(const fuse_ctx& context, CallerInspector& inspector, bool squashes_root)
+    : inspector_(inspector),
+      user_id_(context.uid),
+      group_id_(context.gid),
+      thread_id_(context.pid),
       is_squashed_(squashes_root && user_id_ == 0) {
   if (!is_squashed_) return;
   user_id_ = group_id_ = kNobodyId;
-  credentials_ = Credentials{.is_known = true};
+  credentials_ = Credentials{kNobodyId};
 }
 
-const Caller::Credentials& Caller::LoadCredentials() {
-  if (credentials_) return *credentials_;
-  Credentials& credentials = credentials_.emplace(Credentials{});
-  const std::string status = ReadProcessFile(thread_id_, "status");
-  const std::vector<uint64_t> user_ids = ParseStatusField(status, "Uid", 10);  // Real, effective, saved, file system.
-  const std::vector<uint64_t> effective = ParseStatusField(status, "CapEff", 16);
-  // overlayfs, nfsd and io_uring can act with other credentials than those that /proc shows.
-  if (user_ids.empty() || effective.empty() || user_ids.back() != user_id_) return credentials;
-  credentials = {
-      .is_known = true, .group_ids = ParseStatusField(status, "Groups", 10), .capabilities = effective.front()};
-  return credentials;
+const Credentials* Caller::FindCredentials() {
+  if (!std::exchange(is_inspected_, true)) credentials_ = inspector_.FindCredentials(thread_id_);
+  // overlayfs, nfsd and io_uring can act with other credentials than the thread's.
+  return credentials_ && credentials_->user_id == user_id_ ? &*credentials_ : nullptr;
 }
 
 bool Caller::IsInGroup(gid_t group_id) {
-  return group_id == group_id_ || std::ranges::count(LoadCredentials().group_ids, group_id) > 0;
+  return group_id == group_id_ || (HasKnownGroups() && std::ranges::count(FindCredentials()->group_ids, group_id) > 0);
 }
 
 bool Caller::HasCapability(int capability, const Attributes& inode) {
-  if (!LoadCredentials().is_known) return user_id_ == 0;
-  return (LoadCredentials().capabilities >> capability & 1) != 0 && IsIdMapped(thread_id_, "uid_map", inode.user_id) &&
-         IsIdMapped(thread_id_, "gid_map", inode.group_id);
+  const Credentials* const credentials = FindCredentials();
+  if (credentials == nullptr) return user_id_ == 0;
+  return (credentials->capabilities >> capability & 1) != 0 &&
+         inspector_.AreIdsMapped(thread_id_, inode.user_id, inode.group_id);
 }
 
 bool Caller::MayActAsOwner(const Attributes& inode) {

@@ -1,5 +1,5 @@
 // The credentials of the thread that sent a FUSE request. The request has its user and group. Supplementary groups and
-// capabilities come from /proc when they are first needed. A caller that /proc does not show has no supplementary
+// capabilities come from `inspector` when they are first needed. A caller that it does not show has no supplementary
 // groups, and has all capabilities if it is root and otherwise none.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/caller_inspector.h"
 #include "rpc/schema/mutation.h"
 
 namespace rowan {
@@ -16,7 +17,7 @@ namespace rowan {
 class Caller {
  public:
   // With `squashes_root`, root is nobody, without further groups or capabilities.
-  Caller(fuse_req_t request, bool squashes_root);
+  Caller(const fuse_ctx& context, CallerInspector& inspector, bool squashes_root);
 
   uid_t user_id() const { return user_id_; }
   gid_t group_id() const { return group_id_; }
@@ -26,7 +27,7 @@ class Caller {
 
   bool IsInGroup(gid_t group_id);
   // False if IsInGroup may miss a group, which matters where a group has fewer permissions than others.
-  bool HasKnownGroups() { return LoadCredentials().is_known; }
+  bool HasKnownGroups() { return FindCredentials() != nullptr; }
   // `capability` is a CAP_* number. In a user namespace, it counts only for inodes whose owner and group are mapped.
   bool HasCapability(int capability, const Attributes& inode);
   bool MayActAsOwner(const Attributes& inode);
@@ -34,18 +35,15 @@ class Caller {
   bool MayKeepSetgid(const Attributes& inode);
 
  private:
-  struct Credentials {
-    bool is_known = false;
-    std::vector<uint64_t> group_ids;
-    uint64_t capabilities = 0;
-  };
+  // Null if they are unknown.
+  const Credentials* FindCredentials();
 
-  const Credentials& LoadCredentials();
-
+  CallerInspector& inspector_;
   uid_t user_id_;
   gid_t group_id_;
   pid_t thread_id_;
   bool is_squashed_;
+  bool is_inspected_ = is_squashed_;
   std::optional<Credentials> credentials_;
 };
 

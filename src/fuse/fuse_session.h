@@ -16,6 +16,7 @@
 #include "fuse/interrupt_policy.h"
 #include "fuse/kernel_features.h"
 #include "fuse/mount_point.h"
+#include "fuse/proc_inspector.h"
 #include "fuse/request_dispatcher.h"
 #include "rpc/schema/file_types.h"
 #include "runtime/posix_runtime.h"
@@ -82,6 +83,7 @@ class FuseSession {
   Task<> LookUpPath(std::string path);
 
   PosixRuntime& runtime() const { return runtime_; }
+  CallerInspector& inspector() { return inspector_; }
   FileSystem& file_system() const { return *file_system_; }
   const FuseOptions& options() const { return options_; }
   // Valid from `on_negotiated` on.
@@ -108,6 +110,7 @@ class FuseSession {
   PosixRuntime& runtime_;
   SupervisorLink& supervisor_;
   FuseOptions options_;
+  ProcInspector inspector_{runtime_};
   RetainedRecord options_record_{&retained_memory(), RecordKind::kMountOptions};
   DirectoryOffsets directory_offsets_{&retained_memory()};
   FileSystem* file_system_ = nullptr;

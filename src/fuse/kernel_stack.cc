@@ -72,4 +72,11 @@ Task<KernelStack> FindStackOfDirectoryRequest(PosixRuntime& runtime, pid_t threa
   co_return co_await InspectCaller(runtime, [permit] { return ReadKernelStack(*permit); }, kLockTimeout);
 }
 
+Task<SystemCall> FindCallOfDirectoryRequest(PosixRuntime& runtime, pid_t thread_id) {
+  if (IsStackUnlockedDuringPathWalks()) co_return co_await FindSystemCall(runtime, thread_id);
+  const auto permit = AdmitInspection(thread_id);
+  if (!permit) co_return SystemCall();
+  co_return co_await InspectCaller(runtime, [permit] { return ReadSystemCall(*permit); }, kLockTimeout);
+}
+
 }  // namespace rowan

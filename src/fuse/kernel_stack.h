@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/posix_runtime.h"
+#include "fuse/system_call.h"
 
 namespace rowan {
 
@@ -28,5 +28,7 @@ class KernelStack {
 KernelStack ReadKernelStack(pid_t thread_id);
 // For a thread that waits for a LOOKUP, or for the GETATTR of a directory. It needs no thread hop from Linux 5.8 on.
 Task<KernelStack> FindStackOfDirectoryRequest(PosixRuntime& runtime, pid_t thread_id);
+// As FindSystemCall, for such a thread. It delays an execve by milliseconds at most.
+Task<SystemCall> FindCallOfDirectoryRequest(PosixRuntime& runtime, pid_t thread_id);
 
 }  // namespace rowan

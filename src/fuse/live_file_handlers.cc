@@ -143,10 +143,7 @@ Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId d
 
 Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
   Caller caller = GetCaller(request);
-  recent_lookups_.ForgetThread(caller.thread_id());
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
-                            co_await open_checks_.FetchAttributes(caller.thread_id(), InodeId(node), file.flags));
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, attributes, file.flags));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
   PendingHandle handle(*this, attributes.inode, file.flags);
   // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
   if ((file.flags & O_TRUNC) != 0) {

@@ -40,10 +40,6 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
       page_cache_(session, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
       busy_entries_(session.runtime()),
       moved_directories_(session.runtime()),
-      directory_checks_(session.runtime(), client.reader()),
-      recent_lookups_(session.runtime(), client.reader()),
-      repeated_lookups_(session.runtime(), client.reader(), options.uses_kernel_cache),
-      open_checks_(session.runtime(), client.reader()),
       pending_truncations_(session.runtime(), *client.retained_memory()),
       kernel_permissions_(session.runtime(), client,
                           [&session, nodes](InodeId inode) { return session.RefreshInode(nodes.GetNode(inode)); }),
@@ -52,6 +48,7 @@ LiveFileSystem::LiveFileSystem(FuseSession& session, VolumeClient& client, NodeM
                      const auto file = FindOpenFile(inode.value());
                      return file && file->has_writable_handles();
                    }),
+      resolver_(session.runtime(), client.reader(), session.inspector(), permissions_, options.uses_kernel_cache),
       privileges_(client) {
   InheritOpenFiles();
   client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
@@ -124,11 +121,11 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   Caller caller = GetCaller(request);
   const Status permission = co_await permissions_.CheckMutation(caller, operation, client_.feature_version());
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
-  recent_lookups_.ForgetThread(caller.thread_id());
+  resolver_.ForgetThread(caller.thread_id());
   Result<MutationResult> result =
       co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
   if (!result.ok()) co_return result;
-  repeated_lookups_.RecordMutation(operation, *result);
+  resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
   moved_directories_.RecordMutation(operation, *result);
   co_return result;
@@ -153,32 +150,13 @@ Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation o
   co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
 }
 
-Task<Result<Attributes>> LiveFileSystem::FindEntry(Caller& caller, LookupQuery lookup) {
-  std::optional<Result<Attributes>> repeated_answer = repeated_lookups_.TakeAnswer(caller.thread_id(), lookup);
-  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, lookup.directory, S_IXOTH));
-  if (lookup.name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
-  Result<Attributes> found =
-      repeated_answer ? *std::move(repeated_answer) : co_await repeated_lookups_.RunLookup(caller.thread_id(), lookup);
-  // A write clears setuid and setgid without ending the lease on permissions, and `link` checks them by this reply.
-  if (found.ok() && S_ISREG(found->mode) && IsPartial(*found) &&
-      ((found->mode & (S_ISUID | S_ISGID)) != 0 ||
-       client_.reader().FindLeasedAttributes(GetAttributesQuery{found->inode}))) {
-    found = co_await FetchAttributes(found->inode);
-  }
-  if (recent_lookups_.RecordLookup(caller.thread_id(), lookup, found) &&
-      co_await recent_lookups_.IsRenameRace(caller.thread_id())) {
-    kernel_cache_.Bypass(lookup.directory);
-    co_return MakeError(ErrorCode::kStale);
-  }
-  co_return found;
-}
-
 // The attributes have a zero timeout, so the kernel asks again before it shows a directory's times.
 Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
   kernel_cache_.RecordRequest(request);
   Caller caller = GetCaller(request);
   const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
-  Result<Attributes> found = co_await FindEntry(caller, lookup);
+  Result<Attributes> found = co_await resolver_.AnswerLookup(caller, lookup);
+  if (found.code() == ErrorCode::kStale) kernel_cache_.Bypass(lookup.directory);
   if (found.code() == ErrorCode::kNotFound && lookup.name == kSnapshotListName) {
     co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
                                                nodes_.GetNode(lookup.directory));
@@ -253,21 +231,16 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
     co_await page_cache_.PrepareReply(attributes);
     co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
   }
-  recent_lookups_.ForgetThread(thread_id);
-  if (co_await directory_checks_.IsUnleasedCheck(thread_id, InodeId(node))) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes permissions, co_await directory_checks_.AnswerCheck(InodeId(node)));
-    co_await kernel_permissions_.PrepareReply(permissions, /*is_open=*/false);
-    co_return ReplyAttributes(request, permissions, nodes_.GetNode(InodeId(node)), 0);
-  }
-  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await FetchAttributes(InodeId(node)));
+  const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
+                            co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
   if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   if (const auto handle = pending_truncations_.FindHandle(thread_id, attributes.inode)) {
     ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, *handle));
     pending_truncations_.Remove(*handle);
+    resolver_.ForgetThread(thread_id);
   }
   co_await kernel_permissions_.PrepareReply(attributes, open_files_.contains(attributes.inode));
-  if (S_ISREG(attributes.mode)) open_checks_.RecordAttributes(thread_id, attributes);
-  if (S_ISDIR(attributes.mode)) directory_checks_.RecordDirectory(attributes.inode);
   page_cache_.RecordWriterReturn(attributes.inode, thread_id);
   // The request has a handle if it is for SEEK_END.
   co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);

@@ -6,22 +6,19 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fuse/attribute_resolver.h"
 #include "fuse/busy_entries.h"
-#include "fuse/directory_checks.h"
 #include "fuse/file_system.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/live_mount.h"
 #include "fuse/moved_directories.h"
 #include "fuse/node_map.h"
-#include "fuse/open_checks.h"
 #include "fuse/open_file.h"
 #include "fuse/page_baselines.h"
 #include "fuse/page_cache.h"
 #include "fuse/pending_truncations.h"
 #include "fuse/permissions.h"
 #include "fuse/privilege_remover.h"
-#include "fuse/recent_lookups.h"
-#include "fuse/repeated_lookups.h"
 #include "fuse/split_reads.h"
 #include "fuse/split_writes.h"
 
@@ -59,7 +56,9 @@ class LiveFileSystem final : public FileSystem {
   std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
   // As OpenFile::CheckHandle.
   Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
-  Caller GetCaller(fuse_req_t request) const { return {request, client_.volume().is_root_squashed}; }
+  Caller GetCaller(fuse_req_t request) const {
+    return {*fuse_req_ctx(request), session().inspector(), client_.volume().is_root_squashed};
+  }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // It checks the caller's permissions first.
   Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
@@ -69,7 +68,6 @@ class LiveFileSystem final : public FileSystem {
 
   // Names and attributes: live_file_system.cc.
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
-  Task<Result<Attributes>> FindEntry(Caller& caller, LookupQuery lookup);
   Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
   Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
@@ -138,13 +136,10 @@ class LiveFileSystem final : public FileSystem {
   PageCache page_cache_;
   BusyEntries busy_entries_;
   MovedDirectories moved_directories_;
-  DirectoryChecks directory_checks_;
-  RecentLookups recent_lookups_;
-  RepeatedLookups repeated_lookups_;
-  OpenChecks open_checks_;
   PendingTruncations pending_truncations_;
   KernelPermissions kernel_permissions_;
   PermissionChecker permissions_;
+  AttributeResolver resolver_;
   PrivilegeRemover privileges_;
   std::optional<SplitReads> split_reads_;
   std::optional<SplitWrites> split_writes_;

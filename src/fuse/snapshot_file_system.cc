@@ -8,6 +8,7 @@
 #include "fuse/kernel_stack.h"
 #include "fuse/permissions.h"
 #include "fuse/virtual_directory.h"
+#include "rpc/schema/snapshot_names.h"
 
 namespace rowan {
 namespace {
@@ -19,9 +20,6 @@ constexpr uint64_t kTreeFlag = 2;
 constexpr int kFlagCount = 2;
 
 constexpr size_t kMaxConcurrentQueryCount = 64;
-
-// Of a release or a mirror.
-bool IsInternal(const SnapshotInfo& snapshot) { return snapshot.name.find('/') != std::string::npos; }
 
 // Two names may have one version, and a name may be deleted and taken again.
 Key MakeTreeKey(const Key& list_key, const SnapshotInfo& snapshot) {
@@ -95,7 +93,7 @@ auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeK
 
 Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, uint32_t bits) {
   const Node* node = FindNode(id);
-  Caller caller(request, node != nullptr && (node->key[0] & kSquashFlag) != 0);
+  Caller caller(*fuse_req_ctx(request), session().inspector(), node != nullptr && (node->key[0] & kSquashFlag) != 0);
   if (!caller.is_squashed() || FindListKey(id)) {
     co_return Status{};
   }
@@ -149,7 +147,7 @@ Task<Status> SnapshotFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id
     ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, *list_key, {}));
     std::string listing;
     for (const SnapshotInfo& snapshot : snapshots) {
-      if (!IsInternal(snapshot)) listing += fmt::format("{} {}/", snapshot.version, snapshot.name);
+      if (!IsHiddenSnapshotName(snapshot.name)) listing += fmt::format("{} {}/", snapshot.version, snapshot.name);
     }
     UpdateListing(id, listing);
   }
@@ -165,7 +163,7 @@ Task<Status> SnapshotFileSystem::ListDirectory(fuse_ino_t directory, DirectoryRe
 Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply reply) {
   ROWAN_CO_ASSIGN_OR_RETURN(std::vector<SnapshotInfo> snapshots, co_await FetchSnapshots(pool_, list_key, {}));
   std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
-    return IsInternal(snapshot) || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
+    return IsHiddenSnapshotName(snapshot.name) || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
   });
   SortByNameCookie(snapshots);
   for (size_t index = 0; index < snapshots.size();) {
