@@ -1,4 +1,4 @@
-/* The kernel's cache of one directory name under a mount's lease (src/fuse/kernel_cache.h).
+/* The kernel's cache of one directory name under a mount's lease (src/fuse/live/kernel_cache.h).
  *
  * The mount may stop for any time between any two steps, also between its check of the lease and its reply. The kernel
  * starts the timeout when the caller runs, which is at most CALLER_DELAY after the reply.

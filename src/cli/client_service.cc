@@ -9,8 +9,8 @@
 #include "cli/pid_file.h"
 #include "cli/service.h"
 #include "cli/state_directory.h"
-#include "fuse/mount_supervisor.h"
-#include "fuse/supervisor_link.h"
+#include "fuse/supervisor/mount_supervisor.h"
+#include "fuse/supervisor/supervisor_link.h"
 #include "node/config_fields.h"
 #include "runtime/local_files.h"
 

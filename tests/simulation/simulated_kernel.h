@@ -5,7 +5,7 @@
 // kernel's own copy, and a reply is discarded if that copy has been touched since the request.
 #pragma once
 
-#include "fuse/attribute_resolver.h"
+#include "fuse/live/attribute_resolver.h"
 #include "simulation/simulated_client.h"
 
 namespace rowan {

@@ -5,9 +5,9 @@
 
 #include <bit>
 
-#include "fuse/busy_entries.h"
-#include "fuse/call_layout.h"
-#include "fuse/kernel_features.h"
+#include "fuse/caller/busy_entries.h"
+#include "fuse/caller/call_layout.h"
+#include "fuse/device/kernel_features.h"
 
 namespace rowan {
 namespace {

@@ -1,10 +1,10 @@
-#include "fuse/interrupt_policy.h"
+#include "fuse/device/interrupt_policy.h"
 
 #include <gtest/gtest.h>
 
 #include <csignal>
 
-#include "fuse/process_status.h"
+#include "fuse/caller/process_status.h"
 
 namespace rowan {
 namespace {

@@ -1,8 +1,8 @@
 // Inode numbers and directory offsets that fit into 32 bits stay unique when hashes collide.
 #include <gmock/gmock.h>
 
-#include "fuse/directory_offsets.h"
-#include "fuse/node_id_table.h"
+#include "fuse/device/directory_offsets.h"
+#include "fuse/immutable/node_id_table.h"
 
 namespace rowan {
 namespace {

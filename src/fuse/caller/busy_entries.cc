@@ -1,0 +1,104 @@
+#include "fuse/caller/busy_entries.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "fuse/caller/kernel_stack.h"
+#include "fuse/caller/process_status.h"
+#include "fuse/caller/system_call.h"
+
+namespace rowan {
+namespace {
+
+using Entries = std::vector<BusyEntries::Entry>;
+using Outcomes = std::vector<Result<bool>>;
+
+// Neither call sends a FUSE request.
+BusyEntries::Entry ReadWorkingDirectory(const std::filesystem::path& process, const Entries& entries) {
+  std::error_code error;
+  struct statx status{};
+  const std::filesystem::path link = process / "cwd";
+  std::string name = std::filesystem::read_symlink(link, error).filename();
+  if (std::ranges::count(entries, name, &BusyEntries::Entry::name) == 0 ||
+      statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+    return {};
+  }
+  return {std::move(name), InodeId(status.stx_ino)};
+}
+
+Outcomes SearchProcesses(const Entries& entries) {
+  absl::flat_hash_set<std::pair<std::string, InodeId>> working_directories;
+  absl::flat_hash_map<std::string, std::string> mount_tables;  // By namespace.
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end; process.increment(error)) {
+    pid_t process_id = 0;
+    if (!absl::SimpleAtoi(process->path().filename().native(), &process_id)) continue;
+    if (auto [name, inode] = ReadWorkingDirectory(process->path(), entries); inode) {
+      working_directories.emplace(std::move(name), inode);
+    }
+    std::string& mount_table = mount_tables[std::filesystem::read_symlink(process->path() / "ns/mnt", error).native()];
+    if (mount_table.empty()) mount_table = ReadProcessFile(process_id, "mountinfo");
+  }
+  Outcomes outcomes;
+  for (const auto& [name, inode] : entries) {
+    outcomes.emplace_back(
+        working_directories.contains({name, inode}) ||
+        std::ranges::any_of(mount_tables, [&](const auto& table) { return LeadsToMountPoint(table.second, name); }));
+  }
+  return outcomes;
+}
+
+Task<Result<Outcomes>> RunScan(PosixRuntime& runtime, Entries entries, Duration timeout) {
+  co_return co_await InspectCaller(runtime, std::bind_front(SearchProcesses, std::move(entries)), timeout);
+}
+
+}  // namespace
+
+bool LeadsToMountPoint(std::string_view mount_table, std::string_view name) {
+  struct Mount {
+    std::string parent_id;
+    std::string root;  // Within its file system.
+    std::string mount_point;
+    bool is_rowan = false;
+  };
+  absl::flat_hash_map<std::string, Mount> mounts;
+  for (const absl::string_view line : absl::StrSplit(absl::string_view(mount_table.data(), mount_table.size()), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    if (fields.size() <= 5) continue;
+    mounts[fields[0]] = {fields[1], fields[3], fields[4], fields[5].find(" - fuse.rowan ") != std::string::npos};
+  }
+  const std::string component = fmt::format(
+      "/{}/",
+      absl::StrReplaceAll(std::string(name), {{" ", "\\040"}, {"\t", "\\011"}, {"\n", "\\012"}, {"\\", "\\134"}}));
+  return std::ranges::any_of(mounts, [&](const auto& entry) {
+    const Mount& mount = entry.second;
+    const auto found = mounts.find(mount.parent_id);
+    if (found == mounts.end()) return false;
+    const Mount& parent = found->second;
+    return parent.is_rowan && mount.mount_point.starts_with(parent.mount_point) &&
+           fmt::format("{}/{}/", parent.root, mount.mount_point.substr(parent.mount_point.size())).find(component) !=
+               std::string::npos;
+  });
+}
+
+BusyEntries::BusyEntries(PosixRuntime& runtime)
+    : runtime_(runtime),
+      scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
+             std::bind_front(RunScan, std::ref(runtime))) {}
+
+Task<bool> BusyEntries::IsBusy(pid_t thread_id, Entry entry) {
+  // The lookup of a cached name runs below fuse_dentry_revalidate instead.
+  if ((co_await FindStackOfDirectoryRequest(runtime_, thread_id)).Contains("fuse_lookup")) co_return false;
+  const Result<bool> is_busy = co_await scans_.Submit(std::move(entry));
+  co_return is_busy.ok() && *is_busy;
+}
+
+}  // namespace rowan

@@ -1,0 +1,41 @@
+// How a kernel splits one read or write call into FUSE requests. A request holds a limited number of the caller's
+// pages, and each buffer of a vectored call takes at least one. The parts look exactly like separate calls.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fuse/caller/system_call.h"
+#include "rpc/schema/file_types.h"
+
+namespace rowan {
+
+// One READ or WRITE request.
+struct CallPart {
+  pid_t thread_id = 0;
+  InodeId inode;
+  uint64_t handle = 0;
+  ByteRange range;
+  int open_flags = 0;
+
+  // Whether execve has opened the handle. Only the kernel reads such a handle, and neither splits nor splices a read.
+  // Before Linux 5.7, execve meanwhile holds the lock that InspectCaller needs.
+  bool IsOfExecutedProgram() const;
+};
+
+struct CallLayout {
+  SystemCall call;
+  std::vector<iovec> buffers;
+  uint64_t length = 0;
+  // The lengths of the call's requests. Empty if they are unknown, or if `length` exceeds kMaxIoBytes.
+  std::vector<size_t> part_lengths;
+
+  // The indexes of `part_lengths` that a request for `range` may have.
+  std::vector<size_t> ListPossibleIndexes(ByteRange range) const;
+};
+
+std::vector<size_t> ComputePartLengths(std::span<const iovec> buffers, size_t request_page_count, size_t page_bytes);
+// The thread's current call, with parts only if it is of `kind`. It blocks as ReadSystemCall does.
+CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_count);
+
+}  // namespace rowan

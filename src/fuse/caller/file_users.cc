@@ -1,0 +1,75 @@
+#include "fuse/caller/file_users.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+
+#include "fuse/caller/process_status.h"
+#include "fuse/caller/thread_progress.h"
+
+namespace rowan {
+namespace {
+
+// The numeric entries of a directory below /proc, which may vanish at any time.
+std::vector<int> ListIds(const std::string& path) {
+  std::vector<int> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    for (const uint64_t id : ParseNumbers(entry->path().filename().native(), 10)) ids.push_back(static_cast<int>(id));
+  }
+  return ids;
+}
+
+bool MayHaveInodeOpen(pid_t thread_id, InodeId inode) {
+  const std::string path = fmt::format("/proc/{}/fdinfo", thread_id);
+  const auto is_of_inode = [&](int descriptor) {
+    const std::string text = ReadProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor));
+    // A file that is registered with an io_uring needs no descriptor.
+    return ParseStatusField(text, "ino", 10) == std::vector{inode.value()} ||
+           ParseStatusField(text, "UserFiles", 10) > std::vector<uint64_t>{0};
+  };
+  // The list may be another user's, or may have vanished with its thread during the search.
+  return std::ranges::any_of(ListIds(path), is_of_inode) || access(path.c_str(), R_OK) != 0;
+}
+
+// The size of that directory is the number of descriptors from Linux 6.2 on.
+bool HasFewerDescriptors(pid_t thread_id, size_t count) {
+  struct stat status{};
+  return stat(fmt::format("/proc/{}/fd", thread_id).c_str(), &status) == 0 && std::cmp_less(status.st_size, count);
+}
+
+std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
+  std::vector<ThreadProgress> users;
+  for (const pid_t process_id : ListIds("/proc")) {
+    const std::vector<pid_t> thread_ids = ListIds(fmt::format("/proc/{}/task", process_id));
+    if (thread_ids.empty() || process_id == getpid()) continue;
+    // Each thread and each descriptor costs a read, so the shorter list is searched first.
+    const bool checks_descriptors_first = HasFewerDescriptors(thread_ids.back(), thread_ids.size());
+    if (checks_descriptors_first && !MayHaveInodeOpen(thread_ids.back(), inode)) continue;
+    std::vector<ThreadProgress> threads;
+    for (const pid_t thread_id : thread_ids) {
+      if (ThreadProgress thread(thread_id); thread.HasAdvanced() == false) threads.push_back(thread);
+    }
+    if (!threads.empty() && (checks_descriptors_first || MayHaveInodeOpen(thread_ids.back(), inode))) {
+      users.insert(users.end(), threads.begin(), threads.end());
+    }
+  }
+  return users;
+}
+
+}  // namespace
+
+Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode) {
+  const auto users = std::make_shared<std::vector<ThreadProgress>>();
+  co_await runtime.RunBlocking([=] { *users = ListRunnableUsers(inode); });
+  while (true) {
+    std::erase_if(*users, [](ThreadProgress& thread) { return thread.HasAdvanced().value_or(true); });
+    if (users->empty()) co_return;
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+}
+
+}  // namespace rowan

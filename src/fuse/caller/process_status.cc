@@ -1,0 +1,61 @@
+#include "fuse/caller/process_status.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <fstream>
+#include <string>
+
+namespace rowan {
+namespace {
+
+std::optional<uint64_t> ParseField(std::string_view text, std::string_view name, int base) {
+  const std::vector<uint64_t> numbers = ParseStatusField(text, name, base);
+  return numbers.empty() ? std::nullopt : std::optional(numbers.front());
+}
+
+}  // namespace
+
+std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  return text;
+}
+
+std::vector<uint64_t> ParseNumbers(std::string_view text, int base) {
+  std::vector<uint64_t> numbers;
+  while (true) {
+    text.remove_prefix(std::min(text.find_first_not_of(" \t\n"), text.size()));
+    uint64_t number = 0;
+    const auto parsed = std::from_chars(text.data(), text.data() + text.size(), number, base);
+    if (parsed.ec != std::errc()) return numbers;
+    numbers.push_back(number);
+    text.remove_prefix(parsed.ptr - text.data());
+  }
+}
+
+// The kernel escapes newlines in the process name, so a name cannot imitate a field.
+std::vector<uint64_t> ParseStatusField(std::string_view text, std::string_view name, int base) {
+  const std::string prefix = fmt::format("\n{}:\t", name);
+  const size_t index = text.find(prefix);
+  if (index == std::string_view::npos) return {};
+  text.remove_prefix(index + prefix.size());
+  return ParseNumbers(text.substr(0, text.find('\n')), base);
+}
+
+std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
+  const auto parent_id = ParseField(text, "PPid", 10);
+  const auto thread_signals = ParseField(text, "SigPnd", 16);
+  const auto process_signals = ParseField(text, "ShdPnd", 16);
+  const auto blocked_signals = ParseField(text, "SigBlk", 16);
+  if (!parent_id || !thread_signals || !process_signals || !blocked_signals) return std::nullopt;
+  return ProcessStatus{.process_id = static_cast<pid_t>(ParseField(text, "Tgid", 10).value_or(0)),
+                       .parent_id = static_cast<pid_t>(*parent_id),
+                       .deliverable_signals = (*thread_signals | *process_signals) & ~*blocked_signals};
+}
+
+std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id) {
+  return ParseProcessStatus(ReadProcessFile(thread_id, "status"));
+}
+
+}  // namespace rowan

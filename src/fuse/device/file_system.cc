@@ -1,0 +1,84 @@
+#include "fuse/device/file_system.h"
+
+#include "fuse/device/replies.h"
+
+namespace rowan {
+
+fuse_lowlevel_ops FileSystem::GetOperations() const {
+  return {.readlink = kCallback<&FileSystem::ReadSymlink>,
+          .read = kCallback<&FileSystem::Read>,
+          .statfs = kCallback<&FileSystem::GetUsage>,
+          .getxattr = kCallback<&FileSystem::GetXattr>,
+          .listxattr = kCallback<&FileSystem::ListXattrs>,
+          .lseek = kCallback<&FileSystem::Seek>};
+}
+
+Task<Status> FileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string target, co_await QueryInode(node, ReadSymlinkQuery{}));
+  fuse_reply_readlink(request, target.c_str());
+  co_return Status{};
+}
+
+Task<Result<BufferList>> FileSystem::ReadFully(fuse_ino_t node, size_t size, off_t offset) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+  BufferList data;
+  // The kernel takes a short reply for the end of the file, and may ask for more than kMaxIoBytes.
+  for (bool is_complete = size == 0; !is_complete;) {
+    const ByteRange range{offset + data.size(), std::min(size - data.size(), kMaxIoBytes)};
+    ROWAN_CO_ASSIGN_OR_RETURN(const BufferList part, co_await ReadRange(node, location, range));
+    data.Append(part);
+    is_complete = part.size() < range.length || data.size() >= size;
+  }
+  co_return data;
+}
+
+Task<Status> FileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await ReadFully(node, size, offset));
+  co_return ReplyData(request, data);
+}
+
+Task<Status> FileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  if (!MayHaveXattrs(node)) co_return MakeError(ErrorCode::kNoAttribute);
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string value, co_await QueryInode(node, GetXattrQuery{.name = std::move(name)}));
+  co_return ReplyXattr(request, value, capacity);
+}
+
+Task<Status> FileSystem::ListXattrs(fuse_req_t request, fuse_ino_t node, size_t capacity) {
+  if (!MayHaveXattrs(node)) co_return ReplyXattr(request, "", capacity);
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto names, co_await QueryInode(node, ListXattrsQuery{}));
+  std::string list;
+  for (const std::string& name : names) {
+    if (!name.starts_with("trusted.") || fuse_req_ctx(request)->uid == 0) list.append(name).push_back('\0');
+  }
+  co_return ReplyXattr(request, list, capacity);
+}
+
+// The kernel sends only SEEK_DATA and SEEK_HOLE.
+Task<Status> FileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info) {
+  if (offset < 0) co_return MakeError(ErrorCode::kOutOfRange);
+  for (uint64_t position = offset;;) {
+    const FindDataQuery query{.range = {position, kMaxFileBytes - position}};
+    ROWAN_CO_ASSIGN_OR_RETURN(const DataRanges data, co_await QueryInode(node, query));
+    const uint64_t data_offset = data.ranges.empty() ? data.end_offset : data.ranges.front().offset;
+    if ((whence == SEEK_DATA ? position : static_cast<uint64_t>(offset)) >= data.file_size) {
+      co_return MakeError(ErrorCode::kOutOfRange);
+    }
+    if (whence == SEEK_DATA) {
+      position = data_offset;
+    } else if (!data.ranges.empty() && data_offset == position) {
+      position += data.ranges.front().length;
+    }
+    if (position < data.end_offset || (whence == SEEK_HOLE && position >= data.file_size)) {
+      fuse_reply_lseek(request, static_cast<off_t>(std::min(position, data.file_size)));
+      co_return Status{};
+    }
+  }
+}
+
+Task<Status> FileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(node));
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await location.reader->RunQuery(GetUsageQuery{}));
+  co_return ReplyUsage(request, usage);
+}
+
+}  // namespace rowan

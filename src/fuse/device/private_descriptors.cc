@@ -1,0 +1,56 @@
+// ThreadSanitizer knows only one descriptor table, so this file bypasses it with `syscall`.
+#include "fuse/device/private_descriptors.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "fuse/caller/process_status.h"
+
+namespace rowan {
+namespace {
+
+// Returns a number above all descriptors of the calling thread. RLIMIT_NOFILE is one too, but can be a billion.
+int ReadDescriptorTableSize() {
+  std::array<char, 1024> bytes{};
+  const long file = syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/status", O_RDONLY);
+  const size_t length = std::max(syscall(SYS_read, file, bytes.data(), bytes.size()), 0L);
+  syscall(SYS_close, file);
+  const std::vector<uint64_t> numbers = ParseStatusField({bytes.data(), length}, "FDSize", 10);
+  return numbers.empty() ? getdtablesize() : static_cast<int>(numbers.front());
+}
+
+void CloseDescriptors(int first_descriptor, int end_descriptor) {
+  for (int descriptor = first_descriptor; descriptor < end_descriptor; ++descriptor) syscall(SYS_close, descriptor);
+}
+
+// Gives the calling thread a copy of the descriptors below `end_descriptor`. Containers may forbid that.
+bool UnshareDescriptors(int end_descriptor) {
+  if (close_range(end_descriptor, ~0U, CLOSE_RANGE_UNSHARE) == 0) return true;  // Linux 5.9.
+  if (unshare(CLONE_FILES) != 0) return false;
+  // glibc's closefrom would never return: it repeats until /proc/self/fd, the main thread's table, is empty.
+  CloseDescriptors(end_descriptor, ReadDescriptorTableSize());
+  return true;
+}
+
+}  // namespace
+
+void RunWithPrivateDescriptors(int device, const std::function<void()>& function) {
+  std::thread([&] {
+    if (UnshareDescriptors(std::max(device, STDERR_FILENO) + 1) && device >= 0) {
+      CloseDescriptors(STDERR_FILENO + 1, device);
+      const long clone = syscall(SYS_openat, AT_FDCWD, "/dev/fuse", O_RDWR);
+      if (syscall(SYS_ioctl, clone, FUSE_DEV_IOC_CLONE, &device) == 0) syscall(SYS_dup3, clone, device, 0);
+    }
+    function();
+  }).join();
+}
+
+}  // namespace rowan

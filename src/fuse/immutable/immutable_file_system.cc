@@ -1,0 +1,241 @@
+#include "fuse/immutable/immutable_file_system.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/checksum.h"
+#include "fuse/immutable/virtual_directory.h"
+
+namespace rowan {
+namespace {
+
+struct RetainedNode {
+  uint64_t id = 0;
+  std::vector<uint64_t> key;
+  Attributes attributes;
+  uint64_t lookup_count = 0;
+  uint64_t parent = 0;
+  uint64_t request_id = 0;
+  std::vector<View> views;
+};
+
+}  // namespace
+
+// For ENOSYS the kernel stops sending the request, and keeps its caches across opens.
+fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
+  using Self = ImmutableFileSystem;
+  fuse_lowlevel_ops operations = FileSystem::GetOperations();
+  operations.lookup = kCallback<&Self::Lookup>;
+  operations.getattr = kCallback<&Self::GetAttributes>;
+  operations.readdir = kCallback<&Self::ReadDirectory<false>>;
+  operations.readdirplus = kCallback<&Self::ReadDirectory<true>>;
+  operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) { fuse_reply_err(request, ENOSYS); };
+  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {
+    const fuse_file_info directory{.keep_cache = 1, .cache_readdir = 1};
+    FuseConnection::FromRequest(request).can_omit_open_directory() ? fuse_reply_err(request, ENOSYS)
+                                                                   : fuse_reply_open(request, &directory);
+  };
+  operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+    static_cast<Self&>(FuseConnection::FromRequest(request).file_system().GetCallbackTarget())
+        .Forget(node, static_cast<int64_t>(lookup_count));
+    fuse_reply_none(request);
+  };
+  return operations;
+}
+
+Task<Status> ImmutableFileSystem::SetRootTree(std::shared_ptr<ViewReader> reader,
+                                              Task<Result<InodeId>> find_directory) {
+  InheritNodes([&](View) { return reader; });
+  if (FindNode(FUSE_ROOT_ID) != nullptr) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId directory, co_await find_directory);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader, directory));
+  SetRoot(attributes, MakeDirectoryKey(reader->view().volume, directory, ReleaseNumber()), reader);
+  co_return Status{};
+}
+
+void ImmutableFileSystem::SetRoot(const Attributes& attributes, const NodeKey& key,
+                                  std::shared_ptr<ViewReader> reader) {
+  Node& root = FindOrAddNode(FUSE_ROOT_ID);
+  root = {.key = key,
+          .attributes = attributes,
+          .lookup_count = 1,
+          .reader = reader,
+          .readers = {reader},
+          .record = std::move(root.record)};
+  RetainNode(FUSE_ROOT_ID, root);
+}
+
+ImmutableFileSystem::Node& ImmutableFileSystem::FindOrAddNode(fuse_ino_t id) {
+  const auto [entry, is_new] = nodes_.try_emplace(id);
+  if (is_new) entry->second.record = {&connection().retained_memory(), RecordKind::kImmutableNode};
+  return entry->second;
+}
+
+void ImmutableFileSystem::RetainNode(fuse_ino_t id, Node& node) {
+  RetainedNode retained{
+      id, {node.key.begin(), node.key.end()}, node.attributes, node.lookup_count, node.parent, current_task_context};
+  for (const auto& known : node.readers) {
+    if (const auto reader = known.lock()) retained.views.push_back(reader->view());
+  }
+  node.record.Store(retained);
+}
+
+void ImmutableFileSystem::InheritNodes(const std::function<std::shared_ptr<ViewReader>(View)>& create_reader) {
+  absl::flat_hash_map<View, std::shared_ptr<ViewReader>> readers;
+  for (RetainedRecord& record : connection().retained_memory().TakeInheritedRecords(RecordKind::kImmutableNode)) {
+    const auto retained = record.Load<RetainedNode>();
+    Node& node = nodes_[retained.id] = {.attributes = retained.attributes,
+                                        .lookup_count = retained.lookup_count,
+                                        .parent = retained.parent,
+                                        .record = std::move(record),
+                                        .counted_request_id = retained.request_id};
+    std::ranges::copy(retained.key, node.key.begin());
+    if (retained.id != FUSE_ROOT_ID) node_ids_.InheritId(HashKey(node.key), retained.id);
+    for (const View view : retained.views) {
+      std::shared_ptr<ViewReader>& reader = readers[view];
+      if (!reader) reader = create_reader(view);
+      node.readers.push_back(reader);
+      if (S_ISDIR(node.attributes.mode)) node.reader = reader;
+    }
+  }
+}
+
+bool ImmutableFileSystem::IsAlreadyCounted(Node& node) {
+  return node.counted_request_id == current_task_context && std::exchange(node.counted_request_id, 0) != 0;
+}
+
+// A lookup in the root is about to follow, so its listing is fetched in the same round trip.
+Task<Result<Attributes>> ImmutableFileSystem::GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root) {
+  directories_.Prefetch(reader, root);
+  co_return co_await reader->RunQuery(GetAttributesQuery{root});
+}
+
+ImmutableFileSystem::NodeKey ImmutableFileSystem::MakeChildKey(const NodeKey& directory_key,
+                                                               const Attributes& attributes) {
+  const auto [volume, directory, release] = directory_key;
+  return {volume, attributes.inode.value(), S_ISDIR(attributes.mode) ? release : attributes.content_version.value()};
+}
+
+uint64_t ImmutableFileSystem::HashKey(const NodeKey& key, uint64_t seed) {
+  return ComputeChecksum({reinterpret_cast<const char*>(key.data()), sizeof(key)}, seed);
+}
+
+fuse_ino_t ImmutableFileSystem::GetNodeId(const NodeKey& key) const {
+  // Another seed resolves a collision of all 64 bits.
+  for (uint64_t seed = 0;; ++seed) {
+    const fuse_ino_t id = node_ids_.AssignId(HashKey(key, seed));
+    const Node* node = FindNode(id);
+    if (node == nullptr || node->key == key) return id;
+  }
+}
+
+const ImmutableFileSystem::Node* ImmutableFileSystem::FindNode(fuse_ino_t node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() ? &found->second : nullptr;
+}
+
+fuse_entry_param ImmutableFileSystem::AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
+                                                const std::shared_ptr<ViewReader>& reader) {
+  const fuse_ino_t id = GetNodeId(key);
+  Node& node = FindOrAddNode(id);
+  if (!IsAlreadyCounted(node) && node.lookup_count++ == 0) {
+    node.key = key;
+    node.attributes = attributes;
+    node.parent = parent;
+    if (S_ISDIR(attributes.mode)) node.reader = reader;
+  }
+  const std::shared_ptr<ViewReader>& tree = node.reader ? node.reader : reader;
+  const auto is_obsolete = [&](const auto& known) { return known.expired() || known.lock() == tree; };
+  node.readers.erase(std::remove_if(node.readers.begin(), node.readers.end(), is_obsolete), node.readers.end());
+  node.readers.push_back(tree);
+  RetainNode(id, node);
+  fuse_entry_param entry = MakeEntry(node.attributes, id, kUnlimitedCacheTimeout);
+  entry.entry_timeout = GetEntryTimeout(key);
+  return entry;
+}
+
+bool ImmutableFileSystem::UpdateListing(fuse_ino_t directory, std::string_view listing) {
+  const auto found = nodes_.find(directory);
+  if (found == nodes_.end() || !RecordListing(found->second.attributes, listing, runtime().GetWallTime())) return false;
+  RetainNode(directory, found->second);
+  return true;
+}
+
+void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {
+  const auto found = nodes_.find(id);
+  if (found == nodes_.end() || id == FUSE_ROOT_ID || IsAlreadyCounted(found->second)) return;
+  if (std::cmp_greater(found->second.lookup_count, lookup_count)) {
+    found->second.lookup_count -= lookup_count;
+    RetainNode(id, found->second);
+  } else {
+    nodes_.erase(found);
+  }
+}
+
+Status ImmutableFileSystem::ReplyAbsent(fuse_req_t request) {
+  return ReplyEntry(request, {.entry_timeout = kUnlimitedCacheTimeout});
+}
+
+// Any of the node's trees has the same bytes. The newest is the last to be retired, and the likeliest to be cached.
+Task<Result<FileSystem::InodeLocation>> ImmutableFileSystem::LocateInode(fuse_ino_t id) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  std::shared_ptr<ViewReader> newest;
+  for (const auto& known : node->readers) {
+    const auto reader = known.lock();
+    if (reader && (!newest || reader->view() > newest->view())) newest = reader;
+  }
+  if (!newest) co_return MakeError(ErrorCode::kStale);
+  co_return InodeLocation{std::move(newest), node->attributes.inode};
+}
+
+bool ImmutableFileSystem::MayHaveXattrs(fuse_ino_t id) const {
+  const Node* node = FindNode(id);
+  return node == nullptr || node->attributes.has_xattrs;
+}
+
+Task<Status> ImmutableFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  if (name.size() > kMaxNameBytes) co_return MakeError(ErrorCode::kNameTooLong);
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  const NodeKey key = FindNode(directory)->key;
+  const Result<Attributes> attributes = co_await directories_.Lookup(location.reader, location.inode, std::move(name));
+  if (attributes.code() == ErrorCode::kNotFound) co_return ReplyAbsent(request);
+  ROWAN_CO_RETURN_IF_ERROR(attributes);
+  co_return ReplyEntry(request, AddLookup(directory, MakeChildKey(key, *attributes), *attributes, location.reader));
+}
+
+Task<Status> ImmutableFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  co_return ReplyAttributes(request, node->attributes, id, kUnlimitedCacheTimeout);
+}
+
+template <bool kHasAttributes>
+Task<Status> ImmutableFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
+                                                fuse_file_info) {
+  const Node* node = FindNode(id);
+  if (node == nullptr) co_return MakeError(ErrorCode::kStale);
+  DirectoryReply reply(request, size, offset, kHasAttributes);
+  reply.AddDotEntries(id, node->parent);
+  co_return co_await ListDirectory(id, std::move(reply));
+}
+
+Task<Status> ImmutableFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(directory));
+  const NodeKey directory_key = FindNode(directory)->key;
+  const uint64_t after_cookie = directory_offsets().GetCookie(reply.GetStartCookie());
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const DirectoryCache::Entries listed,
+      co_await directories_.List(location.reader, location.inode, after_cookie, reply.GetMaxEntryCount()));
+  for (size_t index = 0; index < listed.entries.size(); ++index) {
+    const auto& [name, cookie, attributes] = listed.entries[index];
+    const auto next_offset = directory_offsets().AssignOffset(listed.entries, index, listed.is_last);
+    const NodeKey key = MakeChildKey(directory_key, attributes);
+    fuse_entry_param entry = MakeEntry(attributes, GetNodeId(key), kUnlimitedCacheTimeout);
+    if (!next_offset || !reply.Add(name, entry, *next_offset)) break;
+    if (reply.has_attributes()) AddLookup(directory, key, attributes, location.reader);
+  }
+  co_return reply.Send();
+}
+
+}  // namespace rowan

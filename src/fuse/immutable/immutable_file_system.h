@@ -1,0 +1,97 @@
+// Trees of snapshots, which the kernel caches without limit: names, absent names, attributes, listings, symlinks and
+// pages. Opening and closing send no request, so a warm access never reaches this process.
+//
+// A node id, which is also st_ino, is a hash of what the node shows. A file that is unchanged between two trees is one
+// node, with one page cache; a directory belongs to one tree. A node lives until the kernel forgets it. An open file,
+// mapping or working directory keeps the directories above it in the kernel, and so keeps its tree's reader alive.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+
+#include "client/directory_cache.h"
+#include "fuse/device/file_system.h"
+#include "fuse/device/replies.h"
+#include "fuse/immutable/node_id_table.h"
+
+namespace rowan {
+
+class ImmutableFileSystem : public FileSystem {
+ public:
+  static constexpr unsigned kCapabilities =
+      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
+
+  explicit ImmutableFileSystem(FuseConnection& connection, NodeIdTable node_ids = NodeIdTable())
+      : FileSystem(connection), node_ids_(std::move(node_ids)) {}
+
+  // Shows a directory of `reader`'s tree at the mount point. A successor inherits it, and does not run
+  // `find_directory`.
+  Task<Status> SetRootTree(std::shared_ptr<ViewReader> reader, Task<Result<InodeId>> find_directory);
+  fuse_lowlevel_ops GetOperations() const override;
+
+ protected:
+  // The volume, the inode, and the content version of a file or the release of a directory. A subclass's own nodes have
+  // volume 0.
+  using NodeKey = std::array<uint64_t, 3>;
+
+  struct Node {
+    NodeKey key{};
+    Attributes attributes;
+    uint64_t lookup_count = 0;
+    // Of a directory.
+    fuse_ino_t parent = FUSE_ROOT_ID;
+    std::shared_ptr<ViewReader> reader;
+    // The trees in which the kernel has looked the node up.
+    absl::InlinedVector<std::weak_ptr<ViewReader>, 2> readers;
+    RetainedRecord record;
+    // The last request that the predecessor has counted in `lookup_count`. It may be repeated.
+    uint64_t counted_request_id = 0;
+  };
+
+  static NodeKey MakeDirectoryKey(VolumeId volume, InodeId inode, ReleaseNumber release) {
+    return {volume.value(), inode.value(), release.value()};
+  }
+  fuse_ino_t GetNodeId(const NodeKey& key) const;
+  const Node* FindNode(fuse_ino_t node) const;
+  void SetRoot(const Attributes& attributes, const NodeKey& key, std::shared_ptr<ViewReader> reader);
+  // Takes over the nodes that the kernel has from the predecessor.
+  void InheritNodes(const std::function<std::shared_ptr<ViewReader>(View)>& create_reader);
+  // Counts one lookup, which the caller must then send to the kernel.
+  fuse_entry_param AddLookup(fuse_ino_t parent, const NodeKey& key, const Attributes& attributes,
+                             const std::shared_ptr<ViewReader>& reader);
+  // RecordListing for a subclass's own directory. False if the kernel does not have that node.
+  bool UpdateListing(fuse_ino_t directory, std::string_view listing);
+  DirectoryCache& directories() { return directories_; }
+  static Status ReplyAbsent(fuse_req_t request);
+  Task<Result<Attributes>> GetRootAttributes(std::shared_ptr<ViewReader> reader, InodeId root = kRootInode);
+
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+
+  // Of the name that leads to the node `key`, in seconds.
+  virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
+  // A negative `lookup_count` adds lookups.
+  virtual void Forget(fuse_ino_t node, int64_t lookup_count);
+  virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  virtual Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);
+
+ private:
+  bool MayHaveXattrs(fuse_ino_t node) const override;
+  static uint64_t HashKey(const NodeKey& key, uint64_t seed = 0);
+  static NodeKey MakeChildKey(const NodeKey& directory_key, const Attributes& attributes);
+  Node& FindOrAddNode(fuse_ino_t id);
+  static void RetainNode(fuse_ino_t id, Node& node);
+  static bool IsAlreadyCounted(Node& node);
+
+  template <bool kHasAttributes>
+  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+
+  absl::node_hash_map<fuse_ino_t, Node> nodes_;
+  mutable NodeIdTable node_ids_;  // A key's id never changes, so assigning it is no visible change.
+  DirectoryCache directories_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,125 @@
+#include "fuse/immutable/process_pins.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+
+#include <cerrno>
+
+#include "fuse/caller/process_status.h"
+#include "runtime/local_files.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxPinCount = 4096;
+constexpr size_t kMaxKnownThreadCount = 1024;
+constexpr int kMaxSearchStepCount = 4096;
+constexpr char kStatePath[] = "pins";
+
+struct SavedPin {
+  using Format = StoredRecordFormat;
+  uint32_t root_id = 0;
+  std::string identity;
+  ReleaseNumber release;
+};
+
+// The boot id and the start time, which no later process with this id shares. Empty if the process is not visible.
+std::string ReadProcessIdentity(pid_t id) {
+  constexpr size_t kStartTimeIndex = 20;  // From the end of the name on.
+  const Result<std::string> boot_id = ReadLocalFile("/proc/sys/kernel/random/boot_id", kKiB);
+  const Result<std::string> text = ReadLocalFile(fmt::format("/proc/{}/stat", id), 4 * kKiB);
+  if (!text.ok()) return "";
+  const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 1), ' ');
+  return fields.size() > kStartTimeIndex ? (boot_id.ok() ? *boot_id : "") + fields[kStartTimeIndex] : "";
+}
+
+FileDescriptor OpenProcessDirectory(pid_t id) {
+  return FileDescriptor(open(fmt::format("/proc/{}", id).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+bool ProcessPins::Binding::IsAlive() const { return faccessat(directory.get(), "status", F_OK, 0) == 0; }
+
+ProcessPins::ProcessPins(Runtime& runtime, RetainedMemory* memory)
+    : known_threads_(kMaxKnownThreadCount), file_(runtime, kStatePath, {memory, RecordKind::kPins}) {}
+
+Task<> ProcessPins::Load() {
+  const auto saved_pins = co_await file_.Load<std::vector<SavedPin>>();
+  for (const SavedPin& pin : saved_pins) {
+    const auto root_id = static_cast<pid_t>(pin.root_id);
+    Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
+    if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
+  }
+  has_pins_ = !pins_.empty();
+  tasks_.Spawn(SavePins());  // Reserves the disk space.
+}
+
+Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
+  if (pins_.size() >= kMaxPinCount && ListPinnedReleases().size() >= kMaxPinCount) {
+    co_return MakeError(ErrorCode::kBusy);
+  }
+  Binding binding{OpenProcessDirectory(root_id), release, ReadProcessIdentity(root_id)};
+  // The id is 0 for a process outside this one's PID namespace.
+  if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
+  pins_.insert_or_assign(root_id, std::move(binding));
+  has_pins_ = true;
+  {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Erase(root_id);
+  }
+  co_await SavePins();
+  co_return {};
+}
+
+Task<> ProcessPins::SavePins() {
+  std::vector<SavedPin> saved_pins;
+  for (const auto& [id, pin] : pins_) saved_pins.push_back({static_cast<uint32_t>(id), pin.identity, pin.release});
+  co_await file_.Save(saved_pins);
+}
+
+std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
+  if (!has_pins_) return ReleaseNumber();
+  std::unique_lock lock(mutex_);
+  const auto* found = known_threads_.Find(thread_id);
+  const std::shared_ptr<const Binding> known = found != nullptr ? *found : nullptr;
+  lock.unlock();
+  return known && known->IsAlive() ? std::optional(known->release) : std::nullopt;
+}
+
+ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
+  if (const std::optional<ReleaseNumber> release = FindKnownRelease(thread_id)) return *release;
+  const auto binding =
+      std::make_shared<const Binding>(Binding{OpenProcessDirectory(thread_id), SearchAncestors(thread_id)});
+  const std::lock_guard lock(mutex_);
+  return known_threads_.Insert(thread_id, binding)->release;
+}
+
+ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
+  pid_t id = thread_id;
+  pid_t missing_id = 0;
+  for (int step = 0; step < kMaxSearchStepCount && id != 0; ++step) {
+    if (const auto pin = pins_.find(id); pin != pins_.end() && pin->second.IsAlive()) return pin->second.release;
+    if (const auto status = ReadProcessStatus(id)) {
+      id = status->parent_id;
+    } else if (std::exchange(missing_id, id) != id) {
+      id = thread_id;  // That ancestor has just exited, and its children have a new parent.
+    } else {
+      break;  // It is hidden, as another user's process may be.
+    }
+  }
+  return {};
+}
+
+std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {
+  std::erase_if(pins_, [](const auto& pin) { return !pin.second.IsAlive(); });
+  if (pins_.empty() && has_pins_.exchange(false)) {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Clear();
+  }
+  std::vector<ReleaseNumber> releases;
+  for (const auto& [id, pin] : pins_) releases.push_back(pin.release);
+  return releases;
+}
+
+}  // namespace rowan

@@ -1,0 +1,280 @@
+#include "fuse/immutable/release_file_system.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <set>
+
+#include "fuse/immutable/job_tag.h"
+#include "fuse/immutable/virtual_directory.h"
+
+namespace rowan {
+namespace {
+
+constexpr const char* kCurrentName = "current";
+constexpr const char* kReleaseListName = "releases";
+constexpr uint64_t kFirstCookie = DirectoryReply::kParentOffset + 1;
+// Covers the rest of a path walk that has just resolved `current`.
+constexpr Duration kLookupHoldTime = 2s;
+// An invalidation costs the users of a release their idle cached files, so it is repeated ever more rarely.
+constexpr Duration kMinInvalidationInterval = 1s;
+constexpr Duration kMaxInvalidationInterval = 30s;
+// Gives the kernel time to send its FORGET.
+constexpr Duration kForgetDelay = 100ms;
+
+std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}", kReleaseListName, number); }
+
+}  // namespace
+
+ReleaseFileSystem::ReleaseFileSystem(FuseConnection& connection, ReleaseClient& client, ServerPool& sites,
+                                     DiskCache& disk_cache)
+    : ImmutableFileSystem(connection),
+      client_(client),
+      sites_(sites),
+      content_(sites, disk_cache),
+      mount_time_(runtime().GetWallTime()),
+      pins_(runtime(), &connection.retained_memory()),
+      job_tag_(ComputeJobTag(connection.options().mount_point)) {}
+
+// Pinned jobs outlive the mount, and continue on its successor.
+ReleaseFileSystem::~ReleaseFileSystem() {
+  client_.SetChannelObserver(nullptr);
+  client_.SetUsedReleaseLister([pinned_releases = pins_.ListPinnedReleases()](const auto&) { return pinned_releases; });
+}
+
+Task<> ReleaseFileSystem::RestoreState() {
+  InheritNodes([this](View view) { return std::make_shared<ViewReader>(sites_, view); });
+  if (const Node* root = FindNode(FUSE_ROOT_ID)) mount_time_ = root->attributes.change_time;
+  SetRoot(MakeVirtualRootAttributes(mount_time_), MakeKey(NodeKind::kRoot), nullptr);
+  for (RetainedRecord& record : connection().retained_memory().TakeInheritedRecords(RecordKind::kRelease)) {
+    const auto release = record.Load<Release>();
+    releases_[release.number] = {release, std::move(record), runtime().Now()};
+  }
+  co_await pins_.Load();
+  for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
+  client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
+  client_.SetChannelObserver(std::bind_front(&ReleaseFileSystem::UpdateDirectoryTimes, this));
+}
+
+void ReleaseFileSystem::UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases) {
+  release_listing_.clear();
+  for (const ReleaseNumber number : releases) release_listing_ += FormatLinkTarget(number);
+  const fuse_ino_t release_list = GetNodeId(MakeKey(NodeKind::kReleaseList));
+  if (UpdateListing(release_list, release_listing_)) connection().InvalidateAttributes(release_list);
+  if (UpdateListing(FUSE_ROOT_ID, FormatLinkTarget(current))) connection().InvalidateAttributes(FUSE_ROOT_ID);
+}
+
+fuse_lowlevel_ops ReleaseFileSystem::GetOperations() const {
+  fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, auto...) {
+    StartHandler(&ReleaseFileSystem::PinRelease, RequestKind::kQuery, request, node, command);
+  };
+  return operations;
+}
+
+ReleaseFileSystem::NodeKey ReleaseFileSystem::MakeKey(NodeKind kind, ReleaseNumber release) {
+  return {0, static_cast<uint64_t>(kind), release.value()};
+}
+
+auto ReleaseFileSystem::DescribeNode(fuse_ino_t id) const -> std::optional<std::pair<NodeKind, ReleaseNumber>> {
+  const Node* node = FindNode(id);
+  if (node == nullptr || node->key[0] != 0) return std::nullopt;
+  return std::pair(static_cast<NodeKind>(node->key[1]), ReleaseNumber(node->key[2]));
+}
+
+Task<Status> ReleaseFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  const auto description = DescribeNode(directory);
+  if (!description) co_return co_await ImmutableFileSystem::Lookup(request, directory, std::move(name));
+  const auto [kind, number] = *description;
+  if (kind == NodeKind::kReleaseList) co_return co_await LookUpRelease(request, directory, std::move(name));
+  if (kind == NodeKind::kRelease) co_return co_await LookUpVolume(request, directory, number, std::move(name));
+  if (name == kCurrentName) co_return co_await LookUpCurrent(request);
+  if (name != kReleaseListName) co_return ReplyAbsent(request);
+  Attributes attributes = MakeVirtualDirectoryAttributes(mount_time_);
+  RecordListing(attributes, release_listing_, runtime().GetWallTime());
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kReleaseList), attributes, nullptr));
+}
+
+Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  ReleaseNumber number = pins_.FindPinnedRelease(thread_id);
+  if (!number) {
+    // The rest of a job that has lost its pin must not continue on another release.
+    if (HasJobTag(thread_id, job_tag_)) co_return MakeError(ErrorCode::kStale);
+    ROWAN_CO_ASSIGN_OR_RETURN(number, co_await client_.ResolveCurrent());
+  }
+  releases_[number].last_lookup_time = runtime().Now();
+  const Attributes attributes =
+      MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
+  fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
+  entry.entry_timeout = 0;
+  current_links_.AddLink(number, entry);
+  co_return ReplyEntry(request, entry);
+}
+
+// It need not set `last_lookup_time`: only LookUpCurrent extends FindLeasedCurrent, by less than kLookupHoldTime.
+std::optional<fuse_entry_out> ReleaseFileSystem::TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                                       pid_t thread_id) {
+  if (directory != FUSE_ROOT_ID || name != kCurrentName) return std::nullopt;
+  const std::optional<ReleaseNumber> pinned_release = pins_.FindKnownRelease(thread_id);
+  if (!pinned_release || (!*pinned_release && HasJobTag(thread_id, job_tag_))) return std::nullopt;
+  return current_links_.LookUpLink(*pinned_release ? *pinned_release : client_.FindLeasedCurrent());
+}
+
+void ReleaseFileSystem::Forget(fuse_ino_t node, int64_t lookup_count) {
+  if (const auto description = DescribeNode(node); description && description->first == NodeKind::kCurrentLink) {
+    lookup_count -= static_cast<int64_t>(current_links_.RemoveLink(description->second));
+  }
+  ImmutableFileSystem::Forget(node, lookup_count);
+}
+
+// An absent release may appear later, so the kernel must not cache that answer.
+Task<Status> ReleaseFileSystem::LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(name, &value) || value == 0 || name != std::to_string(value)) co_return ReplyAbsent(request);
+  const ReleaseNumber number(value);
+  if (!IsKnownToKernel(number)) {
+    const bool is_pinned = pins_.FindPinnedRelease(fuse_req_ctx(request)->pid) == number;
+    Result<Release> release = co_await client_.GetRelease(number, /*is_in_use=*/is_pinned);
+    // Neither a job whose release ended during a remount, nor a path walk whose release ended after it had resolved
+    // `current`, may take its files for absent. After ESTALE the kernel repeats the walk.
+    const bool was_current = FindNode(GetNodeId(MakeKey(NodeKind::kCurrentLink, number))) != nullptr;
+    if (release.code() == ErrorCode::kNotFound && (is_pinned || was_current)) co_return MakeError(ErrorCode::kStale);
+    ROWAN_CO_RETURN_IF_ERROR(release);
+    ReleaseUse& use = releases_[number];
+    if (!use.release) use.record = {&connection().retained_memory(), RecordKind::kRelease};
+    use.record.Store(*release);
+    use.release = *std::move(release);
+    use.last_lookup_time = runtime().Now();
+  }
+  const Attributes attributes = MakeVirtualDirectoryAttributes(releases_.at(number).release->creation_time);
+  co_return ReplyEntry(request, AddLookup(directory, MakeKey(NodeKind::kRelease, number), attributes, nullptr));
+}
+
+Task<Status> ReleaseFileSystem::LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number,
+                                             std::string name) {
+  const auto& volumes = releases_.at(number).release->volumes;
+  const auto volume = std::ranges::find(volumes, name, &ReleasedVolume::name);
+  if (volume == volumes.end()) co_return ReplyAbsent(request);
+  const auto reader = std::make_shared<ViewReader>(sites_, volume->view);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await GetRootAttributes(reader));
+  const NodeKey key = MakeDirectoryKey(reader->view().volume, kRootInode, number);
+  co_return ReplyEntry(request, AddLookup(directory, key, attributes, reader));
+}
+
+Task<Status> ReleaseFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
+  const auto description = DescribeNode(directory);
+  if (!description) co_return co_await ImmutableFileSystem::ListDirectory(directory, std::move(reply));
+  const auto [kind, number] = *description;
+  if (kind == NodeKind::kReleaseList) co_return co_await ListReleases(directory, std::move(reply));
+  std::vector<std::tuple<std::string, NodeKey, mode_t>> entries;
+  if (kind == NodeKind::kRoot) {
+    entries = {{kCurrentName, MakeKey(NodeKind::kCurrentLink), S_IFLNK},
+               {kReleaseListName, MakeKey(NodeKind::kReleaseList), S_IFDIR}};
+  } else {
+    for (const ReleasedVolume& volume : releases_.at(number).release->volumes) {
+      entries.emplace_back(volume.name, MakeDirectoryKey(volume.view.volume, kRootInode, number), S_IFDIR);
+    }
+  }
+  for (uint64_t cookie = std::max(kFirstCookie, reply.GetStartCookie() + 1); cookie - kFirstCookie < entries.size();
+       ++cookie) {
+    const auto& [name, key, mode] = entries[cookie - kFirstCookie];
+    if (!reply.AddWithoutLookup(name, GetNodeId(key), mode, cookie)) break;
+  }
+  co_return reply.Send();
+}
+
+Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryReply reply) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<ReleaseNumber> listed_numbers, co_await client_.ListReleases());
+  // The client knows which retiring releases this host uses only as of its last report, but a path resolves for as long
+  // as the kernel has its entry.
+  std::set<ReleaseNumber> numbers(listed_numbers.begin(), listed_numbers.end());
+  for (const auto& [number, use] : releases_) {
+    if (IsKnownToKernel(number)) numbers.insert(number);
+  }
+  for (const ReleaseNumber number : numbers) {
+    const uint64_t cookie = kFirstCookie + number.value();
+    if (cookie <= reply.GetStartCookie()) continue;
+    const fuse_ino_t node = GetNodeId(MakeKey(NodeKind::kRelease, number));
+    if (!reply.AddWithoutLookup(std::to_string(number.value()), node, S_IFDIR, cookie)) break;
+  }
+  // The kernel caches every listing of this mount, and starts to use one at the empty reply that ends it. This is the
+  // one directory that changes, so its cached pages are dropped first.
+  if (reply.empty()) co_await connection().InvalidateContent(directory);
+  co_return reply.Send();
+}
+
+Task<Result<BufferList>> ReleaseFileSystem::ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) {
+  const Node* file = FindNode(node);
+  if (file == nullptr) co_return MakeError(ErrorCode::kStale);
+  if (range.offset >= file->attributes.size) co_return BufferList();
+  range.length = std::min(range.length, file->attributes.size - range.offset);
+  ReleasedFile released_file(location.reader, file->attributes);
+  if (prefetcher_) {
+    const Node* directory = FindNode(file->parent);
+    prefetcher_->RecordRead(released_file, directory != nullptr ? directory->attributes.inode : InodeId(), range);
+  }
+  co_return co_await content_.Read(std::move(released_file), range);
+}
+
+Task<Status> ReleaseFileSystem::ReadSymlink(fuse_req_t request, fuse_ino_t node) {
+  const auto description = DescribeNode(node);
+  if (!description) co_return co_await ImmutableFileSystem::ReadSymlink(request, node);
+  fuse_reply_readlink(request, FormatLinkTarget(description->second).c_str());
+  co_return Status{};
+}
+
+Task<Status> ReleaseFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  co_return DescribeNode(node) ? ReplyUsage(request, {}) : co_await ImmutableFileSystem::GetUsage(request, node);
+}
+
+Task<Status> ReleaseFileSystem::PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command) {
+  const auto description = DescribeNode(node);
+  if (command != kPinReleaseIoctl || !description || description->first != NodeKind::kRelease) {
+    fuse_reply_err(request, ENOTTY);
+    co_return Status{};
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await pins_.AddPin(fuse_req_ctx(request)->pid, description->second));
+  fuse_reply_ioctl(request, static_cast<int>(job_tag_), nullptr, 0);
+  co_return Status{};
+}
+
+bool ReleaseFileSystem::IsKnownToKernel(ReleaseNumber number) const {
+  return FindNode(GetNodeId(MakeKey(NodeKind::kRelease, number))) != nullptr;
+}
+
+std::vector<ReleaseNumber> ReleaseFileSystem::ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases) {
+  const TimePoint now = runtime().Now();
+  const std::vector<ReleaseNumber> pinned_releases = pins_.ListPinnedReleases();
+  const auto contains = [](const auto& numbers, ReleaseNumber number) {
+    return std::ranges::count(numbers, number) > 0;
+  };
+  std::erase_if(releases_, [&](const auto& entry) {
+    const auto& [number, use] = entry;
+    return !IsKnownToKernel(number) && !contains(pinned_releases, number) &&
+           now > use.last_lookup_time + kLookupHoldTime;
+  });
+  std::vector<ReleaseNumber> used_releases;
+  for (auto& [number, use] : releases_) {
+    used_releases.push_back(number);
+    if (!contains(retiring_releases, number) || contains(pinned_releases, number) || now < use.next_invalidation_time) {
+      continue;
+    }
+    use.invalidation_interval =
+        std::clamp(2 * use.invalidation_interval, kMinInvalidationInterval, kMaxInvalidationInterval);
+    use.next_invalidation_time = now + use.invalidation_interval;
+    invalidations_.Spawn(DropIdleEntries(number));
+  }
+  return used_releases;
+}
+
+Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
+  co_await connection().InvalidateEntry(GetNodeId(MakeKey(NodeKind::kReleaseList)), std::to_string(number.value()));
+  co_await runtime().Sleep(kForgetDelay);
+  if (!IsKnownToKernel(number)) co_return;
+  // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.
+  co_await connection().LookUpPath(FormatLinkTarget(number));
+}
+
+}  // namespace rowan

@@ -1,0 +1,81 @@
+// A channel: releases/N/VOLUME/..., which is immutable, and the symlink `current`, which is looked up in every path
+// walk. Each release has its own node for `current`, because the kernel caches a symlink's target.
+//
+// A release is in use (I14) while the kernel remembers the directory releases/N. When it is due to retire, that entry
+// is invalidated: the kernel then forgets it, unless an open file, a mapping or a working directory lies below it.
+#pragma once
+
+#include <map>
+
+#include "client/release_client.h"
+#include "client/release_prefetcher.h"
+#include "fuse/immutable/current_links.h"
+#include "fuse/immutable/immutable_file_system.h"
+#include "fuse/immutable/process_pins.h"
+
+namespace rowan {
+
+class ReleaseFileSystem final : public ImmutableFileSystem {
+ public:
+  ReleaseFileSystem(FuseConnection& connection, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
+  ~ReleaseFileSystem() override;
+
+  // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
+  Task<> RestoreState();
+  void EnablePrefetching(std::string channel) {
+    prefetcher_.emplace(sites_, std::move(channel), content_, directories());
+  }
+  void SetCacheGroup(CacheGroup& group) { content_.SetCacheGroup(group); }
+  fuse_lowlevel_ops GetOperations() const override;
+  bool HasConcurrentLookups() const override { return true; }
+  std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                      pid_t thread_id) override;
+
+ private:
+  // The second part of the NodeKey of a node above the volumes; the third is its release.
+  enum class NodeKind : uint64_t { kRoot, kReleaseList, kCurrentLink, kRelease };
+
+  struct ReleaseUse {
+    // Absent until releases/N is looked up.
+    std::optional<Release> release;
+    RetainedRecord record;  // Of `release`.
+    TimePoint last_lookup_time;
+    TimePoint next_invalidation_time;
+    Duration invalidation_interval{};
+  };
+
+  static NodeKey MakeKey(NodeKind kind, ReleaseNumber release = {});
+  // Empty for a node of a volume.
+  std::optional<std::pair<NodeKind, ReleaseNumber>> DescribeNode(fuse_ino_t node) const;
+
+  void Forget(fuse_ino_t node, int64_t lookup_count) override;
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
+  Task<Status> LookUpCurrent(fuse_req_t request);
+  Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> LookUpVolume(fuse_req_t request, fuse_ino_t directory, ReleaseNumber number, std::string name);
+  Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply) override;
+  Task<Status> ListReleases(fuse_ino_t directory, DirectoryReply reply);
+  Task<Result<BufferList>> ReadRange(fuse_ino_t node, const InodeLocation& location, ByteRange range) override;
+  Task<Status> ReadSymlink(fuse_req_t request, fuse_ino_t node) override;
+  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
+  Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
+
+  std::vector<ReleaseNumber> ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases);
+  void UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases);
+  bool IsKnownToKernel(ReleaseNumber number) const;
+  Task<> DropIdleEntries(ReleaseNumber number);
+
+  ReleaseClient& client_;
+  ServerPool& sites_;
+  ReleaseContent content_;
+  std::optional<ReleasePrefetcher> prefetcher_;
+  WallTime mount_time_;
+  std::string release_listing_;  // Of `releases`, as for RecordListing.
+  std::map<ReleaseNumber, ReleaseUse> releases_;
+  ProcessPins pins_;
+  const uint32_t job_tag_;
+  CurrentLinks current_links_;
+  TaskGroup invalidations_;
+};
+
+}  // namespace rowan

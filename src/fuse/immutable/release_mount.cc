@@ -1,0 +1,48 @@
+#include "fuse/immutable/release_mount.h"
+
+#include "base/log.h"
+#include "client/cache_group/cache_group.h"
+#include "fuse/immutable/release_file_system.h"
+
+namespace rowan {
+namespace {
+
+Task<Result<LocalEndpoint>> FindLocalEndpointOnWorker(PosixRuntime* runtime, Address site) {
+  const auto endpoint = std::make_shared<Result<LocalEndpoint>>();
+  co_await runtime->RunBlocking([endpoint, site] { *endpoint = FindLocalEndpoint(site); });
+  co_return *endpoint;
+}
+
+}  // namespace
+
+Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
+                               ReleaseMountOptions options, SupervisorLink& supervisor) {
+  const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, options.disk_cache);
+  std::optional<CacheGroup> cache_group;
+  if (options.shares_cache) {
+    cache_group.emplace(sites, CacheGroupOptions{options.source_name, options.share_address,
+                                                 std::bind_front(FindLocalEndpointOnWorker, &runtime)});
+    if (const Status status = co_await cache_group->Start(); !status.ok()) {
+      const Status error = MakeError(ErrorCode::kInvalidArgument, "cannot share the cache: {}", status);
+      // After a crash, the mount must serve its open files even if it cannot listen yet.
+      if (!supervisor.is_resuming() || supervisor.is_taking_over()) co_return error;
+      LogWarning("{}", error);
+    }
+  }
+  FuseConnection connection(runtime, supervisor,
+                            {.mount_point = std::move(options.mount_point),
+                             .source_name = std::move(options.source_name),
+                             .allows_other_users = options.allows_other_users,
+                             .selinux_contexts = options.selinux_contexts,
+                             .is_read_only = true,
+                             .capabilities = ReleaseFileSystem::kCapabilities});
+  ReleaseFileSystem file_system(connection, client, sites, *disk_cache);
+  if (options.prefetches) file_system.EnablePrefetching(connection.options().source_name);
+  if (cache_group) file_system.SetCacheGroup(*cache_group);
+  co_await file_system.RestoreState();
+  const Status status = co_await connection.Serve(file_system);
+  co_await disk_cache->Flush();
+  co_return status;
+}
+
+}  // namespace rowan

@@ -1,0 +1,33 @@
+// Mounts a channel through FUSE, as releases/N/VOLUME/... and the symlink `current`.
+#pragma once
+
+#include <string>
+
+#include "client/disk_cache.h"
+#include "client/release_client.h"
+#include "fuse/supervisor/mount_point.h"
+#include "fuse/supervisor/supervisor_link.h"
+
+namespace rowan {
+
+struct ReleaseMountOptions {
+  // An absolute path.
+  std::string mount_point;
+  // Shown in /proc/mounts: the channel's name.
+  std::string source_name;
+  // Lets other users access the mount. A mount made by root always does.
+  bool allows_other_users = false;
+  SelinuxContexts selinux_contexts;
+  bool prefetches = true;
+  DiskCacheOptions disk_cache;
+  // Divides what a site sends to hosts that read the same files by up to the size of their cache group. It is off
+  // because it opens a port. Turn it on for render hosts (journal/cache-groups.md).
+  bool shares_cache = false;
+  Address share_address;  // As CacheGroupOptions::address.
+};
+
+// Completes after an unmount, or unmounts at SIGINT or SIGTERM. The caller closes `client` afterwards.
+Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
+                               ReleaseMountOptions options, SupervisorLink& supervisor);
+
+}  // namespace rowan

@@ -1,0 +1,206 @@
+#include "fuse/immutable/snapshot_file_system.h"
+
+#include <sys/file.h>
+
+#include <cerrno>
+
+#include "base/checksum.h"
+#include "fuse/caller/kernel_stack.h"
+#include "fuse/immutable/virtual_directory.h"
+#include "fuse/live/permissions.h"
+#include "rpc/schema/snapshot_names.h"
+
+namespace rowan {
+namespace {
+
+// The key of a `.snapshots` is {flags, volume, directory}. The keys below it start with flags and a hash of their tree.
+using Key = std::array<uint64_t, 3>;
+constexpr uint64_t kSquashFlag = 1;
+constexpr uint64_t kTreeFlag = 2;
+constexpr int kFlagCount = 2;
+
+constexpr size_t kMaxConcurrentQueryCount = 64;
+
+// Two names may have one version, and a name may be deleted and taken again.
+Key MakeTreeKey(const Key& list_key, const SnapshotInfo& snapshot) {
+  const auto [flags, volume, directory] = list_key;
+  const uint64_t hash = ComputeChecksum(fmt::format("{} {} {} {}", volume, directory, snapshot.version, snapshot.name));
+  return {hash << kFlagCount | kTreeFlag | flags, directory, 0};
+}
+
+Task<Result<std::vector<SnapshotInfo>>> FetchSnapshots(ServerPool& pool, Key list_key, ListSnapshotsQuery query) {
+  ViewReader reader(pool, {VolumeId(list_key[1])});
+  co_return co_await reader.RunQuery(std::move(query));
+}
+
+// kNotFound if the list's directory is not in `snapshot`.
+Task<Result<Attributes>> FetchDirectory(ServerPool& pool, Key list_key, Version snapshot) {
+  const auto [flags, volume, directory] = list_key;
+  ViewReader reader(pool, {VolumeId(volume), snapshot});
+  Result<Attributes> attributes = co_await reader.RunQuery(GetAttributesQuery{InodeId(directory)});
+  if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
+    co_return MakeError(ErrorCode::kNotFound);
+  }
+  co_return attributes;
+}
+
+Status ReplyWithUncachedName(fuse_req_t request, fuse_entry_param entry) {
+  entry.entry_timeout = 0;
+  return ReplyEntry(request, entry);
+}
+
+}  // namespace
+
+SnapshotFileSystem::SnapshotFileSystem(FuseConnection& connection, ServerPool& pool)
+    : ImmutableFileSystem(connection, NodeIdTable(/*capacity=*/0)), pool_(pool) {
+  InheritNodes([&](View view) { return std::make_shared<ViewReader>(pool, view); });
+}
+
+// After one ENOSYS, the kernel would stop sending that request for live files too. Exclusive locks are refused, so a
+// shared one conflicts with nothing.
+fuse_lowlevel_ops SnapshotFileSystem::GetOperations() const {
+  fuse_lowlevel_ops operations = ImmutableFileSystem::GetOperations();
+  operations.open = operations.opendir = kCallback<&SnapshotFileSystem::Open>;
+  constexpr auto kSucceed = [](fuse_req_t request, auto...) { fuse_reply_err(request, 0); };
+  operations.flush = operations.release = kSucceed;
+  operations.fsync = kSucceed;
+  operations.getlk = [](fuse_req_t request, auto...) {
+    const struct flock no_conflict{.l_type = F_UNLCK};
+    fuse_reply_lock(request, &no_conflict);
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* range, int) {
+    fuse_reply_err(request, range->l_type == F_WRLCK ? ENOLCK : 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info*, int operation) {
+    fuse_reply_err(request, (operation & LOCK_EX) != 0 ? ENOLCK : 0);
+  };
+  return operations;
+}
+
+Status SnapshotFileSystem::ReplyWithSnapshotList(fuse_req_t request, const VolumeInfo& volume, InodeId directory,
+                                                 fuse_ino_t directory_node) {
+  const NodeKey key{volume.is_root_squashed ? kSquashFlag : 0, volume.id.value(), directory.value()};
+  const Attributes attributes = MakeVirtualDirectoryAttributes(runtime().GetWallTime());
+  fuse_entry_param entry = AddLookup(directory_node, key, attributes, nullptr);
+  entry.attr_timeout = 0;
+  return ReplyWithUncachedName(request, entry);
+}
+
+auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeKey> {
+  const Node* node = FindNode(id);
+  return node != nullptr && (node->key[0] & kTreeFlag) == 0 ? std::optional(node->key) : std::nullopt;
+}
+
+Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, uint32_t bits) {
+  const Node* node = FindNode(id);
+  Caller caller(*fuse_req_ctx(request), connection().inspector(), node != nullptr && (node->key[0] & kSquashFlag) != 0);
+  if (!caller.is_squashed() || FindListKey(id)) {
+    co_return Status{};
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const InodeLocation location, co_await LocateInode(id));
+  co_return co_await PermissionChecker(*location.reader, /*kernel_permissions=*/nullptr,
+                                       /*is_open_for_writing=*/nullptr)
+      .CheckAccess(caller, location.inode, bits);
+}
+
+// With a cached name, a squashed root would pass its directory unchecked.
+double SnapshotFileSystem::GetEntryTimeout(const NodeKey& key) const {
+  return (key[0] & kSquashFlag) != 0 ? 0 : kUnlimitedCacheTimeout;
+}
+
+Task<Status> SnapshotFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  if (const std::optional<NodeKey> list_key = FindListKey(directory)) {
+    co_return co_await LookUpSnapshot(request, directory, *list_key, std::move(name));
+  }
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, directory, S_IXOTH));
+  co_return co_await ImmutableFileSystem::Lookup(request, directory, std::move(name));
+}
+
+Task<Status> SnapshotFileSystem::LookUpSnapshot(fuse_req_t request, fuse_ino_t list_node, NodeKey list_key,
+                                                std::string name) {
+  ListSnapshotsQuery query;
+  query.name = name;
+  ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, list_key, std::move(query)));
+  const auto snapshot = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (snapshot == snapshots.end()) {
+    co_return MakeError(ErrorCode::kNotFound);
+  }
+  const NodeKey key = MakeTreeKey(list_key, *snapshot);
+  Attributes attributes;
+  if (const Node* known = FindNode(GetNodeId(key))) {
+    attributes = known->attributes;
+  } else {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await FetchDirectory(pool_, list_key, snapshot->version));
+  }
+  const auto reader = std::make_shared<ViewReader>(pool_, View{VolumeId(list_key[1]), snapshot->version});
+  co_return ReplyWithUncachedName(request, AddLookup(list_node, key, attributes, reader));
+}
+
+Task<Status> SnapshotFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id, fuse_file_info file) {
+  const std::optional<NodeKey> list_key = FindListKey(id);
+  if (!list_key) {
+    co_return co_await ImmutableFileSystem::GetAttributes(request, id, file);
+  }
+  // A path walk needs no times, which saves it the list of all snapshots.
+  if (!(co_await FindStackOfDirectoryRequest(connection().runtime(), fuse_req_ctx(request)->pid))
+           .Contains("fuse_permission")) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, *list_key, {}));
+    std::string listing;
+    for (const SnapshotInfo& snapshot : snapshots) {
+      if (!IsHiddenSnapshotName(snapshot.name)) listing += fmt::format("{} {}/", snapshot.version, snapshot.name);
+    }
+    UpdateListing(id, listing);
+  }
+  co_return ReplyAttributes(request, FindNode(id)->attributes, id, 0);
+}
+
+Task<Status> SnapshotFileSystem::ListDirectory(fuse_ino_t directory, DirectoryReply reply) {
+  const std::optional<NodeKey> list_key = FindListKey(directory);
+  return list_key ? ListSnapshots(*list_key, std::move(reply))
+                  : ImmutableFileSystem::ListDirectory(directory, std::move(reply));
+}
+
+Task<Status> SnapshotFileSystem::ListSnapshots(NodeKey list_key, DirectoryReply reply) {
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<SnapshotInfo> snapshots, co_await FetchSnapshots(pool_, list_key, {}));
+  std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+    return IsHiddenSnapshotName(snapshot.name) || ComputeNameCookie(snapshot.name) <= reply.GetStartCookie();
+  });
+  SortByNameCookie(snapshots);
+  for (size_t index = 0; index < snapshots.size();) {
+    std::vector<Task<Result<Attributes>>> fetches;
+    while (fetches.size() < std::min(kMaxConcurrentQueryCount, snapshots.size() - index)) {
+      fetches.push_back(FetchDirectory(pool_, list_key, snapshots[index + fetches.size()].version));
+    }
+    for (const Result<Attributes>& directory : co_await RunAll(std::move(fetches))) {
+      const SnapshotInfo& snapshot = snapshots[index++];
+      if (directory.code() == ErrorCode::kNotFound) {
+        continue;
+      }
+      ROWAN_CO_RETURN_IF_ERROR(directory);
+      const fuse_ino_t node = GetNodeId(MakeTreeKey(list_key, snapshot));
+      if (!reply.AddWithoutLookup(snapshot.name, node, S_IFDIR, ComputeNameCookie(snapshot.name))) {
+        co_return reply.Send();
+      }
+    }
+  }
+  co_return reply.Send();
+}
+
+Task<Status> SnapshotFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, GetRequiredBits(file.flags)));
+  fuse_reply_open(request, &file);
+  co_return Status{};
+}
+
+Task<Status> SnapshotFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  if (name.starts_with("user.")) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, S_IROTH));
+  }
+  co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
+}
+
+Task<Status> SnapshotFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  co_return FindListKey(node) ? ReplyUsage(request, {}) : co_await FileSystem::GetUsage(request, node);
+}
+
+}  // namespace rowan

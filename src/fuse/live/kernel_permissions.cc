@@ -1,0 +1,170 @@
+#include "fuse/live/kernel_permissions.h"
+
+#include <sys/stat.h>
+
+#include "lease/lease_keys.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxInodeCount = 16 * 1024;
+// An update occupies a worker thread, and its GETATTR may need another for a notification.
+constexpr size_t kMaxUpdateCount = 4;
+// An attempt fails only because of a request that began before the update.
+constexpr int kMaxUpdateAttemptCount = 32;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxUpdateRetryDelay = 50ms;
+// Most files are closed sooner, and then cost no query.
+constexpr Duration kOwnerWatchDelay = 100ms;
+constexpr Duration kMaxOwnerPollInterval = 1s;
+
+bool HasPermissions(const Attributes& attributes, const InodePermissions& permissions) {
+  return ((attributes.mode ^ permissions.mode) & (ACCESSPERMS | S_ISVTX)) == 0 &&
+         attributes.user_id == permissions.user_id && attributes.group_id == permissions.group_id;
+}
+
+bool HasSamePermissions(const Attributes& left, const Attributes& right) {
+  return HasPermissions(left, {right.mode, right.user_id, right.group_id});
+}
+
+// Setuid and setgid are ignored: they grant no access, and may be outdated in a leased answer.
+void UpdateEntry(KernelPermissions::Entry& entry, const Attributes& current) {
+  const Attributes previous = std::exchange(entry.attributes, current);
+  if (HasSamePermissions(previous, current)) return;
+  const uint32_t added_bits = current.mode & ~previous.mode;
+  const bool is_restricted = previous.user_id != current.user_id || previous.group_id != current.group_id ||
+                             (previous.mode & ~current.mode & ACCESSPERMS) != 0 || (added_bits & S_ISVTX) != 0;
+  entry.has_changed = entry.needs_update = true;
+  if (previous.user_id != current.user_id) entry.former_owner_id = previous.user_id;
+  entry.has_pending_restriction |= is_restricted;
+}
+
+}  // namespace
+
+KernelPermissions::KernelPermissions(Runtime& runtime, VolumeClient& client, InodeRefresher refresh_inode)
+    : runtime_(runtime),
+      client_(client),
+      refresh_inode_(std::move(refresh_inode)),
+      entries_(kMaxInodeCount),
+      update_slots_(kMaxUpdateCount) {}
+
+Task<> KernelPermissions::WaitForUpdate(InodeId inode) {
+  if (const auto found = updates_.find(inode); found != updates_.end()) co_await found->second.finished.Get();
+}
+
+Task<> KernelPermissions::PrepareReply(Attributes attributes, bool is_open) {
+  const InodeId inode = attributes.inode;
+  // An update in progress may have older attributes than this reply. The next one cannot.
+  if (updates_.contains(inode)) co_await WaitForUpdate(inode);
+  if (!updates_.contains(inode)) {
+    RecordReply(attributes, is_open);
+    if (!entries_.Find(inode)->needs_update) co_return;
+    updates_.try_emplace(inode);
+    update_tasks_.Spawn(RunUpdate(inode));
+  }
+  co_await WaitForUpdate(inode);
+}
+
+Task<> KernelPermissions::RunUpdate(InodeId inode) {
+  const Semaphore::Permit permit = co_await update_slots_.Acquire();
+  Backoff backoff(runtime_, kMinRetryDelay, kMaxUpdateRetryDelay);
+  for (int attempt = 0; attempt < kMaxUpdateAttemptCount; ++attempt) {
+    const std::optional<InodePermissions> permissions = co_await refresh_inode_(inode);
+    Entry* const entry = entries_.Find(inode);
+    if (entry == nullptr) break;
+    entry->needs_update = false;
+    if (!permissions) break;
+    if (HasPermissions(entry->attributes, *permissions)) {
+      entry->has_pending_restriction = false;
+      break;
+    }
+    co_await backoff.Wait();
+  }
+  updates_.extract(inode).mapped().finished.Set(true);
+}
+
+// PageCache makes the kernel discard a reply that shows a larger size. So each answer is used twice, or no attempt
+// would succeed while another host appends.
+Task<Result<Attributes>> KernelPermissions::AnswerUpdate(InodeId inode) {
+  if (const auto update = updates_.find(inode); update != updates_.end()) {
+    const std::optional<Attributes> answer = std::exchange(update->second.last_answer, std::nullopt);
+    const Entry* const entry = entries_.Find(inode);
+    if (answer && entry != nullptr && HasSamePermissions(*answer, entry->attributes)) co_return *answer;
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await client_.reader().RunQuery(GetAttributesQuery{inode}));
+  if (const auto update = updates_.find(inode); update != updates_.end()) {
+    update->second.last_answer = attributes;
+    RecordUnsentAttributes(attributes);
+  }
+  co_return attributes;
+}
+
+void KernelPermissions::AddHandle(InodeId inode, uint64_t handle) {
+  OwnerWatch& watch = owner_watches_[GetPermissionsKey(client_.volume().id, inode)];
+  if (watch.handles.empty()) watch.task.Spawn(WatchOwner(inode, watch.revoked));
+  watch.handles.insert(handle);
+}
+
+void KernelPermissions::RemoveHandle(InodeId inode, uint64_t handle) {
+  const auto found = owner_watches_.find(GetPermissionsKey(client_.volume().id, inode));
+  if (found == owner_watches_.end()) return;
+  found->second.handles.erase(handle);
+  if (found->second.handles.empty()) owner_watches_.erase(found);
+}
+
+void KernelPermissions::HandleRevocation(LeaseKey key) {
+  if (const auto found = owner_watches_.find(key); found != owner_watches_.end()) found->second.revoked.NotifyAll();
+}
+
+// It costs no message while the permissions are leased. A revocation precedes its change, so polling follows it.
+Task<> KernelPermissions::WatchOwner(InodeId inode, WaitQueue& revoked) {
+  const GetAttributesQuery query{inode, /*is_for_traversal=*/true};
+  ViewReader& reader = client_.reader();
+  for (Duration interval = kOwnerWatchDelay;;) {
+    const bool is_revoked = co_await WaitUntil(runtime_, revoked, runtime_.Now() + interval);
+    interval = is_revoked ? kMinRetryDelay : std::min(2 * interval, kMaxOwnerPollInterval);
+    const std::optional<Attributes> attributes = co_await reader.PeekAttributes(query);
+    const Entry* const entry = entries_.Find(inode);
+    if (attributes && (entry == nullptr || entry->needs_update || entry->attributes.user_id != attributes->user_id)) {
+      co_await PrepareReply(*attributes, /*is_open=*/true);
+    }
+    if (reader.FindLeasedAttributes(query)) interval = kMaxOwnerPollInterval;
+  }
+}
+
+void KernelPermissions::RecordReply(const Attributes& attributes, bool is_open) {
+  Entry* const entry = entries_.Find(attributes.inode);
+  if (entry == nullptr) {
+    // An open file has had earlier replies, whose entry has been evicted or was a predecessor's.
+    entries_.Insert(attributes.inode, {.attributes = attributes, .has_changed = is_open, .needs_update = is_open});
+    return;
+  }
+  UpdateEntry(*entry, attributes);
+  entry->has_pending_restriction &= is_open;
+  if (entry->former_owner_id && !owner_watches_.contains(GetPermissionsKey(client_.volume().id, attributes.inode))) {
+    entry->former_owner_id.reset();
+  }
+}
+
+void KernelPermissions::RecordMutation(const Operation& operation, const MutationResult& result) {
+  if (!result.attributes) return;
+  const Attributes& attributes = *result.attributes;
+  Entry* const entry = entries_.Find(attributes.inode);
+  const auto* const change = std::get_if<SetAttributes>(&operation);
+  if (entry == nullptr) {
+    if (std::holds_alternative<CreateInode>(operation)) entries_.Insert(attributes.inode, {attributes});
+  } else if (change != nullptr && (change->mode || change->user_id || change->group_id)) {
+    entry->attributes = attributes;  // The kernel has them before the call returns.
+  } else {
+    UpdateEntry(*entry, attributes);
+  }
+}
+
+void KernelPermissions::RecordUnsentAttributes(const Attributes& attributes) {
+  if (Entry* const entry = entries_.Find(attributes.inode)) return UpdateEntry(*entry, attributes);
+  entries_.Insert(
+      attributes.inode,
+      {.attributes = attributes, .has_changed = true, .needs_update = true, .has_pending_restriction = true});
+}
+
+}  // namespace rowan

@@ -1,0 +1,85 @@
+// Keeps the kernel's copy of each inode's mode and owner current, because the kernel checks permissions against it
+// (I19). journal/inferences.md has the evidence from the kernel's source.
+//
+// The kernel discards the attributes of a LOOKUP or GETATTR reply that a write, a notification or another reply has
+// overtaken, and no notification sets a mode or an owner. So before a reply with changed permissions, the mount runs an
+// *update*: it delays the inode's other requests, and calls `stat` on the inode until the kernel has taken a reply.
+//
+// The kernel sends no request before it checks the owner for fchmod, fchown, futimens or a change of an ACL. So the
+// mount watches the owners of open inodes, and repeats the checks of every inode whose permissions have changed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/lru_cache.h"
+#include "client/volume_client.h"
+#include "fuse/device/inode_probe.h"
+
+namespace rowan {
+
+class KernelPermissions {
+ public:
+  struct Entry {
+    Attributes attributes;  // The last that were recorded.
+    // If false, the kernel has never had another mode or owner than those of `attributes`.
+    bool has_changed = false;
+    // The permissions have changed since the last update began.
+    bool needs_update = false;
+    // A change has removed access, and the kernel is not known to have it.
+    bool has_pending_restriction = false;
+    // The owner before another host's last chown, until the inode is closed. The kernel may have checked a call of that
+    // user just before an update.
+    std::optional<uint32_t> former_owner_id;
+  };
+  // As FuseConnection::RefreshInode.
+  using InodeRefresher = std::function<Task<std::optional<InodePermissions>>(InodeId)>;
+
+  KernelPermissions(Runtime& runtime, VolumeClient& client, InodeRefresher refresh_inode);
+
+  // Call it before the reply to a LOOKUP or GETATTR. `is_open` says whether this host has a handle of the file.
+  Task<> PrepareReply(Attributes attributes, bool is_open);
+  // Call it first in every other request whose reply makes the kernel discard the attributes of `inode`.
+  Task<> WaitForUpdate(InodeId inode);
+  // The attributes for a GETATTR that an update has sent.
+  Task<Result<Attributes>> AnswerUpdate(InodeId inode);
+
+  // As PrepareReply, for a reply by which the kernel checks nothing.
+  void RecordReply(const Attributes& attributes, bool is_open);
+  // For this host's own change. The kernel never discards the reply to a SETATTR or a creation.
+  void RecordMutation(const Operation& operation, const MutationResult& result);
+  // For current attributes that the kernel has not requested.
+  void RecordUnsentAttributes(const Attributes& attributes);
+  // Null if nothing is known. The pointer is valid until the next call that records attributes.
+  const Entry* Find(InodeId inode) { return entries_.Find(inode); }
+
+  // While `inode` has a handle, another host's chown causes an update without any request.
+  void AddHandle(InodeId inode, uint64_t handle);
+  void RemoveHandle(InodeId inode, uint64_t handle);
+  void HandleRevocation(LeaseKey key);
+
+ private:
+  struct Update {
+    Future<bool> finished;
+    std::optional<Attributes> last_answer;
+  };
+  struct OwnerWatch {
+    std::set<uint64_t> handles;
+    WaitQueue revoked;
+    TaskGroup task;
+  };
+
+  Task<> RunUpdate(InodeId inode);
+  Task<> WatchOwner(InodeId inode, WaitQueue& revoked);
+
+  Runtime& runtime_;
+  VolumeClient& client_;
+  InodeRefresher refresh_inode_;
+  LruCache<InodeId, Entry> entries_;
+  std::map<InodeId, Update> updates_;
+  Semaphore update_slots_;
+  std::map<LeaseKey, OwnerWatch> owner_watches_;
+  TaskGroup update_tasks_;
+};
+
+}  // namespace rowan

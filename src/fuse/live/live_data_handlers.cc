@@ -1,0 +1,243 @@
+// The handlers of LiveFileSystem that read or change the data of open files.
+#include <linux/falloc.h>
+
+#include "base/log.h"
+#include "fuse/caller/shared_mappings.h"
+#include "fuse/device/replies.h"
+#include "fuse/live/live_file_system.h"
+#include "fuse/page_cache/masked_write.h"
+#include "rpc/schema/extents_checksum.h"
+
+namespace rowan {
+namespace {
+
+// The reply to COPY_FILE_RANGE has a 32-bit size.
+constexpr uint64_t kMaxCopyBytes = kGiB;
+// RWF_NOAPPEND, which is newer than Debian 12's headers.
+constexpr int kNoAppendFlag = 0x20;
+
+}  // namespace
+
+void LiveFileSystem::JoinSplitCalls(size_t request_page_count) {
+  split_reads_.emplace(
+      connection().runtime(), client_.reader(), request_page_count,
+      [this](InodeId inode, ByteRange range) {
+        return ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset));
+      },
+      std::bind_front(&LiveFileSystem::FetchAttributes, this));
+  if (connection().is_resuming()) split_reads_->ExpectUnknownFirstParts();
+  split_writes_.emplace(connection().runtime(), *client_.retained_memory(), request_page_count);
+}
+
+Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
+  return baselines_.RecordExtension(
+      InodeId(node), std::bind_front(&FuseConnection::CountCachedBytes, &connection(), nodes_.GetNode(InodeId(node))));
+}
+
+bool LiveFileSystem::MayHaveDirtyPages(fuse_ino_t node) const {
+  const auto file = FindOpenFile(node);
+  return file && file->is_page_cached() && file->has_writable_handles();
+}
+
+Task<Result<Attributes>> LiveFileSystem::GetPrivileges(InodeId inode) {
+  if (const std::optional<Attributes> attributes = page_cache_.FindLastAttributes(inode)) co_return *attributes;
+  co_return co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true});
+}
+
+Task<Result<bool>> LiveFileSystem::RemovePrivileges(fuse_req_t request, InodeId inode) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await GetPrivileges(inode));
+  Caller caller = GetCaller(request);
+  co_return co_await privileges_.PrepareChange(caller, file);
+}
+
+Task<Status> LiveFileSystem::RemoveSetgid(fuse_req_t request, InodeId inode) {
+  const std::optional<Attributes> last_attributes = page_cache_.FindLastAttributes(inode);
+  if (last_attributes && (last_attributes->mode & S_ISGID) == 0) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file,
+                            co_await client_.reader().RunQuery(GetAttributesQuery{inode, /*is_for_traversal=*/true}));
+  Caller caller = GetCaller(request);
+  co_return co_await privileges_.RemoveSetgid(caller, file);
+}
+
+Task<Status> LiveFileSystem::Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) {
+  const CallPart part{
+      fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), size}, file.flags};
+  // Only a direct read has a lock owner.
+  return file.lock_owner != 0 ? ReadDirectly(request, part) : ReadPages(request, part);
+}
+
+Task<Status> LiveFileSystem::ReadDirectly(fuse_req_t request, CallPart part) {
+  if (split_reads_ && part.thread_id == 0 && !allows_split_io_) {
+    if (!std::exchange(has_refused_foreign_read_, true)) {
+      LogWarning(
+          "refusing reads from outside this PID namespace, which this kernel could tear; mount in the host's "
+          "namespace, or with --allow-split-io");
+    }
+    co_return MakeError(ErrorCode::kNotSupported);
+  }
+  const auto [offset, length] = part.range;
+  ROWAN_CO_ASSIGN_OR_RETURN(const BufferList data, co_await (split_reads_ ? split_reads_->Read(part)
+                                                                          : ReadFully(part.inode.value(), length,
+                                                                                      static_cast<off_t>(offset))));
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(part.inode.value(), part.handle));
+  if (!data.empty()) co_await page_cache_.PrepareReadReply(part.inode, offset + data.size());
+  co_return ReplyData(request, data);
+}
+
+Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
+  const auto [thread_id, inode, handle, range, open_flags] = part;
+  const auto open_file = FindOpenFile(inode.value());
+  if (open_file) {
+    open_file->RecordPageFault(thread_id, handle);
+    open_file->MarkPageCached();
+    if (open_file->needs_mapping_lock() &&
+        co_await MayHaveSharedWritableMapping(connection().runtime(), thread_id, InodeId(nodes_.GetNode(inode)))) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
+    }
+    if (open_file->has_writable_handles()) {
+      co_await baselines_.PrepareRead(inode, range);
+    }
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const BufferList data,
+      co_await page_cache_.ReadPages(part, ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset))));
+  if (open_file) ROWAN_CO_RETURN_IF_ERROR(open_file->CheckAllHandles());
+  // The kernel drops all pages at each mmap, so no page that precedes the first writable handle can become dirty.
+  if (open_file && open_file->has_writable_handles()) {
+    baselines_.RecordRead(inode, range, data);
+  }
+  co_return ReplyData(request, data);
+}
+
+Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
+  // The invalidation writes the dirty pages, which would otherwise be reported as holes.
+  if (MayHaveDirtyPages(node)) co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+  std::ignore = co_await client_.Flush(InodeId(node));
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
+  co_return co_await FileSystem::Seek(request, node, offset, whence, file);
+}
+
+Task<Status> LiveFileSystem::WritePages(OpenFile& file, WriteData write, Buffer data) {
+  const std::string mask = baselines_.ComputeChangeMask(write.inode, write.offset, data.view());
+  co_await file.BeginChange(/*thread_id=*/0);
+  Status status = co_await file.Flush();
+  if (status.ok()) {
+    status = co_await WriteMaskedBytes(client_, write, data, mask);
+  }
+  if (status.ok()) {
+    baselines_.RecordWrite(write.inode, write.offset, data.view());
+  } else {
+    baselines_.RecordFailedWrite(write.inode, write.offset, mask);
+    file.RecordFailure(UnfinishedCause::kWriteFailed);
+  }
+  co_return status;
+}
+
+Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset,
+                                   fuse_file_info file) {
+  const CallPart part{fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}};
+  WriteData write{.inode = part.inode, .offset = part.range.offset};
+  // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
+  if (file.writepage) {
+    const auto open_file = FindOpenFile(node);
+    ROWAN_CO_RETURN_IF_ERROR(co_await WritePages(*open_file, write, std::move(data)));
+  } else {
+    write.is_append = (file.flags & O_APPEND) != 0;
+    co_await kernel_permissions_.WaitForUpdate(part.inode);
+    Caller caller = GetCaller(request);
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes privileges, co_await GetPrivileges(part.inode));
+    ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.PrepareWrite(caller, privileges, write));
+    const bool is_deferred = (file.flags & (O_DSYNC | O_DIRECT)) == 0 && !write.removes_capabilities;
+    const auto commit = std::bind_front(&LiveFileSystem::WriteDirectly, this, part.thread_id, write, is_deferred);
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RunWrite(
+        part, split_writes_ ? split_writes_->Write(part, std::move(data), commit) : commit(std::move(data))));
+    if (write.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, part.inode));
+  }
+  fuse_reply_write(request, part.range.length);
+  co_return Status{};
+}
+
+// A request shows the handle's O_APPEND, but not the RWF_APPEND or RWF_NOAPPEND of one call. The kernel gives an append
+// the offset of its own file size, so the call is examined only if its offset and its handle's flag may disagree.
+Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data) {
+  const auto open_file = FindOpenFile(write.inode.value());
+  const bool may_be_append = page_cache_.MayBeKernelSize(write.inode, write.offset);
+  bool needs_call_flags = write.is_append && !may_be_append;
+  if (!write.is_append && may_be_append) {
+    WriteData write_to_hole = write;
+    write_to_hole.expected_extents_checksum = ComputeExtentsChecksum({});
+    const Status status = co_await open_file->Write(thread_id, write_to_hole, data, is_deferred);
+    if (status.code != ErrorCode::kConflict) co_return status;
+    needs_call_flags = true;
+    ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(write.inode));
+  }
+  if (needs_call_flags) {
+    const SystemCall call = co_await FindSystemCall(connection().runtime(), thread_id);
+    if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
+      write.is_append = (call.flags & RWF_APPEND) != 0;
+    }
+  }
+  co_return co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
+}
+
+// Nothing can be reserved, but a program that allocates in order to fail early is told what cannot fit now.
+Task<Status> LiveFileSystem::CheckQuota(InodeId inode, uint64_t length) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeUsage usage, co_await client_.reader().RunQuery(GetUsageQuery{}));
+  if (usage.quota_bytes == 0 || usage.used_bytes + length <= usage.quota_bytes) co_return Status{};
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes file, co_await FetchAttributes(inode));
+  const uint64_t min_added_bytes = length - std::min(length, file.allocated_bytes);
+  if (min_added_bytes == 0 || usage.used_bytes + min_added_bytes <= usage.quota_bytes) co_return Status{};
+  co_return MakeError(ErrorCode::kQuotaExceeded);
+}
+
+Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                                      fuse_file_info) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return MakeError(ErrorCode::kNotSupported);
+  AllocateRange allocation{.inode = InodeId(node),
+                           .range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(length)},
+                           .punches_hole = (mode & kZeroingModes) != 0,
+                           .extends_size = (mode & FALLOC_FL_KEEP_SIZE) == 0};
+  if (!allocation.punches_hole) ROWAN_CO_RETURN_IF_ERROR(co_await CheckQuota(allocation.inode, length));
+  ROWAN_CO_ASSIGN_OR_RETURN(allocation.clears_privilege_bits, co_await RemovePrivileges(request, allocation.inode));
+  if (allocation.extends_size) co_await RecordExtension(node);
+  const auto open_file = FindOpenFile(node);
+  co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
+  ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, allocation));
+  if (allocation.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, allocation.inode));
+  // The kernel would zero a part of a page in place, which would then differ from its baseline.
+  if (allocation.punches_hole && open_file->is_page_cached()) {
+    co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)), allocation.range);
+  }
+  if (allocation.extends_size) co_await page_cache_.PrepareExtension(allocation.inode, offset + length);
+  co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset,
+                                           fuse_file_info source_file, fuse_ino_t target, off_t target_offset,
+                                           fuse_file_info, size_t length, int /*flags*/) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckHandle(source, source_file.fh));
+  CopyRange copy{.source_inode = InodeId(source),
+                 .source_range = {static_cast<uint64_t>(source_offset), std::min(length, kMaxCopyBytes)},
+                 .target_inode = InodeId(target),
+                 .target_offset = static_cast<uint64_t>(target_offset)};
+  ROWAN_CO_ASSIGN_OR_RETURN(copy.clears_privilege_bits, co_await RemovePrivileges(request, copy.target_inode));
+  const auto target_file = FindOpenFile(target);
+  co_await target_file->BeginChange(fuse_req_ctx(request)->pid);
+  Result<MutationResult> copied = co_await client_.Mutate(copy);
+  // After EINVAL, programs copy with read and write.
+  if (!copied.ok() && copied.code() != ErrorCode::kInvalidArgument) {
+    target_file->RecordFailure(UnfinishedCause::kWriteFailed);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
+  if (result.range.length > 0) {
+    co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
+  }
+  if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
+  // The kernel ends a copy at the size that it last saw, without a request.
+  if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
+  fuse_reply_write(request, result.range.length);
+  co_return Status{};
+}
+
+}  // namespace rowan

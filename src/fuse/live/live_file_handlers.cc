@@ -1,0 +1,288 @@
+// The handlers of LiveFileSystem that open, close and lock files. The kernel sends RELEASE only after all other
+// requests on a handle have ended, so FindOpenFile finds the file of any request that names a handle.
+#include <sys/file.h>
+
+#include "fuse/caller/caller.h"
+#include "fuse/device/replies.h"
+#include "fuse/live/live_file_system.h"
+
+namespace rowan {
+namespace {
+
+// Each further attempt needs another host to have created and removed the name in between.
+constexpr int kMaxCreateAttemptCount = 64;
+constexpr Duration kShutdownTimeout = 5s;
+
+bool IsWritable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+FileLock ConvertToFileLock(const struct flock& range, uint64_t owner) {
+  const auto offset = static_cast<uint64_t>(range.l_start);
+  return {.type = range.l_type == F_RDLCK   ? LockType::kShared
+                  : range.l_type == F_WRLCK ? LockType::kExclusive
+                                            : LockType::kUnlocked,
+          .owner = owner,
+          .first_offset = offset,
+          .last_offset = range.l_len == 0 ? kMaxFileBytes : offset + range.l_len - 1,
+          .process_id = static_cast<uint32_t>(range.l_pid)};
+}
+
+struct flock ConvertToFlock(const FileLock& lock) {
+  if (lock.type == LockType::kUnlocked) return {.l_type = F_UNLCK};
+  return {.l_type = static_cast<short>(lock.type == LockType::kShared ? F_RDLCK : F_WRLCK),
+          .l_start = static_cast<off_t>(lock.first_offset),
+          .l_len = static_cast<off_t>(lock.last_offset == kMaxFileBytes ? 0 : lock.last_offset - lock.first_offset + 1),
+          .l_pid = static_cast<pid_t>(lock.process_id)};
+}
+
+}  // namespace
+
+class LiveFileSystem::PendingHandle {
+ public:
+  // A handle is its request's id, so a successor that repeats the request adds no second one.
+  PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
+      : owner_(owner), inode_(inode), handle_(current_task_context) {
+    std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
+    if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode);
+    file->AddHandle(handle_, IsWritable(flags));
+    file_ = file.get();
+    owner.kernel_permissions_.AddHandle(inode, handle_);
+  }
+  PendingHandle(const PendingHandle&) = delete;
+  PendingHandle& operator=(const PendingHandle&) = delete;
+  ~PendingHandle() {
+    if (handle_ != 0) owner_.handle_removals_.Spawn(owner_.RemoveHandle(inode_, handle_));
+  }
+
+  uint64_t id() const { return handle_; }
+  OpenFile& file() const { return *file_; }
+
+  // Replies to CREATE if `has_entry`, and otherwise to OPEN.
+  Task<Status> Reply(fuse_req_t request, Attributes attributes, int flags, bool has_entry) {
+    const bool keeps_pages =
+        co_await owner_.page_cache_.PrepareOpen(attributes, handle_, flags, fuse_req_ctx(request)->pid);
+    const fuse_entry_param entry = MakeEntry(attributes, owner_.nodes_.GetNode(inode_), 0);
+    owner_.connection().ReplyWithDirectHandle(request, std::exchange(handle_, 0), keeps_pages,
+                                              has_entry ? &entry : nullptr);
+    co_return Status{};
+  }
+
+ private:
+  LiveFileSystem& owner_;
+  InodeId inode_;
+  uint64_t handle_;
+  OpenFile* file_ = nullptr;
+};
+
+void LiveFileSystem::InheritOpenFiles() {
+  for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
+    const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
+    for (const auto& [handle, is_writable] : file->handles()) {
+      page_cache_.RestoreHandle(file->inode(), handle, is_writable);
+      kernel_permissions_.AddHandle(file->inode(), handle);
+    }
+    if (connection().fails_inherited_requests()) file->RecordFailure(UnfinishedCause::kWriteFailed);
+    if (file->has_handles()) open_files_[file->inode()] = file;
+  }
+}
+
+std::shared_ptr<OpenFile> LiveFileSystem::FindOpenFile(fuse_ino_t node) const {
+  const auto found = open_files_.find(InodeId(node));
+  return found != open_files_.end() ? found->second : nullptr;
+}
+
+Status LiveFileSystem::CheckHandle(fuse_ino_t node, uint64_t handle) const {
+  const auto file = FindOpenFile(node);
+  return file ? file->CheckHandle(handle) : Status{};
+}
+
+Task<Status> LiveFileSystem::Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
+                                    fuse_file_info file) {
+  CreateInode creation = MakeCreation(request, directory, name, mode);
+  creation.is_open_for_writing = IsWritable(file.flags);
+  creation.is_anonymous = name == kTemporaryFileName;
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    const Result<Attributes> created = co_await MutateInode(request, creation);
+    if (created.ok()) {
+      PendingHandle handle(*this, created->inode, file.flags);
+      if (creation.is_open_for_writing) handle.file().MarkUnfinished(fuse_req_ctx(request)->pid);
+      privileges_.RecordCreation(*created);
+      co_return co_await handle.Reply(request, *created, file.flags, /*has_entry=*/true);
+    }
+    if (created.code() != ErrorCode::kAlreadyExists || (file.flags & O_EXCL) != 0) co_return created.status();
+
+    // Another host has created the name since the kernel's lookup.
+    const auto existing = co_await client_.reader().RunQuery(LookupQuery{creation.directory, name});
+    if (existing.code() == ErrorCode::kNotFound) continue;
+    ROWAN_CO_RETURN_IF_ERROR(existing);
+    // After ESTALE the kernel repeats the path walk, but only once.
+    if (!S_ISREG(existing->mode)) break;
+    co_return co_await OpenInsteadOfCreating(request, creation.directory, *existing, file.flags);
+  }
+  co_return MakeError(ErrorCode::kStale);
+}
+
+Task<Status> LiveFileSystem::OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags) {
+  Caller caller = GetCaller(request);
+  const bool needs_truncation = (flags & O_TRUNC) != 0 && file.size > 0;
+  const Status permission = co_await permissions_.CheckOpenInsteadOfCreation(caller, directory, file, flags);
+  // The kernel knows the caller's groups, and decides when it repeats the call.
+  if (permission.code == ErrorCode::kPermissionDenied && !caller.HasKnownGroups()) {
+    co_return MakeError(ErrorCode::kStale);
+  }
+  ROWAN_CO_RETURN_IF_ERROR(permission);
+  // A GETATTR without a thread id is certain to be of this call only if no other call can have reached the file.
+  if (needs_truncation && caller.thread_id() == 0 &&
+      (kernel_permissions_.Find(file.inode) != nullptr || open_files_.contains(file.inode))) {
+    co_return MakeError(ErrorCode::kStale);
+  }
+  kernel_permissions_.RecordReply(file, open_files_.contains(file.inode));
+  PendingHandle handle(*this, file.inode, flags);
+  if (needs_truncation) pending_truncations_.Add(caller.thread_id(), file.inode, handle.id());
+  co_return co_await handle.Reply(request, file, flags, /*has_entry=*/true);
+}
+
+Task<Status> LiveFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await resolver_.AnswerOpen(caller, InodeId(node), file.flags));
+  PendingHandle handle(*this, attributes.inode, file.flags);
+  // The flag arrives only on a mount that Rowan 0.2 has created, with FUSE_CAP_ATOMIC_O_TRUNC.
+  if ((file.flags & O_TRUNC) != 0) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, handle.id()));
+    page_cache_.RecordExactSize(attributes);
+  }
+  co_return co_await handle.Reply(request, attributes, file.flags, /*has_entry=*/false);
+}
+
+Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle) {
+  Caller caller = GetCaller(request);
+  const auto open_file = FindOpenFile(file.inode.value());
+  ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, file));
+  if (clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.RemoveSetgid(caller, file));
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const MutationResult result,
+      co_await open_file->Truncate(caller.thread_id(), open_file->IsWritable(handle), clears_privilege_bits));
+  co_return result.attributes.value_or(file);
+}
+
+Task<Result<Attributes>> LiveFileSystem::CommitAttributes(fuse_req_t request, SetAttributes change) {
+  const auto open_file = FindOpenFile(change.inode.value());
+  // The SETATTR of O_TRUNC names no handle, and so looks like that of `truncate`. In the latter case the last writer
+  // may close the file meanwhile, and then the removal of this handle finishes it.
+  std::optional<PendingHandle> handle;
+  if (change.size == 0 && !change.is_open_for_writing && open_file && open_file->has_writable_handles()) {
+    handle.emplace(*this, change.inode, O_WRONLY);
+    change.is_open_for_writing = true;
+  }
+  if (open_file && change.is_open_for_writing) co_await open_file->BeginChange(fuse_req_ctx(request)->pid);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, change));
+  if (open_file && change.size == 0) open_file->ClearFailure();
+  co_return attributes;
+}
+
+// FOPEN_NOFLUSH is not an option even for readers: FLUSH is the only notice that a process's fcntl locks have ended.
+Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  const auto open_file = FindOpenFile(node);
+  open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
+  co_return open_file->IsWritable(file.fh) ? co_await Sync(request, node, 0, file) : ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info file) {
+  const auto open_file = FindOpenFile(node);
+  page_cache_.RecordWriterReturn(open_file->inode(), fuse_req_ctx(request)->pid);
+  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Flush());
+  ROWAN_CO_RETURN_IF_ERROR(open_file->CheckHandle(file.fh));
+  co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  co_await RemoveHandle(InodeId(node), file.fh);
+  co_return ReplySuccess(request);
+}
+
+Task<> LiveFileSystem::RemoveHandle(InodeId inode, uint64_t handle) {
+  pending_truncations_.Remove(handle);
+  kernel_permissions_.RemoveHandle(inode, handle);
+  const auto file = FindOpenFile(inode.value());
+  if (!file) co_return;  // The predecessor has removed it.
+  page_cache_.RemoveHandle(inode, handle);
+  co_await file->RemoveHandle(handle);
+  if (!file->has_writable_handles()) {
+    baselines_.ForgetFile(inode);
+  }
+  if (!file->has_handles()) open_files_.erase(inode);
+}
+
+Task<Status> LiveFileSystem::TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file,
+                                           struct flock range) {
+  const auto open_file = FindOpenFile(node);
+  ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict,
+                            co_await open_file->TestLock(ConvertToFileLock(range, file.lock_owner)));
+  range = ConvertToFlock(conflict);
+  fuse_reply_lock(request, &range);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range,
+                                          int waits) {
+  return AcquireLock(request, node, file.fh, ConvertToFileLock(range, file.lock_owner), waits != 0);
+}
+
+Task<Status> LiveFileSystem::SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation) {
+  const FileLock lock{.type = (operation & LOCK_SH) != 0   ? LockType::kShared
+                              : (operation & LOCK_EX) != 0 ? LockType::kExclusive
+                                                           : LockType::kUnlocked,
+                      .is_flock = true,
+                      .owner = file.lock_owner,
+                      .process_id = static_cast<uint32_t>(fuse_req_ctx(request)->pid)};
+  return AcquireLock(request, node, file.fh, lock, (operation & LOCK_NB) == 0);
+}
+
+Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock,
+                                         bool waits) {
+  const auto open_file = FindOpenFile(node);
+  // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
+  // holder's changes are in the mapping once a lock is granted.
+  if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
+    co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+  }
+  while (true) {
+    const Status status = co_await open_file->SetLock(lock, handle);
+    if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
+      co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+    }
+    if (status.ok()) co_return ReplySuccess(request);
+    if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;
+    ROWAN_CO_RETURN_IF_ERROR(
+        co_await open_file->WaitForLock(lock, [request] { return fuse_req_interrupted(request) != 0; }));
+  }
+}
+
+Task<> LiveFileSystem::PrepareHandover() {
+  co_await client_.StopBuffering();
+  co_await client_.reader().ReturnLeases();
+}
+
+Task<Status> LiveFileSystem::FlushOpenFiles() {
+  std::vector<Task<Status>> flushes;
+  flushes.reserve(open_files_.size());
+  for (const auto& [inode, file] : open_files_) flushes.push_back(file->Flush());
+  for (const Status& status : co_await RunAll(std::move(flushes))) ROWAN_CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::Shutdown() {
+  co_await JoinWithTimeout(runtime(), handle_removals_, kShutdownTimeout);
+  handle_removals_.Cancel();
+  const Status flush_status = co_await FlushOpenFiles();
+  // A forced unmount ends the connection just as a regular one does, so only a RELEASE proves that a file was closed.
+  const auto finish = [](OpenFile& file) -> Task<> { std::ignore = co_await file.Finish(); };
+  TaskGroup closes;
+  for (const auto& [inode, file] : open_files_) {
+    if (!file->has_writable_handles()) closes.Spawn(finish(*file));
+  }
+  co_await JoinWithTimeout(runtime(), closes, kShutdownTimeout);
+  co_return flush_status;
+}
+
+}  // namespace rowan

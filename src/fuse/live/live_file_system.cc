@@ -1,0 +1,372 @@
+#include "fuse/live/live_file_system.h"
+
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "base/log.h"
+#include "fuse/device/replies.h"
+#include "fuse/immutable/snapshot_file_system.h"
+
+namespace rowan {
+namespace {
+
+static_assert(kRootInode.value() == FUSE_ROOT_ID);
+
+constexpr auto kMutation = RequestKind::kMutation;
+constexpr std::string_view kAclNamePrefix = "system.posix_acl_";
+
+uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
+
+}  // namespace
+
+LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client, NodeMap nodes,
+                               SnapshotFileSystem& snapshots, const LiveMountOptions& options)
+    : FileSystem(connection),
+      client_(client),
+      nodes_(nodes),
+      snapshots_(snapshots),
+      allows_split_io_(options.allows_split_io),
+      kernel_cache_(connection, nodes, client.reader(), options.uses_kernel_cache,
+                    [this](LeaseKey key) { kernel_permissions_.HandleRevocation(key); }),
+      baselines_(connection.runtime(), *client.retained_memory(), getpagesize(),
+                 options.mapping_memory_bytes.value_or(GetDefaultMappingMemoryBytes()),
+                 [&connection, nodes](InodeId inode, ByteRange range) {
+                   return connection.InvalidateContent(nodes.GetNode(inode), range);
+                 }),
+      page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
+      busy_entries_(connection.runtime()),
+      moved_directories_(connection.runtime()),
+      pending_truncations_(connection.runtime(), *client.retained_memory()),
+      kernel_permissions_(
+          connection.runtime(), client,
+          [&connection, nodes](InodeId inode) { return connection.RefreshInode(nodes.GetNode(inode)); }),
+      permissions_(client.reader(), &kernel_permissions_,
+                   [this](InodeId inode) {
+                     const auto file = FindOpenFile(inode.value());
+                     return file && file->has_writable_handles();
+                   }),
+      resolver_(connection.runtime(), client.reader(), connection.inspector(), permissions_, options.uses_kernel_cache),
+      privileges_(client) {
+  InheritOpenFiles();
+  client_.SetHeldInodeLister([this] { return ListHeldInodes(); });
+  client_.SetLossHandler([this](InodeId inode) {
+    if (const auto file = FindOpenFile(inode.value())) file->FailHandles();
+  });
+  client_.reader().EnableWriterLeases();
+}
+
+LiveFileSystem::~LiveFileSystem() {
+  client_.SetLossHandler(nullptr);
+  client_.SetHeldInodeLister([] { return std::vector<InodeId>(); });
+}
+
+// READDIRPLUS is left out: with zero timeouts the kernel would look every name up again anyway.
+fuse_lowlevel_ops LiveFileSystem::GetOperations() const {
+  using Self = LiveFileSystem;
+  fuse_lowlevel_ops operations = FileSystem::GetOperations();
+  operations.lookup = kCallback<&Self::Lookup>;
+  operations.getattr = kCallback<&Self::GetAttributes>;
+  operations.setattr = kCallback<&Self::ChangeAttributes, kMutation>;
+  operations.opendir = kCallback<&Self::OpenDirectory>;
+  operations.readdir = kCallback<&Self::ReadDirectory>;
+  operations.mknod = kCallback<&Self::MakeNode, kMutation>;
+  operations.mkdir = kCallback<&Self::MakeDirectory, kMutation>;
+  operations.symlink = kCallback<&Self::MakeSymlink, kMutation>;
+  operations.link = kCallback<&Self::MakeLink, kMutation>;
+  operations.unlink = kCallback<&Self::Remove<false>, kMutation>;
+  operations.rmdir = kCallback<&Self::Remove<true>, kMutation>;
+  operations.rename = kCallback<&Self::Rename, kMutation>;
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value, size_t size,
+                           int flags) {
+    StartHandler(&Self::WriteXattr, kMutation, request, node, name, std::string(value, size), flags);
+  };
+  operations.removexattr = kCallback<&Self::RemoveXattr, kMutation>;
+  operations.create = kCallback<&Self::Create, kMutation>;
+  operations.open = kCallback<&Self::Open, kMutation>;
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, size_t size, off_t offset,
+                        fuse_file_info* file) {
+    StartHandler(&Self::Write, kMutation, request, node, Buffer::Copy({data, size}), offset, *file);
+  };
+  operations.fallocate = kCallback<&Self::Allocate, kMutation>;
+  operations.copy_file_range = kCallback<&Self::CopyFileRange, kMutation>;
+  operations.flush = kCallback<&Self::Flush, kMutation>;
+  // After ENOSYS the kernel would never send FSYNC again, not even to a successor that uses write-back.
+  operations.fsync = kCallback<&Self::Sync, kMutation>;
+  operations.release = kCallback<&Self::Release, kMutation>;
+  operations.getlk = kCallback<&Self::TestRangeLock>;
+  operations.setlk = kCallback<&Self::SetRangeLock, kMutation>;
+  operations.flock = kCallback<&Self::SetFlock, kMutation>;
+  return operations;
+}
+
+Task<Result<FileSystem::InodeLocation>> LiveFileSystem::LocateInode(fuse_ino_t node) {
+  // The client outlives this object, so the pointer owns nothing.
+  co_return InodeLocation{{std::shared_ptr<void>(), &client_.reader()}, InodeId(node)};
+}
+
+// The client gives up an unlinked inode one renewal interval after it has learned of the unlink, which covers the time
+// from a lookup to its open. A slower open gets ESTALE, upon which the kernel repeats the path walk.
+std::vector<InodeId> LiveFileSystem::ListHeldInodes() const {
+  std::vector<InodeId> inodes;
+  for (const auto& [inode, file] : open_files_) inodes.push_back(inode);
+  std::ranges::sort(inodes);
+  return inodes;
+}
+
+Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operation operation) {
+  kernel_cache_.RecordRequest(request);
+  Caller caller = GetCaller(request);
+  const Status permission = co_await permissions_.CheckMutation(caller, operation, client_.feature_version());
+  if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
+  resolver_.ForgetThread(caller.thread_id());
+  Result<MutationResult> result =
+      co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
+  if (!result.ok()) co_return result;
+  resolver_.RecordMutation(operation, *result);
+  kernel_permissions_.RecordMutation(operation, *result);
+  moved_directories_.RecordMutation(operation, *result);
+  co_return result;
+}
+
+Task<Result<Attributes>> LiveFileSystem::MutateInode(fuse_req_t request, Operation operation) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await Mutate(request, std::move(operation)));
+  if (!result.attributes) {
+    co_return MakeError(ErrorCode::kCorrupt, "result of version {} has no attributes", result.version);
+  }
+  co_return *result.attributes;
+}
+
+Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operation) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await Mutate(request, std::move(operation)));
+  co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
+  co_await page_cache_.PrepareReply(attributes);
+  co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
+}
+
+// The attributes have a zero timeout, so the kernel asks again before it shows a directory's times.
+Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  kernel_cache_.RecordRequest(request);
+  Caller caller = GetCaller(request);
+  const LookupQuery lookup = MakePathLookup(InodeId(directory), std::move(name));
+  Result<Attributes> found = co_await resolver_.AnswerLookup(caller, lookup);
+  if (found.code() == ErrorCode::kStale) kernel_cache_.Bypass(lookup.directory);
+  if (found.code() == ErrorCode::kNotFound && lookup.name == kSnapshotListName) {
+    co_return snapshots_.ReplyWithSnapshotList(request, client_.volume(), lookup.directory,
+                                               nodes_.GetNode(lookup.directory));
+  }
+  if (found.code() == ErrorCode::kNotFound) co_return found.status();
+  if (!found.ok()) co_return co_await ReplyLookupError(request, lookup, found.status());
+  co_await pending_truncations_.WaitForHiddenCreator(found->inode);
+  co_await kernel_permissions_.PrepareReply(*found, open_files_.contains(found->inode));
+  if (S_ISDIR(found->mode) &&
+      co_await moved_directories_.NeedsAlias(caller.thread_id(), lookup.directory, found->inode)) {
+    co_return ReplyEntry(request, moved_directories_.MakeAliasEntry(nodes_, lookup.directory, *found));
+  }
+  // With a cached name, a squashed root would pass the directory unchecked.
+  if (S_ISDIR(found->mode) && !client_.volume().is_root_squashed && kernel_cache_.TryReplyEntry(request, lookup)) {
+    co_return Status{};
+  }
+  if (S_ISREG(found->mode) && IsPartial(*found)) {
+    found = co_await page_cache_.PreparePartialReply(*found);
+  } else if (S_ISREG(found->mode)) {
+    co_await page_cache_.PrepareReply(*found);
+  }
+  co_return ReplyEntry(request, MakeEntry(*found, nodes_.GetNode(found->inode), 0));
+}
+
+// Neither an outage nor one caller's lack of permission may make the kernel take a busy name for removed.
+Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error) {
+  InodeId inode;
+  if (error.code == ErrorCode::kPermissionDenied) {
+    const Result<Attributes> child = co_await client_.reader().RunQuery(lookup);
+    if (!child.ok()) co_return error;
+    if (S_ISDIR(child->mode)) inode = InodeId(nodes_.GetNode(child->inode));
+  } else if (ConvertToErrno(error.code) != EIO) {
+    co_return error;
+  }
+  if (!co_await busy_entries_.IsBusy(fuse_req_ctx(request)->pid, {lookup.name, inode})) co_return error;
+  if (error.code != ErrorCode::kPermissionDenied) {
+    LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
+  }
+  fuse_reply_err(request, ENOMEM);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, InodeId(node), S_IROTH));
+  file.fh = current_task_context;
+  kernel_permissions_.AddHandle(InodeId(node), file.fh);
+  fuse_reply_open(request, &file);
+  co_return Status{};
+}
+
+Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
+  Caller caller = GetCaller(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
+  const InodeId inode(node);
+  // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
+  if (name.starts_with(kAclNamePrefix) && !kernel_cache_.TryKeepAcl(inode)) {
+    co_await kernel_permissions_.WaitForUpdate(inode);
+    if (const std::optional<Attributes> file = page_cache_.FindLastAttributes(inode)) {
+      co_await page_cache_.PreparePartialReply(*file);  // Waits until no short read depends on the attributes.
+    }
+    connection().InvalidateAttributes(nodes_.GetNode(inode));
+  }
+  co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);
+}
+
+Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {
+  kernel_cache_.RecordRequest(request);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (connection().IsRefreshThread(thread_id)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await kernel_permissions_.AnswerUpdate(InodeId(node)));
+    co_await page_cache_.PrepareReply(attributes);
+    co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
+  }
+  const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes,
+                            co_await resolver_.AnswerGetAttributes(thread_id, InodeId(node), is_directory_check));
+  if (file.fh != 0) ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
+  if (const auto handle = pending_truncations_.FindHandle(thread_id, attributes.inode)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(attributes, co_await TruncateForOpen(request, attributes, *handle));
+    pending_truncations_.Remove(*handle);
+    resolver_.ForgetThread(thread_id);
+  }
+  co_await kernel_permissions_.PrepareReply(attributes, open_files_.contains(attributes.inode));
+  page_cache_.RecordWriterReturn(attributes.inode, thread_id);
+  // The request has a handle if it is for SEEK_END.
+  co_await page_cache_.PrepareReply(attributes, /*is_for_seek=*/file.fh != 0);
+  if (S_ISDIR(attributes.mode) && kernel_cache_.TryReplyAttributes(request, attributes.inode)) co_return Status{};
+  // Programs take a file without blocks for one hole.
+  if (attributes.allocated_bytes == 0 && MayHaveDirtyPages(node)) attributes.allocated_bytes = 1;
+  co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
+}
+
+Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask,
+                                              fuse_file_info file) {
+  const auto has = [mask](int field) { return (mask & field) != 0; };
+  SetAttributes change{.inode = InodeId(node),
+                       .sets_access_time_to_now = has(FUSE_SET_ATTR_ATIME_NOW),
+                       .sets_modification_time_to_now = has(FUSE_SET_ATTR_MTIME_NOW),
+                       .is_open_for_writing = has(FUSE_SET_ATTR_SIZE) && file.fh != 0};
+  // A kernel that checks permissions adds a mode to a truncation, but leaves the setgid bit in it too often.
+  if (has(FUSE_SET_ATTR_MODE) && !has(FUSE_SET_ATTR_SIZE)) change.mode = values.st_mode & ALLPERMS;
+  if (has(FUSE_SET_ATTR_UID)) change.user_id = values.st_uid;
+  if (has(FUSE_SET_ATTR_GID)) change.group_id = values.st_gid;
+  if (has(FUSE_SET_ATTR_SIZE)) change.size = values.st_size;
+  if (has(FUSE_SET_ATTR_ATIME) && !has(FUSE_SET_ATTR_ATIME_NOW)) change.access_time = ConvertToWallTime(values.st_atim);
+  if (has(FUSE_SET_ATTR_MTIME) && !has(FUSE_SET_ATTR_MTIME_NOW)) {
+    change.modification_time = ConvertToWallTime(values.st_mtim);
+  }
+  // The later write of a dirty page would replace the time. During a truncation the kernel writes no page.
+  if (has(FUSE_SET_ATTR_MTIME) && !change.size && MayHaveDirtyPages(node)) {
+    co_await connection().InvalidateContent(nodes_.GetNode(change.inode));
+  }
+  // The kernel leaves the time of an ftruncate to the file system.
+  if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;
+  if (change.size) {
+    Caller caller = GetCaller(request);
+    if (!change.is_open_for_writing) {
+      ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckAccess(caller, change.inode, S_IWOTH));
+    }
+    ROWAN_CO_ASSIGN_OR_RETURN(change.clears_privilege_bits, co_await RemovePrivileges(request, change.inode));
+    if (change.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, change.inode));
+    co_await RecordExtension(node);
+    co_await page_cache_.PrepareTruncation(change.inode, *change.size);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
+  page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
+  if (!change.size) co_await page_cache_.PrepareReply(attributes);
+  page_cache_.RecordExactSize(attributes);
+  co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
+}
+
+Task<Status> LiveFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
+                                           fuse_file_info) {
+  DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
+  const ReadDirectoryQuery query{InodeId(node), directory_offsets().GetCookie(reply.GetStartCookie()),
+                                 reply.GetMaxEntryCount()};
+  ROWAN_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await client_.reader().ListNames(query));
+  reply.AddDotEntries(nodes_.GetNode(query.directory), nodes_.GetNode(page.parent ? page.parent : query.directory));
+  for (size_t index = 0; index < page.entries.size(); ++index) {
+    const auto& [name, cookie, attributes] = page.entries[index];
+    const auto next_offset = directory_offsets().AssignOffset(page.entries, index, page.is_last);
+    if (!next_offset ||
+        !reply.AddWithoutLookup(name, nodes_.GetNode(attributes.inode), attributes.mode, *next_offset)) {
+      break;
+    }
+  }
+  co_return reply.Send();
+}
+
+Task<Status> LiveFileSystem::MakeNode(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode,
+                                      dev_t device) {
+  CreateInode creation = MakeCreation(request, directory, std::move(name), mode);
+  creation.device = device;
+  return MutateAndReplyEntry(request, std::move(creation));
+}
+
+Task<Status> LiveFileSystem::MakeDirectory(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode) {
+  return MutateAndReplyEntry(request, MakeCreation(request, directory, std::move(name), S_IFDIR | mode));
+}
+
+Task<Status> LiveFileSystem::MakeSymlink(fuse_req_t request, std::string target, fuse_ino_t directory,
+                                         std::string name) {
+  CreateInode creation = MakeCreation(request, directory, std::move(name), S_IFLNK | ACCESSPERMS);
+  creation.symlink_target = std::move(target);
+  return MutateAndReplyEntry(request, std::move(creation));
+}
+
+Task<Status> LiveFileSystem::MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name) {
+  CreateLink link{InodeId(node), InodeId(directory), std::move(name)};
+  if (const auto file = FindOpenFile(node)) {
+    link.is_being_written = file->is_unfinished() && file->has_writable_handles();
+  }
+  co_return co_await MutateAndReplyEntry(request, std::move(link));
+}
+
+template <bool kIsDirectory>
+Task<Status> LiveFileSystem::Remove(fuse_req_t request, fuse_ino_t directory, std::string name) {
+  return MutateAndReply(request, RemoveEntry{InodeId(directory), std::move(name), kIsDirectory});
+}
+
+Task<Status> LiveFileSystem::Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
+                                    fuse_ino_t target_directory, std::string target_name, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+    co_return MakeError(ErrorCode::kInvalidArgument);
+  }
+  const RenameMode mode = flags == RENAME_NOREPLACE  ? RenameMode::kNoReplace
+                          : flags == RENAME_EXCHANGE ? RenameMode::kExchange
+                                                     : RenameMode::kReplace;
+  co_return co_await MutateAndReply(request, RenameEntry{InodeId(source_directory), std::move(source_name),
+                                                         InodeId(target_directory), std::move(target_name), mode});
+}
+
+Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std::string name, std::string value,
+                                        int flags) {
+  const XattrMode mode = (flags & XATTR_CREATE) != 0    ? XattrMode::kCreate
+                         : (flags & XATTR_REPLACE) != 0 ? XattrMode::kReplace
+                                                        : XattrMode::kSet;
+  return MutateAndReply(request, SetXattr{InodeId(node), std::move(name), std::move(value), mode,
+                                          /*clears_setgid=*/(flags & kKeepsSetgidXattrFlag) == 0});
+}
+
+Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {
+  const bool is_acl = name.starts_with(kAclNamePrefix);
+  const auto result =
+      co_await Mutate(request, SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});
+  // As on a local file system, removing an absent ACL succeeds.
+  if (!result.ok() && !(is_acl && result.code() == ErrorCode::kNoAttribute)) co_return result.status();
+  co_return ReplySuccess(request);
+}
+
+}  // namespace rowan

@@ -1,0 +1,150 @@
+// A live volume. Every answer is a fresh read (I5), and the kernel caches only what KernelCache allows. Only mmap and
+// splice go through the page cache, which PageCache keeps consistent.
+//
+// The handlers receive inodes, which RoutingFileSystem has converted. Every id that goes to the kernel needs `nodes_`.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/caller/busy_entries.h"
+#include "fuse/device/file_system.h"
+#include "fuse/live/attribute_resolver.h"
+#include "fuse/live/kernel_cache.h"
+#include "fuse/live/live_mount.h"
+#include "fuse/live/moved_directories.h"
+#include "fuse/live/node_map.h"
+#include "fuse/live/open_file.h"
+#include "fuse/live/pending_truncations.h"
+#include "fuse/live/permissions.h"
+#include "fuse/live/privilege_remover.h"
+#include "fuse/live/split_reads.h"
+#include "fuse/live/split_writes.h"
+#include "fuse/page_cache/page_baselines.h"
+#include "fuse/page_cache/page_cache.h"
+
+namespace rowan {
+
+class SnapshotFileSystem;
+
+class LiveFileSystem final : public FileSystem {
+ public:
+  // FUSE_CAP_ATOMIC_O_TRUNC is left out, because the kernel can refuse an open after the reply to its OPEN (I19).
+  static constexpr unsigned kCapabilities =
+      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK | FUSE_CAP_AUTO_INVAL_DATA;
+
+  LiveFileSystem(FuseConnection& connection, VolumeClient& client, NodeMap nodes, SnapshotFileSystem& snapshots,
+                 const LiveMountOptions& options);
+  ~LiveFileSystem() override;
+
+  fuse_lowlevel_ops GetOperations() const override;
+  bool HasOpenFiles() const { return !open_files_.empty(); }
+  void ReleaseDirectory(InodeId inode, uint64_t handle) { kernel_permissions_.RemoveHandle(inode, handle); }
+  Task<> PrepareHandover() override;
+  // Call it before the first read or write if the kernel splits calls of up to kMaxIoBytes.
+  void JoinSplitCalls(size_t request_page_count);
+  // As VolumeClient::Flush, for every open file. Returns the first error.
+  Task<Status> FlushOpenFiles();
+  // Commits the queued writes after the connection has ended. Files that were still open stay unfinished.
+  Task<Status> Shutdown();
+
+ private:
+  // Removes its handle unless the kernel has received it.
+  class PendingHandle;
+
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  std::vector<InodeId> ListHeldInodes() const;
+  std::shared_ptr<OpenFile> FindOpenFile(fuse_ino_t node) const;
+  // As OpenFile::CheckHandle.
+  Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
+  Caller GetCaller(fuse_req_t request) const {
+    return {*fuse_req_ctx(request), connection().inspector(), client_.volume().is_root_squashed};
+  }
+  Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
+  // It checks the caller's permissions first.
+  Task<Result<MutationResult>> Mutate(fuse_req_t request, Operation operation);
+  Task<Result<Attributes>> MutateInode(fuse_req_t request, Operation operation);
+  Task<Status> MutateAndReply(fuse_req_t request, Operation operation);
+  Task<Status> MutateAndReplyEntry(fuse_req_t request, Operation operation);
+
+  // Names and attributes: live_file_system.cc.
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error);
+  Task<Status> OpenDirectory(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) override;
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> ChangeAttributes(fuse_req_t request, fuse_ino_t node, struct stat values, int mask, fuse_file_info file);
+  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+  Task<Status> MakeNode(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, dev_t device);
+  Task<Status> MakeDirectory(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode);
+  Task<Status> MakeSymlink(fuse_req_t request, std::string target, fuse_ino_t directory, std::string name);
+  Task<Status> MakeLink(fuse_req_t request, fuse_ino_t node, fuse_ino_t directory, std::string name);
+  template <bool kIsDirectory>
+  Task<Status> Remove(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Status> Rename(fuse_req_t request, fuse_ino_t source_directory, std::string source_name,
+                      fuse_ino_t target_directory, std::string target_name, unsigned flags);
+  Task<Status> WriteXattr(fuse_req_t request, fuse_ino_t node, std::string name, std::string value, int flags);
+  Task<Status> RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name);
+
+  // Open files: live_file_handlers.cc.
+  void InheritOpenFiles();
+  Task<Status> Create(fuse_req_t request, fuse_ino_t directory, std::string name, mode_t mode, fuse_file_info file);
+  Task<Status> Open(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  // For a CREATE that has found `file` in `directory`.
+  Task<Status> OpenInsteadOfCreating(fuse_req_t request, InodeId directory, Attributes file, int flags);
+  // Empties `file` for the O_TRUNC of the open that adds `handle`.
+  Task<Result<Attributes>> TruncateForOpen(fuse_req_t request, Attributes file, uint64_t handle);
+  // Commits a SETATTR. A truncation of a file that is open for writing makes it unfinished (I17).
+  Task<Result<Attributes>> CommitAttributes(fuse_req_t request, SetAttributes change);
+  Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
+  Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<> RemoveHandle(InodeId inode, uint64_t handle);
+  Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range);
+  Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range, int waits);
+  Task<Status> SetFlock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, int operation);
+  Task<Status> AcquireLock(fuse_req_t request, fuse_ino_t node, uint64_t handle, FileLock lock, bool waits);
+
+  // Data: live_data_handlers.cc.
+  Task<> RecordExtension(fuse_ino_t node);
+  bool MayHaveDirtyPages(fuse_ino_t node) const;
+  // The attributes by which a change of data removes privileges. Those of an open file may be as old as its open.
+  Task<Result<Attributes>> GetPrivileges(InodeId inode);
+  // As PrivilegeRemover::PrepareChange.
+  Task<Result<bool>> RemovePrivileges(fuse_req_t request, InodeId inode);
+  // As PrivilegeRemover::RemoveSetgid.
+  Task<Status> RemoveSetgid(fuse_req_t request, InodeId inode);
+  Task<Status> Read(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file) override;
+  Task<Status> ReadDirectly(fuse_req_t request, CallPart part);
+  Task<Status> ReadPages(fuse_req_t request, CallPart part);
+  Task<Status> Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) override;
+  Task<Status> Write(fuse_req_t request, fuse_ino_t node, Buffer data, off_t offset, fuse_file_info file);
+  Task<Status> WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data);
+  Task<Status> WritePages(OpenFile& file, WriteData write, Buffer data);
+  Task<Status> CheckQuota(InodeId inode, uint64_t length);
+  Task<Status> Allocate(fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length, fuse_file_info file);
+  Task<Status> CopyFileRange(fuse_req_t request, fuse_ino_t source, off_t source_offset, fuse_file_info source_file,
+                             fuse_ino_t target, off_t target_offset, fuse_file_info target_file, size_t length,
+                             int flags);
+
+  VolumeClient& client_;
+  const NodeMap nodes_;
+  SnapshotFileSystem& snapshots_;
+  const bool allows_split_io_;
+  bool has_refused_foreign_read_ = false;
+  KernelCache kernel_cache_;
+  PageBaselines baselines_;  // Of the files that are open for writing.
+  PageCache page_cache_;
+  BusyEntries busy_entries_;
+  MovedDirectories moved_directories_;
+  PendingTruncations pending_truncations_;
+  KernelPermissions kernel_permissions_;
+  PermissionChecker permissions_;
+  AttributeResolver resolver_;
+  PrivilegeRemover privileges_;
+  std::optional<SplitReads> split_reads_;
+  std::optional<SplitWrites> split_writes_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;
+  TaskGroup handle_removals_;
+};
+
+}  // namespace rowan

@@ -1,0 +1,144 @@
+#include "fuse/live/live_mount.h"
+
+#include <fstream>
+
+#include "base/log.h"
+#include "fuse/immutable/immutable_file_system.h"
+#include "fuse/live/routing_file_system.h"
+#include "rpc/schema/granted_volumes.h"
+
+namespace rowan {
+namespace {
+
+constexpr const char* kPageLimitPath = "/proc/sys/fs/fuse/max_pages_limit";
+constexpr unsigned kFixedPageLimit = 256;
+// With less, the pages of one read could be evicted before their first use.
+constexpr uint64_t kMinMappingMemoryBytes = 16 * kMiB;
+
+// Returns the limit on the pages of one request. It is fixed before Linux 6.13, and only root can raise it.
+unsigned RaisePageLimit() {
+  unsigned limit = 0;
+  if (!(std::ifstream(kPageLimitPath) >> limit)) return kFixedPageLimit;
+  if (limit >= kMaxRequestPages || !(std::ofstream(kPageLimitPath) << kMaxRequestPages << std::flush)) return limit;
+  LogInfo("raised fs.fuse.max_pages_limit from {} to {}", limit, kMaxRequestPages);
+  return kMaxRequestPages;
+}
+
+void AdaptToKernel(VolumeTable& volumes, const KernelFeatures& features, unsigned page_limit) {
+  if (const unsigned page_count = features.GetRequestPageCount(page_limit); page_count < kMaxRequestPages) {
+    LogInfo("the kernel splits reads and writes after {} pages; the mount joins their parts", page_count);
+    volumes.JoinSplitCalls(page_count);
+  }
+  if (!features.AllowsSharedMappings()) {
+    LogWarning("mmap with MAP_SHARED fails with ENODEV on this live mount: it needs Linux 6.6 or later");
+  }
+}
+
+// For a takeover. The kernel's nodes cannot move to another tree, so only a new mount can serve a replaced source.
+Task<Status> CheckInheritedSource(ServerPool& pool, VolumeClient& client, const std::string& snapshot_name,
+                                  InodeId directory, const LiveMountOptions& options) {
+  const auto make_error = [&](std::string_view subject) {
+    return MakeError(ErrorCode::kStale, "cannot mount {:?}: the {} that {:?} shows has been removed; unmount it first",
+                     options.source_name, subject, options.mount_point);
+  };
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await pool.Call(FindVolumeRequest{client.volume().name}));
+  if (volume.id != client.volume().id) {
+    co_return make_error("volume");
+  }
+  if (!snapshot_name.empty()) {
+    // A mount keeps a deleted snapshot, so only a new one of that name conflicts.
+    const Result<Version> snapshot = co_await FindSnapshot(pool, volume, snapshot_name);
+    if (snapshot.ok() && *snapshot != client.reader().view().snapshot) {
+      co_return make_error("snapshot");
+    }
+    co_return snapshot.code() == ErrorCode::kNotFound ? Status() : snapshot.status();
+  }
+  if (directory == kRootInode) {
+    co_return Status{};
+  }
+  const Result<Attributes> attributes = co_await client.reader().RunQuery(GetAttributesQuery{directory});
+  if (attributes.code() == ErrorCode::kStale || (attributes.ok() && attributes->link_count == 0)) {
+    co_return make_error("directory");
+  }
+  co_return attributes.status();
+}
+
+FuseOptions MakeFuseOptions(const LiveMountOptions& options, unsigned capabilities) {
+  return {.mount_point = options.mount_point,
+          .source_name = options.source_name,
+          .allows_other_users = options.allows_other_users,
+          .selinux_contexts = options.selinux_contexts,
+          .is_read_only = options.is_read_only,
+          .capabilities = capabilities};
+}
+
+}  // namespace
+
+Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMountOptions& options) {
+  if (client.volume().is_block) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a block volume: use `rowan nbd`",
+                        client.volume().name);
+  }
+  if (options.directory_path.empty()) {
+    co_return kRootInode;
+  }
+  const Result<Attributes> directory = co_await client.reader().ResolvePath(options.directory_path);
+  if (!directory.ok()) {
+    co_return MakeError(directory.code(), "cannot mount {:?}: {}", options.source_name, directory.status());
+  }
+  if (!S_ISDIR(directory->mode)) {
+    co_return MakeError(ErrorCode::kNotDirectory, "cannot mount {:?}: it is {}", options.source_name,
+                        S_ISLNK(directory->mode) ? "a symbolic link" : "not a directory");
+  }
+  co_return directory->inode;
+}
+
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeClient& client,
+                                std::string snapshot_name, LiveMountOptions options, SupervisorLink& supervisor) {
+  if (supervisor.is_taking_over()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckInheritedSource(pool, client, snapshot_name, kRootInode, options));
+  }
+  options.is_read_only = true;
+  FuseConnection connection(runtime, supervisor, MakeFuseOptions(options, ImmutableFileSystem::kCapabilities));
+  ImmutableFileSystem file_system(connection);
+  const std::shared_ptr<ViewReader> reader(&client.reader(), [](ViewReader*) {});
+  ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(reader, FindMountedDirectory(client, options)));
+  co_return co_await connection.Serve(file_system);
+}
+
+Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
+                            LiveMountOptions options, SupervisorLink& supervisor) {
+  if (options.mapping_memory_bytes && *options.mapping_memory_bytes < kMinMappingMemoryBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "--mapping-memory of {} bytes is below the minimum of {} MiB",
+                        *options.mapping_memory_bytes, kMinMappingMemoryBytes / kMiB);
+  }
+  if (options.has_all_volumes && !supervisor.is_resuming()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
+  }
+  FuseOptions fuse_options = MakeFuseOptions(options, LiveFileSystem::kCapabilities);
+  // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
+  RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
+  const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
+  page_limit_record.Store(page_limit);
+  fuse_options.page_limit = page_limit;
+  FuseConnection connection(runtime, supervisor, fuse_options);
+  RoutingFileSystem file_system(connection, pool, options, std::move(client_options));
+  VolumeTable& volumes = file_system.volumes();
+  Status status = co_await volumes.Start();
+  if (status.ok() && supervisor.is_taking_over() && !options.has_all_volumes) {
+    const VolumeTable::Volume& volume = volumes.GetVolume(FUSE_ROOT_ID);
+    status =
+        co_await CheckInheritedSource(pool, *volume.attachment.client, {}, volume.state.mounted_directory, options);
+  }
+  if (status.ok()) {
+    status = co_await connection.Serve(file_system,
+                                       [&] { AdaptToKernel(volumes, connection.kernel_features(), page_limit); });
+  }
+  if (supervisor.is_resuming()) {
+    co_return status;
+  }
+  const Status shutdown_status = co_await volumes.Shutdown();
+  co_return status.ok() ? shutdown_status : status;
+}
+
+}  // namespace rowan

@@ -1,0 +1,52 @@
+// Mounts a file volume, a snapshot of one, or all granted file volumes, through FUSE.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/volume_client.h"
+#include "fuse/supervisor/mount_point.h"
+#include "fuse/supervisor/supervisor_link.h"
+
+namespace rowan {
+
+struct LiveMountOptions {
+  // An absolute path.
+  std::string mount_point;
+  // Shown in /proc/mounts, such as "shots" or "shots@monday".
+  std::string source_name;
+  // The path in the volume or snapshot that appears at the mount point. If empty, its root does.
+  std::string directory_path;
+  // Shows every granted file volume as a subdirectory.
+  bool has_all_volumes = false;
+  // With `has_all_volumes`: a volume is detached once it has had no request for this long, and has no open file.
+  Duration idle_timeout = 60s;
+  // Lets other users access the mount. A mount made by root always does.
+  bool allows_other_users = false;
+  SelinuxContexts selinux_contexts;
+  // A snapshot is read-only regardless.
+  bool is_read_only = false;
+  // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at
+  // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
+  // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose
+  // programs use deep paths (journal/kernel-cache.md).
+  bool uses_kernel_cache = false;
+  // On a kernel that splits calls, lets processes outside the mount's PID namespace read. It is off by default because
+  // such threads cannot be told apart, so two that share an open file could get torn reads. Turn it on for a mount in
+  // a container that cannot join the host's namespace (journal/old-kernels.md).
+  bool allows_split_io = false;
+  // Bounds the copies of mapped pages: see PageBaselines. By default an eighth of the machine's memory.
+  std::optional<uint64_t> mapping_memory_bytes;
+};
+
+// Resolves `options.directory_path`, and refuses a block volume.
+Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMountOptions& options);
+
+// These complete after an unmount, or unmount at SIGINT or SIGTERM.
+Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClientOptions client_options,
+                            LiveMountOptions options, SupervisorLink& supervisor);
+// The caller closes `client` afterwards.
+Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeClient& client,
+                                std::string snapshot_name, LiveMountOptions options, SupervisorLink& supervisor);
+
+}  // namespace rowan

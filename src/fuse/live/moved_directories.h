@@ -1,0 +1,37 @@
+// Lets this host rename a directory that another host has moved to a different parent.
+//
+// The kernel keeps one entry for each directory, and moves it when a lookup finds the directory elsewhere. That needs
+// the rename lock of the file system, which a rename between directories holds while it looks up its two names. Such a
+// rename would fail with ESTALE at every attempt. So these lookups get NodeMap::GetAliasNode, which the kernel takes
+// for a different directory. The next lookup of the name returns the usual node id, and so replaces that entry.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/lru_cache.h"
+#include "fuse/device/replies.h"
+#include "fuse/live/node_map.h"
+#include "rpc/schema/mutation.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+class MovedDirectories {
+ public:
+  explicit MovedDirectories(PosixRuntime& runtime);
+
+  // Call it for every LOOKUP in `parent` that has found `directory`. True if the reply must have the alias.
+  Task<bool> NeedsAlias(pid_t thread_id, InodeId parent, InodeId directory);
+  fuse_entry_param MakeAliasEntry(NodeMap nodes, InodeId parent, const Attributes& directory) const;
+  // Call it before the reply, with which the kernel creates or moves the operation's entries.
+  void RecordMutation(const Operation& operation, const MutationResult& result);
+
+ private:
+  PosixRuntime& runtime_;
+  // By directory, the parent under which the kernel has it. A match saves the inspection of the caller.
+  LruCache<InodeId, InodeId> parents_;
+  // Changes whenever the kernel may have moved an alias, and differs from the values of the mount's earlier processes.
+  uint64_t rename_epoch_;
+};
+
+}  // namespace rowan

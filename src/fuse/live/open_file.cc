@@ -1,0 +1,242 @@
+#include "fuse/live/open_file.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMinLockPollInterval = 1ms;
+constexpr Duration kMaxLockPollInterval = 100ms;
+constexpr Duration kRetryInterval = 1s;
+// No caller waits for a CloseFile, but a commit of its own would delay the caller's next one.
+constexpr Duration kMaxFinishDelay = 5ms;
+// The other host may be waiting for a lock of this one.
+constexpr Duration kMappingLockTimeout = 30s;
+
+bool MaySucceedLater(const Status& status) {
+  return IsRetryable(status.code) || status.code == ErrorCode::kOutcomeUnknown || status.code == ErrorCode::kFenced;
+}
+
+}  // namespace
+
+OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode)
+    : runtime_(runtime), client_(client), inode_(inode) {}
+
+OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record)
+    : OpenFile(runtime, client, record.Load<State>().inode) {
+  state_ = record.Load<State>();
+  record_ = std::move(record);
+  is_page_cached_ = true;
+}
+
+void OpenFile::AddHandle(uint64_t handle, bool is_writable) {
+  state_.handles[handle] = is_writable;
+  RetainState();
+}
+
+bool OpenFile::has_writable_handles() const {
+  return std::ranges::any_of(state_.handles, [](const auto& handle) { return handle.second; });
+}
+
+bool OpenFile::IsWritable(uint64_t handle) const {
+  const auto found = state_.handles.find(handle);
+  return found != state_.handles.end() && found->second;
+}
+
+Task<> OpenFile::RemoveHandle(uint64_t handle) {
+  const bool was_writable = std::exchange(state_.handles[handle], false);
+  state_.failed_handles.erase(handle);
+  if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
+  while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
+  if (was_writable && state_.is_unfinished && !has_writable_handles()) {
+    co_await client_.WaitForNextMutation(kMaxFinishDelay);
+  }
+  // A successor that repeats the RELEASE finds the handle read-only.
+  while ((was_writable || state_.is_unfinished) && !has_writable_handles() && MaySucceedLater(co_await Finish())) {
+    co_await runtime_.Sleep(kRetryInterval);
+  }
+  state_.handles.erase(handle);
+  state_.failed_handles.erase(handle);  // Finish may have detected a loss.
+  if (!has_handles()) client_.ForgetLocks(inode_);
+  RetainState();
+}
+
+Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
+  const auto permit = co_await lock_mutex_.Acquire();
+  for (const auto& [holder, lock_handle] : std::map(state_.lock_handles)) {
+    if (lock_handle != handle) continue;
+    const Status status = co_await RemoveHolderLocks(holder);
+    if (!status.ok()) LogWarning("cannot release a lock on inode {}: {}", inode_, status);
+    if (MaySucceedLater(status)) co_return status;
+  }
+  co_return Status{};
+}
+
+Task<> OpenFile::BeginChange(pid_t thread_id) {
+  if (finish_mutex_.available() == 0) const auto permit = co_await finish_mutex_.Acquire();
+  MarkUnfinished(thread_id);
+  if (thread_id == 0 && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
+}
+
+void OpenFile::MarkUnfinished(pid_t thread_id) {
+  state_.is_unfinished = true;
+  if (thread_id != 0) state_.writers.AddWriter(thread_id);
+  RetainState();
+}
+
+void OpenFile::RecordFailure(UnfinishedCause cause) {
+  if (state_.is_unfinished && cause > state_.failure) state_.failure = cause;
+  RetainState();
+}
+
+void OpenFile::ClearFailure() {
+  state_.failure.reset();
+  state_.failed_handles.clear();
+  RetainState();
+}
+
+void OpenFile::FailHandles() {
+  for (const auto& [handle, is_writable] : state_.handles) state_.failed_handles.insert(handle);
+  RetainState();
+}
+
+Status OpenFile::CheckHandle(uint64_t handle) const {
+  if (!state_.failed_handles.contains(handle)) return {};
+  return MakeError(ErrorCode::kIoError, "inode {} has lost buffered writes since handle {} was opened", inode_, handle);
+}
+
+Status OpenFile::CheckAllHandles() const {
+  return state_.failed_handles.empty() ? Status{} : CheckHandle(*state_.failed_handles.begin());
+}
+
+void OpenFile::RecordDescriptorClose(pid_t thread_id) {
+  if (state_.is_unfinished && state_.writers.RecordClose(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+}
+
+void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
+  if (IsWritable(handle)) state_.writers.AddMapper(thread_id);
+  RetainState();
+}
+
+Task<Status> OpenFile::Finish() {
+  const auto permit = co_await finish_mutex_.Acquire();
+  if (!state_.is_unfinished) co_return Status{};
+  const auto result = co_await client_.Mutate(CloseFile{inode_, state_.failure});
+  if (!result.ok() && result.code() != ErrorCode::kStale) {
+    LogWarning("cannot mark inode {} as finished: {}", inode_, result.status());
+    co_return result.status();
+  }
+  state_.is_unfinished = false;
+  state_.failure.reset();
+  RetainState();
+  co_return Status{};
+}
+
+Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer) {
+  co_await BeginChange(thread_id);
+  absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
+  const Status status =
+      (co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data))))
+          .status();
+  // The caller repeats a conditional write.
+  if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
+  co_return status;
+}
+
+Task<Result<MutationResult>> OpenFile::Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits) {
+  if (is_writable) co_await BeginChange(thread_id);
+  const SetAttributes change{.inode = inode_,
+                             .size = 0,
+                             .sets_modification_time_to_now = true,
+                             .is_open_for_writing = is_writable,
+                             .clears_privilege_bits = clears_privilege_bits};
+  Result<MutationResult> result = co_await client_.Mutate(change);
+  if (result.ok()) ClearFailure();
+  co_return result;
+}
+
+Task<Status> OpenFile::SetLock(FileLock lock, uint64_t handle) {
+  const auto permit = co_await lock_mutex_.Acquire();
+  const LockHolder holder{lock.owner, lock.is_flock};
+  const bool was_holder = state_.lock_handles.contains(holder);
+  if (lock.type == LockType::kUnlocked) {
+    if (!was_holder) co_return Status{};
+    if (lock.first_offset == 0 && lock.last_offset == kMaxFileBytes) co_return co_await RemoveHolderLocks(holder);
+  }
+  // What a lock has guarded is saved before an unlock or a downgrade. An error stays for fsync and close.
+  if (lock.type != LockType::kExclusive) std::ignore = co_await Flush();
+  // Recorded first, because a request that fails or is cancelled may still apply.
+  state_.lock_handles[holder] = handle;
+  RetainState();
+  const Status status = co_await CommitLock(lock);
+  if (status.ok()) lock_changed_.NotifyAll();
+  if (status.code == ErrorCode::kWouldBlock) {
+    if (!was_holder) state_.lock_handles.erase(holder);
+    // As on Linux, a failed flock conversion drops the old lock: two converting holders would otherwise deadlock.
+    if (was_holder && lock.is_flock) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveHolderLocks(holder));
+  }
+  co_return status;
+}
+
+Task<Status> OpenFile::CommitLock(FileLock lock) {
+  // An unlock that fails or is cancelled may still apply.
+  if (lock.type == LockType::kUnlocked) held_lock_type_ = LockType::kUnlocked;
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.Mutate(rowan::SetLock{inode_, lock}));
+  held_lock_type_ = result.held_lock_type;
+  co_return Status{};
+}
+
+Task<Status> OpenFile::AcquireMappingLock() {
+  const FileLock lock{.type = LockType::kMapping};
+  const TimePoint deadline = runtime_.Now() + kMappingLockTimeout;
+  while (true) {
+    {
+      const auto permit = co_await lock_mutex_.Acquire();
+      const Status status = needs_mapping_lock() ? co_await CommitLock(lock) : Status{};
+      if (status.code != ErrorCode::kWouldBlock) co_return status;
+    }
+    const auto is_overdue = [&] { return runtime_.Now() > deadline; };
+    const Status status = co_await WaitForLock(lock, [&] { return !needs_mapping_lock() || is_overdue(); });
+    if (is_overdue()) co_return MakeError(ErrorCode::kIoError, "another host has locked and mapped inode {}", inode_);
+    if (status.code != ErrorCode::kInterrupted) ROWAN_CO_RETURN_IF_ERROR(status);
+  }
+}
+
+Task<Result<FileLock>> OpenFile::TestLock(FileLock lock) {
+  if (lock_mutex_.available() == 0) const auto permit = co_await lock_mutex_.Acquire();
+  co_return co_await client_.reader().RunQuery(TestLockQuery{inode_, client_.session(), lock});
+}
+
+// Polls with a query, which costs no log entry. An unlock on this host ends the wait at once.
+Task<Status> OpenFile::WaitForLock(FileLock lock, std::function<bool()> is_interrupted) {
+  for (Duration interval = kMinLockPollInterval;; interval = std::min(2 * interval, kMaxLockPollInterval)) {
+    co_await WaitUntil(runtime_, lock_changed_, runtime_.Now() + interval / 2 + runtime_.GetRandomDuration(interval));
+    if (is_interrupted()) co_return MakeError(ErrorCode::kInterrupted);
+    ROWAN_CO_ASSIGN_OR_RETURN(const FileLock conflict, co_await TestLock(lock));
+    if (conflict.type == LockType::kUnlocked) co_return Status{};
+  }
+}
+
+Task<Status> OpenFile::RemoveProcessLocks(uint64_t owner) {
+  const LockHolder holder{owner, false};
+  if (!state_.lock_handles.contains(holder)) co_return Status{};
+  const auto permit = co_await lock_mutex_.Acquire();
+  co_return co_await RemoveHolderLocks(holder);
+}
+
+Task<Status> OpenFile::RemoveHolderLocks(LockHolder holder) {
+  std::ignore = co_await Flush();
+  const FileLock unlock{.is_flock = holder.second, .owner = holder.first};
+  ROWAN_CO_RETURN_IF_ERROR(co_await CommitLock(unlock));
+  state_.lock_handles.erase(holder);
+  if (state_.lock_handles.empty()) client_.ForgetLocks(inode_);
+  RetainState();
+  lock_changed_.NotifyAll();
+  co_return Status{};
+}
+
+}  // namespace rowan

@@ -1,0 +1,116 @@
+// What a live mount knows about a file while it is open: its handles, its locks and how its writing has gone.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "client/volume_client.h"
+#include "fuse/caller/writer_processes.h"
+
+namespace rowan {
+
+class OpenFile {
+ public:
+  OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode);
+  // For a file that is open from the predecessor's time.
+  OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record);
+
+  InodeId inode() const { return inode_; }
+  const std::map<uint64_t, bool>& handles() const { return state_.handles; }
+  void AddHandle(uint64_t handle, bool is_writable);
+  // Unlocks the handle's locks. After the last writable handle it calls Finish. It outlasts an outage, because nothing
+  // else would end those locks or the file's mark while the session lives.
+  Task<> RemoveHandle(uint64_t handle);
+  bool has_handles() const { return !state_.handles.empty(); }
+  bool has_writable_handles() const;
+  bool IsWritable(uint64_t handle) const;
+
+  // Call it before each change through a handle: the volume then counts the file as unfinished until Finish (I17).
+  // `thread_id` is the caller, or 0 for the kernel's own writes of pages.
+  Task<> BeginChange(pid_t thread_id);
+  // For a file that `thread_id` has created unfinished.
+  void MarkUnfinished(pid_t thread_id);
+  bool is_unfinished() const { return state_.is_unfinished; }
+  // Keeps the file unfinished beyond Finish.
+  void RecordFailure(UnfinishedCause cause);
+  // Call it after a truncation to zero, which leaves nothing of what was cut short.
+  void ClearFailure();
+  // Call it when `thread_id` closes a descriptor or faults a page in through `handle`, so that the death of a writer is
+  // noticed.
+  void RecordDescriptorClose(pid_t thread_id);
+  void RecordPageFault(pid_t thread_id, uint64_t handle);
+  // Tells the volume that the writing has ended, and whether it was cut short.
+  Task<Status> Finish();
+
+  Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
+  Task<Result<MutationResult>> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
+  // As in VolumeClient.
+  Task<Status> Flush() { return client_.Flush(inode_); }
+
+  // Call it when buffered changes are lost. The present handles may have seen them, so they fail until ClearFailure.
+  void FailHandles();
+  // kIoError if `handle` has failed. Call it after a read, because the read may be what detects the loss.
+  Status CheckHandle(uint64_t handle) const;
+  // The same for the page cache, which all handles share.
+  Status CheckAllHandles() const;
+
+  void MarkPageCached() { is_page_cached_ = true; }
+  // Whether the kernel may have pages of the file, as for a mapping.
+  bool is_page_cached() const { return is_page_cached_; }
+
+  // Whether a shared writable mapping needs AcquireMappingLock before it gets a page.
+  bool needs_mapping_lock() const {
+    return !state_.lock_handles.empty() && has_writable_handles() && held_lock_type_ != LockType::kMapping;
+  }
+  // Waits while another host has the file locked and mapped: see LockType::kMapping.
+  Task<Status> AcquireMappingLock();
+
+  // kWouldBlock on a conflict.
+  Task<Status> SetLock(FileLock lock, uint64_t handle);
+  Task<Result<FileLock>> TestLock(FileLock lock);
+  // Completes when `lock` has no conflict, or with kInterrupted once `is_interrupted` returns true.
+  Task<Status> WaitForLock(FileLock lock, std::function<bool()> is_interrupted);
+  // Closing any descriptor of a file releases the process's fcntl locks on it.
+  Task<Status> RemoveProcessLocks(uint64_t owner);
+
+ private:
+  // The owner, and whether it is a flock.
+  using LockHolder = std::pair<uint64_t, bool>;
+
+  struct State {
+    InodeId inode;
+    std::map<uint64_t, bool> handles;  // To whether the handle can still write.
+    bool is_unfinished = false;        // Whether the volume may have a mark of this connection.
+    std::optional<UnfinishedCause> failure;
+    WriterProcesses writers;
+    // Whoever may hold a lock, and the handle that it used.
+    std::map<LockHolder, uint64_t> lock_handles;
+
+    static constexpr size_t kBaseFieldCount = 6;
+    std::set<uint64_t> failed_handles;
+  };
+
+  // Call it after each change of `state_`.
+  void RetainState() { record_.Store(state_); }
+  Task<Status> RemoveHandleLocks(uint64_t handle);
+  // These require `lock_mutex_`.
+  Task<Status> CommitLock(FileLock lock);
+  Task<Status> RemoveHolderLocks(LockHolder holder);
+
+  Runtime& runtime_;
+  VolumeClient& client_;
+  InodeId inode_;
+  State state_{inode_};
+  RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
+  bool is_page_cached_ = false;
+  // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
+  Semaphore finish_mutex_{1};
+
+  // Keeps lock requests in the kernel's order: it sends the RELEASE that ends a flock without waiting for the reply.
+  Semaphore lock_mutex_{1};
+  LockType held_lock_type_ = LockType::kUnlocked;  // As in MutationResult.
+  WaitQueue lock_changed_;
+};
+
+}  // namespace rowan

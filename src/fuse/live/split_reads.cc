@@ -1,0 +1,153 @@
+#include "fuse/live/split_reads.h"
+
+#include <isa-l/crc64.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "fuse/device/kernel_features.h"
+
+namespace rowan {
+namespace {
+
+constexpr uint64_t kMaxCallBytes = kMiB;
+constexpr size_t kMaxSequenceCount = 64 * 1024;
+constexpr size_t kMaxRemainderBytes = 128 * kMiB;
+
+uint64_t ComputeDataChecksum(const BufferList& data) {
+  uint64_t checksum = 0;
+  for (const Buffer& buffer : data.buffers()) {
+    checksum = crc64_ecma_refl(checksum, reinterpret_cast<const unsigned char*>(buffer.data()), buffer.size());
+  }
+  return checksum;
+}
+
+BufferList SliceAvailableBytes(const BufferList& data, size_t offset, size_t length) {
+  return offset < data.size() ? data.Slice(offset, std::min(length, data.size() - offset)) : BufferList();
+}
+
+}  // namespace
+
+SplitReads::SplitReads(PosixRuntime& runtime, ViewReader& reader, size_t request_page_count, RangeReader read_range,
+                       AttributeFetcher fetch_attributes)
+    : runtime_(runtime),
+      reader_(reader),
+      request_page_count_(request_page_count),
+      read_range_(std::move(read_range)),
+      fetch_attributes_(std::move(fetch_attributes)),
+      sequences_(kMaxSequenceCount),
+      remainders_(kMaxRemainderBytes),
+      refusal_count_(runtime.metrics().GetValue("fuse_interrupted_split_reads_total")) {}
+
+SplitReads::Key SplitReads::MakeKey(const CallPart& part, uint64_t offset) {
+  return {part.thread_id, part.handle, part.thread_id == 0 ? offset : 0};
+}
+
+SplitReads::Position SplitReads::FindPosition(const CallLayout& layout, const CallPart& part,
+                                              const Sequence& sequence) {
+  std::vector<size_t> indexes = layout.ListPossibleIndexes(part.range);
+  const size_t part_count = sequence.parts.size();
+  if (sequence.call == layout.call && std::ranges::count(indexes, part_count) > 0) return Position::kContinuation;
+  std::erase_if(indexes, [&](size_t index) {
+    return index > part_count || (index > 0 && layout.part_lengths[index - 1] != sequence.parts.back().length);
+  });
+  return indexes == std::vector<size_t>{0} ? Position::kFirst : Position::kUnknown;
+}
+
+Task<Result<BufferList>> SplitReads::Read(CallPart part) {
+  if (part.IsOfExecutedProgram()) co_return co_await read_range_(part.inode, part.range);
+  const Key key = MakeKey(part, part.range.offset);
+  Sequence* const stored_sequence = sequences_.Find(key);
+  const bool may_lack_first_part = has_unknown_first_parts_ && stored_sequence == nullptr;
+  Sequence sequence = stored_sequence != nullptr ? std::exchange(*stored_sequence, {}) : Sequence{};
+  if (sequence.end_offset != part.range.offset) sequence = {};
+  std::optional<BufferList> remainder;
+  if (BufferList* stored_remainder = remainders_.Find(key); stored_remainder && sequence.call) {
+    remainder = std::move(*stored_remainder);
+  }
+  remainders_.Erase(key);
+
+  // A leased file rarely changes, so /proc is read for it only if the request is so long that it was probably split.
+  const std::optional<LeasedAttributes> leased = reader_.FindLeasedAttributes(GetAttributesQuery{part.inode});
+  const bool is_unchanged =
+      leased && (sequence.parts.empty() || leased->attributes.content_version <= sequence.parts.front().min_version);
+  const size_t min_split_length = leased ? (request_page_count_ - 1) * getpagesize() + 1 : request_page_count_;
+  const bool may_be_split = part.range.length >= min_split_length && part.range.length < kMaxCallBytes;
+  CallLayout layout;
+  if (may_be_split || may_lack_first_part || (!sequence.parts.empty() && (!is_unchanged || sequence.call))) {
+    layout = co_await InspectCaller(runtime_, [thread_id = part.thread_id, page_count = request_page_count_] {
+      return ReadCallLayout(thread_id, CallKind::kRead, page_count);
+    });
+  }
+  if (may_lack_first_part) sequences_.Insert(key, {});
+  if (layout.call.kind == CallKind::kSplice || layout.length > kMaxCallBytes || part.range.length >= kMaxCallBytes) {
+    co_return co_await read_range_(part.inode, part.range);
+  }
+  if (const auto indexes = layout.ListPossibleIndexes(part.range);
+      may_lack_first_part && !indexes.empty() && indexes.back() > 0) {
+    co_return MakeError(ErrorCode::kInterrupted);
+  }
+
+  const Position position = FindPosition(layout, part, sequence);
+  Version min_version = reader_.floor();
+  if (leased) min_version = std::max(min_version, leased->attributes.content_version);
+  Result<BufferList> data;
+  if (position == Position::kFirst) {
+    sequence = {.call = layout.call};
+    data = co_await read_range_(part.inode, {part.range.offset, layout.length});
+  } else if (position == Position::kContinuation && remainder) {
+    min_version = sequence.parts.back().min_version;
+    data = *std::move(remainder);
+  } else {
+    sequence.call.reset();
+    data = co_await ReadAndVerify(part, sequence);
+  }
+  // A short reply ends the call.
+  if (!data.ok() || data->size() < part.range.length) co_return data;
+  if (sequence.call && sequence.parts.size() + 1 == layout.part_lengths.size()) co_return data;
+  RecordPart(part, std::move(sequence), *data, min_version);
+  co_return data->Slice(0, part.range.length);
+}
+
+Task<Result<BufferList>> SplitReads::ReadAndVerify(CallPart part, Sequence& sequence) {
+  uint64_t earlier_length = 0;
+  for (const AnsweredPart& earlier : sequence.parts) earlier_length += earlier.length;
+  // No call of up to kMaxCallBytes has more bytes or pages.
+  while (earlier_length + part.range.length > kMaxCallBytes ||
+         sequence.parts.size() * request_page_count_ >= kMaxRequestPages) {
+    earlier_length -= sequence.parts.front().length;
+    sequence.parts.erase(sequence.parts.begin());
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read_range_(part.inode, part.range));
+  if (sequence.parts.empty()) co_return data;
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(part.inode));
+  // Buffered writes change no version.
+  if (!attributes.write_lease_holder && attributes.content_version <= sequence.parts.front().min_version) {
+    co_return data;
+  }
+
+  // The change may lie elsewhere, as in a growing log.
+  const ByteRange whole_range{part.range.offset - earlier_length, earlier_length + part.range.length};
+  ROWAN_CO_ASSIGN_OR_RETURN(data, co_await read_range_(part.inode, whole_range));
+  size_t offset = 0;
+  for (const AnsweredPart& earlier : sequence.parts) {
+    if (ComputeDataChecksum(SliceAvailableBytes(data, offset, earlier.length)) != earlier.checksum) {
+      ++refusal_count_;
+      co_return MakeError(ErrorCode::kInterrupted);
+    }
+    offset += earlier.length;
+  }
+  co_return SliceAvailableBytes(data, offset, part.range.length);
+}
+
+void SplitReads::RecordPart(const CallPart& part, Sequence sequence, const BufferList& data, Version min_version) {
+  const size_t length = part.range.length;
+  if (length < request_page_count_) return;  // Each page of a full request has at least one byte.
+  sequence.end_offset = part.range.offset + length;
+  sequence.parts.push_back({length, ComputeDataChecksum(data.Slice(0, length)), min_version});
+  const Key key = MakeKey(part, sequence.end_offset);
+  if (sequence.call) remainders_.Insert(key, SliceAvailableBytes(data, length, data.size()), data.size());
+  sequences_.Insert(key, std::move(sequence));
+}
+
+}  // namespace rowan

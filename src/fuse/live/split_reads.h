@@ -1,0 +1,66 @@
+// Keeps reads of up to 1 MiB fresh (I5) and of one version (I6) on a kernel that splits them into several requests.
+//
+// If /proc shows the whole call, its first request reads all of it, and only its proven continuations get the rest.
+// Otherwise a request that may continue the thread's previous ones is read afresh, and is answered only if those are
+// still unchanged. If not, it fails with EINTR, which ends a true continuation as a short read
+// (journal/old-kernels.md).
+#pragma once
+
+#include <tuple>
+
+#include "base/lru_cache.h"
+#include "client/view_reader.h"
+#include "fuse/caller/call_layout.h"
+
+namespace rowan {
+
+class SplitReads {
+ public:
+  // Each returns one fresh version.
+  using RangeReader = std::function<Task<Result<BufferList>>(InodeId, ByteRange)>;
+  using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
+
+  SplitReads(PosixRuntime& runtime, ViewReader& reader, size_t request_page_count, RangeReader read_range,
+             AttributeFetcher fetch_attributes);
+
+  Task<Result<BufferList>> Read(CallPart part);
+  // Call it if a previous process of this mount may have answered the first parts of calls.
+  void ExpectUnknownFirstParts() { has_unknown_first_parts_ = true; }
+
+ private:
+  // The thread and the handle. Threads outside this process's namespace have id 0, and are told apart by offset.
+  using Key = std::tuple<pid_t, uint64_t, uint64_t>;
+  struct AnsweredPart {
+    size_t length = 0;
+    uint64_t checksum = 0;
+    Version min_version;  // Its data is at least this new.
+  };
+  // Consecutive reads that may be the beginning of one call.
+  struct Sequence {
+    uint64_t end_offset = 0;
+    std::vector<AnsweredPart> parts;
+    // If set, `parts` are exactly the beginning of this call.
+    std::optional<SystemCall> call;
+  };
+  enum class Position : uint8_t { kFirst, kContinuation, kUnknown };
+
+  static Key MakeKey(const CallPart& part, uint64_t offset);
+  static Position FindPosition(const CallLayout& layout, const CallPart& part, const Sequence& sequence);
+  // Fails with kInterrupted unless the result is of one version with the parts of `sequence` that may belong to its
+  // call. It removes the others.
+  Task<Result<BufferList>> ReadAndVerify(CallPart part, Sequence& sequence);
+  // `data` includes the remainder of a known call.
+  void RecordPart(const CallPart& part, Sequence sequence, const BufferList& data, Version min_version);
+
+  PosixRuntime& runtime_;
+  ViewReader& reader_;
+  size_t request_page_count_;
+  RangeReader read_range_;
+  AttributeFetcher fetch_attributes_;
+  bool has_unknown_first_parts_ = false;
+  LruCache<Key, Sequence> sequences_;
+  LruCache<Key, BufferList> remainders_;
+  uint64_t& refusal_count_;
+};
+
+}  // namespace rowan

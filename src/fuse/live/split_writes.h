@@ -1,0 +1,43 @@
+// Makes a write of up to kMaxIoBytes one commit (I2) on a kernel that splits it into several requests.
+//
+// The kernel sends a part only after the previous one has succeeded, and then reports that one as written whatever
+// follows. So the first part cannot wait for the others. Instead their bytes are read from the caller's memory and
+// committed with it, and their requests are only acknowledged. A call that /proc does not show commits part by part.
+#pragma once
+
+#include "base/lru_cache.h"
+#include "client/retained_memory.h"
+#include "fuse/caller/call_layout.h"
+
+namespace rowan {
+
+class SplitWrites {
+ public:
+  SplitWrites(PosixRuntime& runtime, RetainedMemory& memory, size_t request_page_count);
+
+  // Calls `commit` with `data` and the later parts of its call, unless an earlier part has included `data`.
+  Task<Status> Write(CallPart part, Buffer data, std::function<Task<Status>(Buffer)> commit);
+
+ private:
+  // What may follow a thread's last request.
+  struct Continuation {
+    pid_t thread_id = 0;
+    uint64_t request_id = 0;
+    uint64_t handle = 0;  // 0 after the last part.
+    uint64_t offset = 0;
+    uint64_t committed_bytes = 0;  // From `offset` on. 0 if the last request's call is unknown.
+  };
+
+  struct RetainedContinuation : Continuation {
+    RetainedRecord record;
+  };
+
+  void SetContinuation(const Continuation& continuation);
+
+  PosixRuntime& runtime_;
+  RetainedMemory& memory_;
+  size_t request_page_count_;
+  LruCache<pid_t, RetainedContinuation> continuations_;
+};
+
+}  // namespace rowan

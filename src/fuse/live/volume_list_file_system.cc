@@ -1,0 +1,161 @@
+#include "fuse/live/volume_list_file_system.h"
+
+#include "fuse/device/replies.h"
+#include "fuse/immutable/virtual_directory.h"
+#include "rpc/schema/granted_volumes.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kNameTimeout = 1s;
+// Path walks renew the root's attributes too, so they must ask the catalog rarely, and wait for it only briefly.
+constexpr Duration kRootAttributeTimeout = 30s;
+constexpr Duration kRefreshTimeout = 100ms;
+
+bool MeansAbsence(ErrorCode code) {
+  return code == ErrorCode::kNotFound || code == ErrorCode::kStale || code == ErrorCode::kPermissionDenied;
+}
+
+}  // namespace
+
+VolumeListFileSystem::VolumeListFileSystem(FuseConnection& connection, ServerPool& pool, VolumeTable& volumes)
+    : FileSystem(connection),
+      pool_(pool),
+      volumes_(volumes),
+      root_attributes_(MakeVirtualRootAttributes(runtime().GetWallTime())) {}
+
+fuse_lowlevel_ops VolumeListFileSystem::GetOperations() const {
+  using Self = VolumeListFileSystem;
+  fuse_lowlevel_ops operations = FileSystem::GetOperations();
+  operations.lookup = kCallback<&Self::Lookup>;
+  operations.getattr = kCallback<&Self::GetAttributes>;
+  operations.opendir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) { fuse_reply_open(request, file); };
+  operations.readdir = kCallback<&Self::ReadDirectory>;
+  return operations;
+}
+
+// A reader that lasts for one request renews no lease.
+Task<Result<FileSystem::InodeLocation>> VolumeListFileSystem::LocateInode(fuse_ino_t node) {
+  VolumeTable::Volume& volume = volumes_.GetVolume(node);
+  const auto save_floor_and_delete = [&volume](ViewReader* reader) {
+    volume.floor = std::max(volume.floor, reader->floor());
+    delete reader;
+  };
+  std::shared_ptr<ViewReader> reader(new ViewReader(pool_, {volume.state.id}), save_floor_and_delete);
+  reader->RaiseFloor(volume.attachment.client ? volume.attachment.client->reader().floor() : volume.floor);
+  co_return InodeLocation{std::move(reader), kRootInode};
+}
+
+Task<Status> VolumeListFileSystem::GetUsage(fuse_req_t request, fuse_ino_t node) {
+  co_return node == FUSE_ROOT_ID ? ReplyUsage(request, {}) : co_await FileSystem::GetUsage(request, node);
+}
+
+// A known name is only confirmed by the gateway, which keeps the catalog off the I/O path.
+Task<Result<VolumeInfo>> VolumeListFileSystem::FindVolume(std::string name) {
+  if (const auto known = known_names_.find(name); known != known_names_.end()) {
+    const VolumeId id = volumes_.GetVolume(known->second.node).state.id;
+    Result<VolumeInfo> info = co_await pool_.Call(DescribeVolumeRequest{id});
+    if (!info.ok() || info->name == name) {
+      co_return info;
+    }
+  }
+  co_return co_await pool_.Call(FindVolumeRequest{std::move(name)});
+}
+
+auto VolumeListFileSystem::ResolveName(std::string name) -> Task<Result<KnownName>> {
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo info, co_await FindVolume(std::move(name)));
+  if (info.is_block) {
+    co_return MakeError(ErrorCode::kNotFound);
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeTable::Volume* volume, volumes_.AddVolume(info));
+  const fuse_ino_t node = volume->GetNodeMap().GetNode(kRootInode);
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
+  co_return KnownName{node, attributes};
+}
+
+Task<Status> VolumeListFileSystem::Lookup(fuse_req_t request, fuse_ino_t /*directory*/, std::string name) {
+  // Programs probe every directory for names such as ".git", which no volume can have.
+  if (name.starts_with('.')) {
+    co_return MakeError(ErrorCode::kNotFound);
+  }
+  Result<KnownName> resolved = co_await ResolveName(name);
+  // The gateway's cache may have confirmed a volume whose name another has just taken.
+  if (MeansAbsence(resolved.code()) && known_names_.erase(name) > 0) {
+    resolved = co_await ResolveName(name);
+  }
+  const bool is_listed = std::ranges::count(listed_volumes_, name, &VolumeInfo::name) > 0;
+  if (is_listed ? MeansAbsence(resolved.code()) : resolved.ok() && !known_names_.contains(name)) {
+    connection().InvalidateAttributes(FUSE_ROOT_ID);  // Its times are outdated.
+  }
+  if (MeansAbsence(resolved.code())) {
+    co_return MakeError(ErrorCode::kNotFound);
+  }
+  if (resolved.ok()) {
+    known_names_[name] = *resolved;
+  }
+  // In an outage the next request fails instead, because a failed lookup would detach the mounts below the name.
+  const auto known = known_names_.find(name);
+  if (known == known_names_.end()) {
+    co_return resolved.status();
+  }
+  fuse_entry_param entry = MakeEntry(known->second.attributes, known->second.node, 0);
+  entry.entry_timeout = ConvertToSeconds(kNameTimeout);
+  co_return ReplyEntry(request, entry);
+}
+
+Task<Status> VolumeListFileSystem::FetchVolumes() {
+  const uint64_t sequence = ++started_listing_count_;
+  ROWAN_CO_ASSIGN_OR_RETURN(std::vector<VolumeInfo> volumes, co_await pool_.Call(ListGrantedVolumesRequest{}));
+  // A listing in progress must not continue with an answer that is older than its start.
+  if (sequence < listing_sequence_) {
+    co_return Status{};
+  }
+  listing_sequence_ = sequence;
+  listed_volumes_ = std::move(volumes);
+  SortByNameCookie(listed_volumes_);
+  std::string listing;
+  for (const VolumeInfo& volume : listed_volumes_) {
+    listing += fmt::format("{} {}/", volume.id, volume.name);
+  }
+  if (RecordListing(root_attributes_, listing, runtime().GetWallTime())) {
+    connection().InvalidateAttributes(FUSE_ROOT_ID);
+  }
+  co_return Status{};
+}
+
+Task<> VolumeListFileSystem::RefreshRootTimes(Future<Status> result) { result.Set(co_await FetchVolumes()); }
+
+Task<Status> VolumeListFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info) {
+  if (node == FUSE_ROOT_ID) {
+    if (refreshes_.size() == 0) {
+      const Future<Status> result;
+      refreshes_.Spawn(RefreshRootTimes(result));
+      std::ignore = co_await RunWithTimeout(runtime(), kRefreshTimeout, result.Get());
+    }
+    co_return ReplyAttributes(request, root_attributes_, node, ConvertToSeconds(kRootAttributeTimeout));
+  }
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await QueryInode(node, GetAttributesQuery{}));
+  co_return ReplyAttributes(request, attributes, node, 0);
+}
+
+Task<Status> VolumeListFileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset,
+                                                 fuse_file_info) {
+  if (offset == 0 || listed_volumes_.empty()) {
+    ROWAN_CO_RETURN_IF_ERROR(co_await FetchVolumes());
+  }
+  DirectoryReply reply(request, size, offset, /*has_attributes=*/false);
+  reply.AddDotEntries(node, node);
+  for (const VolumeInfo& volume : listed_volumes_) {
+    const uint64_t cookie = ComputeNameCookie(volume.name);
+    if (cookie <= reply.GetStartCookie()) {
+      continue;
+    }
+    const fuse_ino_t root_node = NodeMap(volumes_.ChooseIndex(volume.id)).GetNode(kRootInode);
+    if (!reply.AddWithoutLookup(volume.name, root_node, S_IFDIR, cookie)) {
+      break;
+    }
+  }
+  co_return reply.Send();
+}
+
+}  // namespace rowan

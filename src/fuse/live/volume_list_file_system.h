@@ -1,0 +1,46 @@
+// The root of `mount --all`, which lists the granted volumes. It also answers for the root directory of a volume that
+// is not attached, by fresh reads without a session, so that `ls -l` attaches nothing.
+//
+// The kernel caches a volume's name for a second, so most path walks send no request for it. A deletion does not wait
+// for that: every request for a deleted volume fails with ESTALE, upon which the kernel looks the name up again.
+#pragma once
+
+#include "fuse/live/volume_table.h"
+
+namespace rowan {
+
+class VolumeListFileSystem final : public FileSystem {
+ public:
+  VolumeListFileSystem(FuseConnection& connection, ServerPool& pool, VolumeTable& volumes);
+
+  fuse_lowlevel_ops GetOperations() const override;
+
+ private:
+  struct KnownName {
+    fuse_ino_t node = 0;
+    Attributes attributes;
+  };
+
+  Task<Result<InodeLocation>> LocateInode(fuse_ino_t node) override;
+  bool MayHaveXattrs(fuse_ino_t node) const override { return node != FUSE_ROOT_ID; }
+  Task<Status> GetUsage(fuse_req_t request, fuse_ino_t node) override;
+  Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
+  Task<Result<VolumeInfo>> FindVolume(std::string name);
+  Task<Result<KnownName>> ResolveName(std::string name);
+  Task<Status> FetchVolumes();
+  Task<> RefreshRootTimes(Future<Status> result);
+  Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> ReadDirectory(fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info file);
+
+  ServerPool& pool_;
+  VolumeTable& volumes_;
+  Attributes root_attributes_;
+  absl::flat_hash_map<std::string, KnownName> known_names_;
+  // Fetched when a listing starts or the root's attributes have expired, and sorted by cookie.
+  std::vector<VolumeInfo> listed_volumes_;
+  uint64_t listing_sequence_ = 0;  // Of the fetch of `listed_volumes_`.
+  uint64_t started_listing_count_ = 0;
+  TaskGroup refreshes_;
+};
+
+}  // namespace rowan

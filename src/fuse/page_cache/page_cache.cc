@@ -1,0 +1,572 @@
+#include "fuse/page_cache/page_cache.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "fuse/caller/file_users.h"
+#include "fuse/caller/system_call.h"
+#include "fuse/page_cache/kernel_size_probe.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kMaxClosedFileCount = 16 * 1024;
+constexpr Duration kPollInterval = 500ms;
+// The time for the kernel to repeat a refused read, and for a truncation by this host to end. A read that comes later
+// is refused again.
+constexpr Duration kReadRetryTimeout = 100ms;
+constexpr Duration kTruncationTimeout = 5s;
+// During a truncation the kernel writes no page, so dropping a dirty one lasts until the reply.
+constexpr Duration kTruncationDropTimeout = 100ms;
+// The kernel ignores every GETATTR while this host changes the size.
+constexpr int kMaxProbeCount = 3;
+
+bool HasSamePermissions(const Attributes& left, const Attributes& right) {
+  return left.mode == right.mode && left.user_id == right.user_id && left.group_id == right.group_id;
+}
+
+// Whether the thread that has sent a page read is certain not to get SIGBUS if that fails.
+Task<bool> ToleratesReadError(PosixRuntime& runtime, CallPart read) {
+  const pid_t thread_id = read.thread_id;
+  // The call of a preempted thread is not visible.
+  for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;) {
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  // A thread that waits for the page, and not for the reply, has sent a read-ahead.
+  if (IsWaitingForPage(thread_id)) co_return true;
+  co_return !read.IsOfExecutedProgram() && (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
+}
+
+bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
+
+// Of a write or a truncation by this host. Unlike one with attributes, no notification makes the kernel ignore it.
+bool IsLocalChange(const ReplyEffect& effect) { return effect.old_size > 0; }
+
+PendingReplies::Filter MakeZeroingFilter(uint64_t end_offset) {
+  return
+      [end_offset](const ReplyEffect& effect) { return effect.zeroed_offset < end_offset && !IsLocalChange(effect); };
+}
+
+}  // namespace
+
+struct PageCache::File : KernelInode {
+  template <typename Predicate>
+  bool HasHandleWithFlags(Predicate predicate) const {
+    return std::ranges::any_of(handle_flags, [&](const auto& entry) { return predicate(entry.second); });
+  }
+  // A host's own writes change the version too, and must not keep dropping the pages of its mappings.
+  bool NeedsPagePolling() const {
+    return started_read_count > 0 && !HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_RDONLY; });
+  }
+  // An asynchronous O_DIRECT read at the kernel's size returns 0 without a request.
+  bool NeedsSizePolling() const {
+    return HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
+  }
+  Task<> WaitForSplices(PosixRuntime& runtime) const {
+    if (HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_WRONLY; })) {
+      co_await WaitForPreemptedFileUsers(runtime, InodeId(node));
+    }
+  }
+  void RecordShortRead(uint64_t end_offset) {
+    ++short_read_count;
+    min_size = std::min(min_size, end_offset);
+  }
+  // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
+  bool IsShrinking(TimePoint now) {
+    return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged, now);
+  }
+
+  InodeId inode;
+  fuse_ino_t node = 0;
+  std::map<uint64_t, int> handle_flags;
+  std::optional<Attributes> attributes;
+  uint64_t min_size = 0;             // Of the kernel's size, and of the data behind every cached page.
+  uint64_t next_size = 0;            // While pages are dropped before a growth.
+  uint64_t raised_size = 0;          // While the kernel is notified of a growth.
+  uint64_t lowering_read_count = 0;  // Of the short reads that were accepted below the kernel's size or `next_size`.
+  bool was_readable = false;
+  // No cached page is older.
+  Version page_version;
+  // No page from here on is cached or being read.
+  uint64_t page_end_offset = 0;
+  uint64_t started_read_count = 0;
+  uint64_t finished_read_count = 0;
+  // Of the reads that have left a padded page, and of those whose page no thread can still use.
+  uint64_t short_read_count = 0;
+  uint64_t retired_short_read_count = 0;
+  // Held while the kernel is notified.
+  Semaphore mutex{1};
+  TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
+  std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
+  // The processes of LowerKernelSize, with the size for their replies while their read waits.
+  std::map<pid_t, uint64_t> probe_sizes;
+};
+
+PageCache::PageCache(FuseConnection& connection, NodeMap nodes, AttributeFetcher fetch_attributes)
+    : connection_(connection),
+      nodes_(nodes),
+      fetch_attributes_(std::move(fetch_attributes)),
+      closed_files_(kMaxClosedFileCount) {}
+
+PageCache::~PageCache() = default;
+
+std::shared_ptr<PageCache::File> PageCache::FindFile(InodeId inode) const {
+  const auto found = open_files_.find(inode);
+  return found != open_files_.end() ? found->second : nullptr;
+}
+
+std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file ? file->attributes : std::nullopt;
+}
+
+bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
+  const auto file = FindFile(inode);
+  return !file || (size >= file->min_size && size <= file->size.max_bytes);
+}
+
+std::shared_ptr<PageCache::File> PageCache::FindOrAddFile(const Attributes& attributes) {
+  std::shared_ptr<File>& file = open_files_[attributes.inode];
+  if (file) return file;
+  file = std::make_shared<File>(FindOrAddClosedFile(attributes), attributes.inode, nodes_.GetNode(attributes.inode));
+  file->min_size = std::min(file->size.bytes, attributes.size);
+  file->page_version = attributes.content_version;
+  return file;
+}
+
+void PageCache::AddHandle(File& file, uint64_t handle, int flags) {
+  file.handle_flags[handle] = flags;
+  if ((flags & O_DIRECT) != 0) StartPolling();
+}
+
+void PageCache::RestoreHandle(InodeId inode, uint64_t handle, bool is_writable) {
+  const auto file = FindOrAddFile({.inode = inode});
+  AddHandle(*file, handle, is_writable ? O_RDWR : O_RDONLY);
+  file->size.may_be_smaller = file->was_readable = true;
+  file->size.max_bytes = file->data_end_offset = file->page_end_offset = kMaxFileBytes;
+  file->started_read_count = file->finished_read_count = file->short_read_count = 1;
+  StartPolling();
+}
+
+void PageCache::RemoveHandle(InodeId inode, uint64_t handle) {
+  const auto file = FindFile(inode);
+  if (!file || file->handle_flags.erase(handle) == 0 || !file->handle_flags.empty()) return;
+  notification_waits_.Spawn(ForgetFile(file));
+}
+
+// A notification that is under way would surprise the next open.
+Task<> PageCache::ForgetFile(std::shared_ptr<File> file) {
+  const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  if (!file->handle_flags.empty() || FindFile(file->inode) != file) co_return;
+  file->has_had_other_size |= file->size.MayBeLarger() || file->size.may_be_smaller;
+  closed_files_.Insert(file->inode, KernelInode(*file));
+  open_files_.erase(file->inode);
+}
+
+PageCache::KernelInode& PageCache::FindOrAddClosedFile(const Attributes& attributes) {
+  KernelInode* const inode = closed_files_.Find(attributes.inode);
+  return inode != nullptr
+             ? *inode
+             : closed_files_.Insert(attributes.inode, {{.bytes = attributes.size, .may_be_smaller = true}});
+}
+
+void PageCache::WatchReply(KernelInode& inode, ReplyEffect effect) {
+  inode.replies.AddReply(connection_.WatchCurrentReply(), effect, connection_.runtime().Now());
+}
+
+void PageCache::WatchReplyWithSize(KernelInode& inode, uint64_t size) {
+  if (size % getpagesize() != 0) WatchReply(inode, {.zeroed_offset = size});
+}
+
+Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
+  KernelInode& inode = FindOrAddClosedFile(attributes);
+  if (inode.data_end_offset > attributes.size) {
+    // The file counts as open during the notification, so that other replies wait for it.
+    const auto file = FindOrAddFile(attributes);
+    const absl::Cleanup forget = [&] { notification_waits_.Spawn(ForgetFile(file)); };
+    co_return co_await Synchronize(file, attributes, Purpose::kReply);
+  }
+  inode.has_had_other_size |= inode.size.bytes != attributes.size;
+  inode.size.RecordOffer(attributes.size);
+  if (inode.has_had_other_size) WatchReplyWithSize(inode, attributes.size);
+}
+
+Task<> PageCache::PrepareReply(Attributes attributes) {
+  if (!S_ISREG(attributes.mode)) co_return;
+  const auto file = FindFile(attributes.inode);
+  co_await (file ? Synchronize(file, attributes, Purpose::kReply) : PrepareReplyOfClosedFile(attributes));
+}
+
+Task<> PageCache::PrepareReply(Attributes& attributes, bool is_for_seek) {
+  const auto file = FindFile(attributes.inode);
+  if (file && !file->probe_sizes.empty()) {
+    const auto probe = file->probe_sizes.find(connection_.WatchCurrentReply()->thread_id);
+    if (probe != file->probe_sizes.end()) {
+      attributes.size = std::min(probe->second, file->size.bytes);
+      co_return WatchReply(*file, {.zeroed_offset = attributes.size});
+    }
+  }
+  co_await (file && is_for_seek ? Synchronize(file, attributes, Purpose::kSeekReply) : PrepareReply(attributes));
+}
+
+Task<Status> PageCache::RefreshSize(InodeId inode) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await fetch_attributes_(inode));
+  if (const auto file = FindFile(inode)) co_await Synchronize(file, attributes, Purpose::kSizeRefresh);
+  co_return Status{};
+}
+
+Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
+  if (const auto file = FindFile(attributes.inode)) {
+    const Semaphore::Permit permit = co_await LockFile(*file);
+    // After a close and another open, `permit` says nothing about the short reads in progress.
+    if (FindFile(file->inode) != file) co_return co_await PreparePartialReply(attributes);
+    connection_.InvalidateAttributes(nodes_.GetNode(attributes.inode));  // The kernel then ignores those of the reply.
+    attributes.size = file->size.bytes;
+  } else {
+    KernelInode& inode = FindOrAddClosedFile(attributes);
+    attributes.size = std::max(inode.size.bytes, inode.data_end_offset);
+    co_await PrepareReplyOfClosedFile(attributes);
+  }
+  co_return attributes;
+}
+
+Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int flags, pid_t thread_id) {
+  const auto file = FindOrAddFile(attributes);
+  AddHandle(*file, handle, flags);
+  file->replies.RecordRequest(thread_id);
+  co_await Synchronize(file, attributes, Purpose::kPageRefresh);
+  file->was_readable |= (flags & O_ACCMODE) != O_WRONLY;
+  // Pages may remain from before the first handle. A read shows that an open has dropped them.
+  co_return file->started_read_count > 0;
+}
+
+Task<Semaphore::Permit> PageCache::LockFile(File& file) {
+  while (true) {
+    while (file.IsShrinking(connection_.runtime().Now()))
+      co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+    Semaphore::Permit permit = co_await file.mutex.Acquire();
+    if (file.IsShrinking(connection_.runtime().Now())) continue;
+    file.refused_ranges.clear();
+    co_return permit;
+  }
+}
+
+Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose) {
+  const bool is_for_reply = purpose == Purpose::kReply || purpose == Purpose::kSeekReply;
+  const bool has_new_permissions = file->attributes && !HasSamePermissions(*file->attributes, attributes);
+  const auto is_outdated = [&] {
+    return file->attributes && file->attributes->content_version > attributes.content_version;
+  };
+  // RecordExactSize has run, and reads may be waiting for the reply.
+  if (purpose != Purpose::kSizeRefresh && file->replies.HasCurrentReply()) co_return;
+  if (!is_outdated()) file->attributes = attributes;
+
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (FindFile(file->inode) != file) {  // It has been closed meanwhile.
+    if (is_for_reply) co_await PrepareReply(attributes);
+    co_return;
+  }
+  // No notification may make the kernel ignore a reply by which it checks permissions, or which lowers its size for a
+  // seek. Cached pages take precedence over permissions, whose checks the mount repeats.
+  if ((is_for_reply && has_new_permissions && file->page_end_offset == 0) ||
+      (purpose == Purpose::kSeekReply && attributes.size < file->size.max_bytes)) {
+    file->size.RecordOffer(attributes.size);
+    file->size.may_be_smaller = true;
+    file->min_size = std::min(file->min_size, attributes.size);
+    co_return WatchReplyWithSize(*file, attributes.size);
+  }
+  // A newer reply has overtaken this one, or this host has truncated or written the file.
+  if ((is_outdated() && file->attributes->size < attributes.size) ||
+      (attributes.size < file->size.bytes && !co_await RecordSmallerSize(*file, attributes.size))) {
+    connection_.InvalidateAttributes(file->node);
+    if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version) {
+      co_await DropPages(*file, {});
+    }
+    co_return;
+  }
+  const bool has_grown =
+      attributes.size > file->size.bytes || (attributes.size == file->size.bytes && file->size.may_be_smaller);
+  if (has_grown || (file->size.MayBeLarger() && file->data_end_offset > attributes.size) ||
+      (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)) {
+    co_await DropPages(*file, {}, attributes.size);
+    file->page_version = std::max(file->page_version, attributes.content_version);
+  }
+  if (has_grown) {
+    co_await RaiseSize(*file, attributes.size);
+  } else if (is_for_reply && file->size.MayBeLarger()) {
+    WatchReplyWithSize(*file, attributes.size);
+  }
+}
+
+// Only a reply or a short read can lower the kernel's size, and it may ignore either. Returns false if `size` is
+// outdated.
+Task<bool> PageCache::RecordSmallerSize(File& file, uint64_t size) {
+  const uint64_t old_size = file.size.bytes;
+  const Result<Attributes> current = co_await fetch_attributes_(file.inode);
+  if (!current.ok() || current->size >= old_size) co_return false;
+  file.size.RecordOffer(size);
+  file.min_size = std::min(file.min_size, size);
+  co_return true;
+}
+
+Task<> PageCache::RaiseSize(File& file, uint64_t size) {
+  file.size.RecordOffer(size);
+  file.size.may_be_smaller = true;
+  file.raised_size = size;
+  const absl::Cleanup finish = [&] { file.raised_size = 0; };
+  if (size > 0 && file.was_readable) co_await connection_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
+  if (size > 0 && !file.was_readable) connection_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
+  file.size.may_be_smaller = file.size.bytes != size;
+  file.min_size = file.size.bytes;
+}
+
+// The kernel locks a page before it sends the read, so the invalidation also covers the reads in progress.
+Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
+  const uint64_t read_count = file.started_read_count;
+  const uint64_t short_read_count = file.short_read_count;
+  const uint64_t lowering_read_count = file.lowering_read_count;
+  file.next_size = next_size;
+  const absl::Cleanup finish = [&] { file.next_size = 0; };
+  // The pages from before the first handle matter only to a smaller size, because the first open drops them.
+  if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
+    co_await connection_.InvalidateContent(nodes_.GetNode(file.inode), range);
+    if (range.length == 0 && read_count == file.started_read_count) {
+      file.page_end_offset = std::min(file.page_end_offset, range.offset);
+      file.data_end_offset = std::min(file.data_end_offset, range.offset);
+    }
+  }
+  // A thread that has lowered the size may have yet to zero the rest of its page, whichever page that is by then.
+  // The read of the page that it waits for may not have arrived yet.
+  const TimePoint read_deadline = connection_.runtime().Now() + kReadRetryTimeout;
+  const auto may_zero_page = [&](TimePoint now) {
+    const bool may_be_reading = file.started_read_count > file.finished_read_count || now < read_deadline;
+    return file.replies.HasReply(MakeZeroingFilter(next_size),
+                                 may_be_reading ? ReplyStage::kApplied : ReplyStage::kWaitingForPage, now);
+  };
+  while (may_zero_page(connection_.runtime().Now())) {
+    co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+  }
+  if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
+    co_await file.WaitForSplices(connection_.runtime());
+    file.retired_short_read_count = short_read_count;
+  }
+  // A page fault cannot be refused, so it may have left another padded page.
+  if (next_size > file.min_size && file.lowering_read_count != lowering_read_count) {
+    co_await DropPages(file, {.offset = file.min_size}, next_size);
+  }
+}
+
+Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferList>> read) {
+  const ByteRange range = part.range;
+  const auto file = FindFile(part.inode);
+  if (!file) co_return co_await read;
+  file->replies.RecordRequest(part.thread_id);
+  ++file->started_read_count;
+  const absl::Cleanup finish = [&] { ++file->finished_read_count; };
+  file->page_end_offset = std::max(file->page_end_offset, range.offset + range.length);
+  StartPolling();
+  const uint64_t next_size = file->next_size;
+  ROWAN_CO_ASSIGN_OR_RETURN(BufferList data, co_await read);
+  const uint64_t end_offset = range.offset + data.size();
+  if (!data.empty()) {
+    file->data_end_offset = std::max(file->data_end_offset, end_offset);
+    // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
+    co_await file->replies.WaitForSizeChanges(connection_.runtime(), MakeZeroingFilter(end_offset));
+  }
+  if (data.size() == range.length) co_return data;
+  file->RecordShortRead(end_offset);
+  if (!co_await MayAcceptShortRead(*file, part, end_offset, next_size)) co_return MakeError(ErrorCode::kInterrupted);
+  file->RecordShortRead(end_offset);  // A growth during the wait has reset the first record.
+  co_return data;
+}
+
+// After another host's truncation, the kernel's size exceeds `end_offset`. A short read lowers it only if the
+// attributes have stayed untouched since the kernel sent that read, which is certain only for one that it has had to
+// repeat. `next_size` is that of `file` when the read began.
+Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size) {
+  const ByteRange range = read.range;
+  PosixRuntime& runtime = connection_.runtime();
+  const auto may_exceed_end = [&] { return std::max(file.size.max_bytes, next_size) > end_offset; };
+  const auto is_repetition = [&] {
+    return std::ranges::any_of(file.refused_ranges,
+                               [&](ByteRange refused) { return range.offset - refused.offset < refused.length; });
+  };
+  // The kernel repeats a failed read-ahead page by page, but a page fault whose own read fails raises SIGBUS, which is
+  // right only for a page without data.
+  const bool is_partial_page = end_offset > range.offset && std::cmp_less_equal(range.length, getpagesize());
+  const bool may_be_fault =
+      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(runtime, read);
+  const auto may_interfere = [&](const ReplyEffect& effect) {
+    return effect.old_size > end_offset || IsShortRead(effect) || (IsLocalChange(effect) && may_exceed_end());
+  };
+  const auto is_extension = [&](const ReplyEffect& effect) {
+    return effect.is_extension && effect.old_size > end_offset;
+  };
+  if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout) ||
+      file.replies.HasReply(is_extension, ReplyStage::kApplied, runtime.Now())) {
+    co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
+  }
+  if (!may_exceed_end()) co_return true;
+  if (is_repetition() || may_be_fault) {
+    const bool was_repetition = is_repetition();
+    file.size = {.bytes = end_offset, .max_bytes = std::max(file.size.max_bytes, next_size), .may_be_smaller = true};
+    file.retry_deadline = TimePoint::min();
+    file.refused_ranges.clear();
+    WatchReply(file, {.is_short_read = true});
+    ++file.lowering_read_count;
+    if (!co_await LowerKernelSize(file, read.thread_id, end_offset)) {
+      co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
+    }
+    if (was_repetition && file.size.bytes == end_offset) file.size.max_bytes = end_offset;
+    co_return true;
+  }
+  // The kernel then ignores the replies that are on their way.
+  if (file.refused_ranges.empty()) connection_.InvalidateAttributes(file.node);
+  // It also ignores every short read until a truncation has ended.
+  if (file.mutex.available() > 0 && !file.replies.HasReply(IsLocalChange, ReplyStage::kApplied, runtime.Now())) {
+    file.refused_ranges.push_back(range);
+  }
+  file.retry_deadline = runtime.Now() + kReadRetryTimeout;
+  co_return false;
+}
+
+Task<bool> PageCache::LowerKernelSize(File& file, pid_t thread_id, uint64_t size) {
+  PosixRuntime& runtime = connection_.runtime();
+  const auto probe = co_await KernelSizeProbe::Find(runtime, thread_id, InodeId(file.node));
+  if (!probe) co_return true;
+  const TimePoint deadline = runtime.Now() + kTruncationTimeout;
+  // A notification raises the size before it waits for any page.
+  while (probe->ReadSize().value_or(kMaxFileBytes) < file.raised_size && runtime.Now() < deadline) {
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  pid_t process_id = 0;
+  const absl::Cleanup finish = [&] { file.probe_sizes.erase(process_id); };
+  // A process that has lowered the size then waits for the page of this read, so only one that has failed ends.
+  for (int probe_count = 0; probe->ReadSize().value_or(0) > size;) {
+    if (runtime.Now() >= deadline) co_return false;
+    if (!file.probe_sizes.contains(process_id)) {
+      if (++probe_count > kMaxProbeCount) co_return false;
+      process_id = probe->StartStatProcess();
+      if (process_id == 0) co_return true;
+      file.probe_sizes[process_id] = size;
+      notification_waits_.Spawn(ReapProbe(FindFile(file.inode), process_id));
+    }
+    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  }
+  co_return true;
+}
+
+Task<> PageCache::ReapProbe(std::shared_ptr<File> file, pid_t process_id) {
+  co_await KernelSizeProbe::ReapProcess(connection_.runtime(), process_id);
+  if (file) file->probe_sizes.erase(process_id);
+}
+
+Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
+  const auto file = FindFile(inode);
+  if (!file || end_offset <= file->size.bytes) co_return;
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (end_offset <= file->size.bytes) co_return;
+  co_await DropPages(*file, {.offset = file->min_size}, end_offset);
+  co_await RaiseSize(*file, end_offset);
+}
+
+Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
+  const ByteRange range = part.range;
+  const auto file = FindFile(part.inode);
+  const uint64_t finished_read_count = file ? file->finished_read_count : 0;
+  ROWAN_CO_RETURN_IF_ERROR(co_await change);
+  // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
+  if (file && file->page_end_offset > range.offset && file->min_size > range.offset &&
+      (file->started_read_count > finished_read_count || !connection_.kernel_features().AllowsSharedMappings())) {
+    const Semaphore::Permit permit = co_await LockFile(*file);
+    co_await DropPages(*file, range);
+  }
+  co_await PrepareExtension(part.inode, range.offset + range.length, part.thread_id);
+  co_return Status{};
+}
+
+Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thread_id) {
+  const auto file = FindFile(inode);
+  if (!file) co_return;
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (end_offset > file->min_size) {
+    co_await DropPages(*file, {.offset = file->min_size}, end_offset);
+    file->min_size = end_offset;
+  }
+  // The writer touches the attributes when it wakes up.
+  if (file->started_read_count > 0) WatchReply(*file, {.old_size = end_offset, .is_extension = true});
+  if (end_offset <= file->size.bytes) co_return;
+  file->size.RecordOffer(end_offset);
+  file->size.extending_thread_id = thread_id;
+}
+
+void PageCache::RecordWriterReturn(InodeId inode, pid_t thread_id) {
+  const auto file = FindFile(inode);
+  if (!file || thread_id == 0 || file->size.extending_thread_id != thread_id) return;
+  file->size.extending_thread_id = 0;
+  file->size.may_be_smaller = false;
+}
+
+Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
+  const auto file = FindFile(inode);
+  if (!file) co_return;
+  if (size > file->min_size && file->page_end_offset > file->min_size) {
+    const Result<Attributes> current = co_await fetch_attributes_(inode);
+    if (!current.ok() || current->size > file->min_size) {
+      TaskGroup drop;
+      drop.Spawn(connection_.InvalidateContent(nodes_.GetNode(inode), {.offset = file->min_size}));
+      co_await JoinWithTimeout(connection_.runtime(), drop, kTruncationDropTimeout);
+      co_await file->WaitForSplices(connection_.runtime());
+    }
+  }
+  file->refused_ranges.clear();
+  WatchReply(*file, {.zeroed_offset = size, .old_size = kMaxFileBytes});
+}
+
+void PageCache::RecordExactSize(const Attributes& attributes) {
+  if (!S_ISREG(attributes.mode)) return;
+  const auto file = FindFile(attributes.inode);
+  KernelInode& inode = file ? *file : FindOrAddClosedFile(attributes);
+  if (inode.size.max_bytes > attributes.size) {
+    WatchReply(inode, {.old_size = inode.size.max_bytes});
+    WatchReplyWithSize(inode, attributes.size);
+  }
+  inode.data_end_offset = std::min(inode.data_end_offset, attributes.size);
+  // A notification that is under way may still raise it.
+  const bool may_be_raised = file && file->mutex.available() == 0;
+  inode.size = {.bytes = attributes.size,
+                .max_bytes = std::max(attributes.size, may_be_raised ? inode.size.max_bytes : 0)};
+  if (!file) return;
+  file->attributes = attributes;
+  file->min_size = attributes.size;
+  file->retry_deadline = TimePoint::min();
+  file->refused_ranges.clear();
+}
+
+void PageCache::StartPolling() {
+  if (polling_.size() == 0) polling_.Spawn(PollFiles());
+}
+
+// It costs no message for a leased file.
+Task<> PageCache::PollFiles() {
+  for (bool has_polled_files = true; has_polled_files;) {
+    co_await connection_.runtime().Sleep(kPollInterval);
+    std::vector<std::shared_ptr<File>> files;
+    for (const auto& [inode, file] : open_files_) {
+      if (file->NeedsPagePolling() || file->NeedsSizePolling()) files.push_back(file);
+    }
+    for (const auto& file : files) {
+      const Result<Attributes> attributes = co_await fetch_attributes_(file->inode);
+      if (attributes.ok() && FindFile(file->inode) == file) {
+        co_await Synchronize(file, *attributes,
+                             file->NeedsPagePolling() ? Purpose::kPageRefresh : Purpose::kSizeRefresh);
+      }
+    }
+    has_polled_files = !open_files_.empty();
+  }
+}
+
+}  // namespace rowan

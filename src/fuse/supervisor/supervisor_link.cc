@@ -1,0 +1,47 @@
+#include "fuse/supervisor/supervisor_link.h"
+
+#include <poll.h>
+
+#include "base/log.h"
+#include "runtime/synchronization.h"
+
+namespace rowan {
+
+using enum ControlMessage::Type;
+
+SupervisorLink::SupervisorLink(ControlChannel channel, MountResources resources, bool fails_inherited_requests,
+                               bool is_restart)
+    : channel_(std::move(channel)),
+      resources_(std::move(resources)),
+      memory_(resources_.record_file.get()),
+      is_resuming_(resources_.mount.device.is_valid()),
+      fails_inherited_requests_(fails_inherited_requests),
+      is_restart_(is_restart) {}
+
+void SupervisorLink::ReportMount(KernelMount mount) {
+  channel_.Send({kMounted, {.device_number = mount.device_number}}, {mount.device.get()});
+  resources_.mount = std::move(mount);
+}
+
+void SupervisorLink::ReportReady() {
+  is_resuming_ = false;
+  channel_.Send({kReady});
+}
+
+void SupervisorLink::ReportUnmount() {
+  resources_.mount = {};
+  channel_.Send({kUnmounted});
+}
+
+void SupervisorLink::ReportResult(const Status& status) { channel_.Send({kFinished, {}, status.code, status.message}); }
+
+Task<> SupervisorLink::WaitForHandover(PosixRuntime& runtime) {
+  for (pollfd input{.fd = channel_.descriptor(), .events = POLLIN}; poll(&input, 1, 0) <= 0;) {
+    co_await runtime.Watch(channel_.descriptor())->WaitUntilReadable();
+  }
+  if (channel_.Receive()) co_return;
+  LogWarning("the supervisor has ended, so the mount will end with this process");
+  co_await Future<Empty>().Get();
+}
+
+}  // namespace rowan
