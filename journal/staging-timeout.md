@@ -1,10 +1,22 @@
 # A bounded wait for staged payload
 
-This design is not in the product. Commit `504c274` has its code, and the next commit reverts it. It has not been compiled.
+A first release of 100 TB would stage for four days at `site.staging_rate`, although a site with the maps alone can serve it from the
+stores. So a site records a release as staged after `site.staging_timeout`, and copies the rest, the volume's *backlog*, afterwards.
+All figures are from the simulator; no release of that size has been staged.
 
-A first release of 100 TB would stage for four days. In this draft, a site records a release as staged after
-`site.staging_timeout` (10 minutes), and a background job copies the pending objects. The job yields to new releases, and
-reports its progress in the existing `StagingProgress`, so no format changes.
+A first draft (`504c274`) had a background job per release. Its defects, found by review:
 
-The draft has never been compiled or run. It does not copy first what hosts use, and each later publish waits for the whole
-timeout while a backlog remains.
+| Defect | Now |
+|---|---|
+| Each later publish waited for the whole timeout, because its objects sort behind the backlog | It copies only the objects that its own map added. With 160 files of backlog, a release of 3 files stages fewer than 12. |
+| The jobs of two releases waited for one volume's lock, and the second showed no progress | One job per volume; a release's progress is the sum over its volumes |
+| Each publish restarted the job's scan of all pending objects (25 million for 100 TB), which could starve the copying | The count runs beside the copying, without the lock |
+| After a restart, an interrupted release could not be told from a backlog | A key in the map store marks a backlog. Version 0.2 ignores it. |
+
+**Hot files first.** The read advisor already knows the regions that hosts read, by directory and name, so a lookup in the new map
+finds their new versions. Ordering always by heat was rejected: a site follows its source only if both use one order, and otherwise
+all 40 sites read the hot objects from the stores. So a site reorders only when the payload may time out or may not fit, and then does
+not wait for a peer that lacks a hot object.
+
+Not built: a backlog's sources are lost in a restart, after which it is read from the stores. `release status` does not show
+payload that did not fit or was evicted, which would need a count per release in the object log.

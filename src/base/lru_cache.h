@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <list>
+#include <ranges>
 #include <utility>
 
 namespace rowan {
@@ -46,6 +47,9 @@ class LruCache {
     entries_.clear();
     total_cost_ = 0;
   }
+
+  // Most recently used first.
+  auto GetValues() const { return std::views::transform(entries_, &Entry::value); }
 
   size_t size() const { return index_.size(); }
   size_t total_cost() const { return total_cost_; }

@@ -16,7 +16,6 @@ constexpr Duration kProgressInterval = 200ms;
 std::string DescribeSite(const SiteReleaseStatus& site) {
   const StagingProgress& progress = site.progress;
   if (!site.is_live) return "down";
-  if (site.is_staged) return "staged";
   if (!progress.problem.empty()) return progress.problem;
   if (progress.total_bytes == 0) return "waiting";
   return fmt::format("{} of {}", FormatSize(progress.staged_bytes), FormatSize(progress.total_bytes));
@@ -26,7 +25,11 @@ std::string DescribeSite(const SiteReleaseStatus& site) {
 std::string DescribeStaging(const std::vector<SiteReleaseStatus>& sites) {
   std::vector<std::string> late_sites;
   for (const SiteReleaseStatus& site : sites) {
-    if (!site.is_staged) late_sites.push_back(site.site_name + ": " + DescribeSite(site));
+    if (!site.is_staged) {
+      late_sites.push_back(site.site_name + ": " + DescribeSite(site));
+    } else if (site.progress.release.number) {
+      late_sites.push_back(site.site_name + " is still copying payload: " + DescribeSite(site));
+    }
   }
   const std::string count = fmt::format("{} of {} sites", sites.size() - late_sites.size(), sites.size());
   return late_sites.empty() ? count : fmt::format("{} ({})", count, fmt::join(late_sites, ", "));

@@ -122,6 +122,7 @@ Json ConvertToJson(const std::vector<SiteReleaseStatus>& sites) {
     json.push_back({{"name", site.site_name},
                     {"live", site.is_live},
                     {"staged", site.is_staged},
+                    {"copying", site.progress.release.number.value() != 0},
                     {"staged_bytes", site.progress.staged_bytes},
                     {"total_bytes", site.progress.total_bytes},
                     {"problem", site.progress.problem}});

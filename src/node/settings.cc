@@ -112,6 +112,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   table.Read("store.scrub_interval", node.store.scrub_interval);
   table.ReadSize("store.scrub_rate", node.store.scrub_bytes_per_second);
   table.ReadSize("site.capacity", node.site.capacity_bytes);
+  table.Read("site.staging_timeout", node.site.staging_timeout);
   table.ReadSize("site.staging_rate", node.site.staging_bytes_per_second);
 
   uint32_t machine_node_count = 1;

@@ -18,6 +18,7 @@ constexpr std::string_view kReleasesEnd = "S";
 std::string MakeReleaseKey(const ReleaseKey& key) {
   return fmt::format("{}{}/{:016x}", kReleasesBegin, key.channel, key.number);
 }
+std::string MakeBacklogKey(VolumeId volume) { return fmt::format("B{:016x}", volume); }
 std::string MakeCursorSourceKey(VolumeId volume) { return fmt::format("C{:016x}", volume); }
 std::string MakePendingPrefix(VolumeId volume) { return fmt::format("P{:016x}", volume); }
 std::string MakePendingKey(const ObjectId& object) {
@@ -141,6 +142,11 @@ void MapStore::AddPendingObject(PendingObject pending) {
 
 bool MapStore::IsObjectPending(const ObjectId& object) { return store_.Get(MakePendingKey(object)).has_value(); }
 
+std::optional<PendingObject> MapStore::FindPendingObject(const ObjectId& object) {
+  const auto value = store_.Get(MakePendingKey(object));
+  return value ? std::optional(DecodeValue<PendingObject>(value)) : std::nullopt;
+}
+
 void MapStore::RemovePendingObject(const ObjectId& object) { store_.Delete(MakePendingKey(object)); }
 
 std::vector<PendingObject> MapStore::ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
@@ -154,6 +160,16 @@ std::vector<PendingObject> MapStore::ListPendingObjects(VolumeId volume, const s
                 return objects.size() < max_count;
               });
   return objects;
+}
+
+bool MapStore::HasBacklog(VolumeId volume) { return store_.Get(MakeBacklogKey(volume)).has_value(); }
+
+void MapStore::SetBacklog(VolumeId volume, bool has_backlog) {
+  if (has_backlog) {
+    store_.Put(MakeBacklogKey(volume), "");
+  } else {
+    store_.Delete(MakeBacklogKey(volume));
+  }
 }
 
 CursorSource MapStore::GetCursorSource(VolumeId volume) {

@@ -2,8 +2,9 @@
 // fetched, and the releases that are staged.
 //
 // A page of a map and its pending objects are written atomically, a pending object is removed only after its payload is
-// durable, and a release is recorded only after its volumes have no pending object. So after any crash, a recorded
-// release is complete. Everything here can be staged again, so a damaged store is discarded.
+// durable, and a release is recorded only after its maps are complete and each of its volumes has no pending object or
+// is marked as having a backlog. So no crash ends the staging of a recorded release. Everything here can be staged
+// again, so a damaged store is discarded.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -69,10 +70,16 @@ class MapStore {
   // Adds to what is pending for the object already.
   void AddPendingObject(PendingObject pending);
   bool IsObjectPending(const ObjectId& object);
+  std::optional<PendingObject> FindPendingObject(const ObjectId& object);
+  bool HasPendingObjects(VolumeId volume) { return !ListPendingObjects(volume, std::nullopt, 1).empty(); }
   void RemovePendingObject(const ObjectId& object);
   // In the order in which the objects were written, which is the same at every site.
   std::vector<PendingObject> ListPendingObjects(VolumeId volume, const std::optional<ObjectId>& after,
                                                 size_t max_count);
+
+  // A volume has a backlog while its pending objects include some that a staged release has deferred.
+  bool HasBacklog(VolumeId volume);
+  void SetBacklog(VolumeId volume, bool has_backlog);
 
   CursorSource GetCursorSource(VolumeId volume);
   void SetCursorSource(VolumeId volume, CursorSource source);

@@ -36,6 +36,13 @@ Result<std::vector<FileRegion>> ReadAdvisor::AdviseHost(const AdviseReadsRequest
   return request.requests_regions ? RankRegions(host) : std::vector<FileRegion>();
 }
 
+std::vector<FileRegion> ReadAdvisor::ListReadRegions(VolumeId volume) const {
+  std::vector<FileRegion> regions;
+  std::ranges::copy_if(regions_.GetValues(), std::back_inserter(regions),
+                       [&](const FileRegion& region) { return region.volume == volume; });
+  return regions;
+}
+
 ReadAdvisor::Host& ReadAdvisor::FindOrAddHost(const AdviseReadsRequest& request) {
   const auto known = std::ranges::find_if(
       hosts_, [&](const Host& host) { return host.session == request.session && host.channel == request.channel; });

@@ -18,6 +18,8 @@ class ReadAdvisor {
 
   // Records `request.read_regions`, and returns ReadAdvice::regions. Only hosts of `request.channel` contribute.
   Result<std::vector<FileRegion>> AdviseHost(const AdviseReadsRequest& request);
+  // The regions of `volume` that hosts have read lately, in any channel.
+  std::vector<FileRegion> ListReadRegions(VolumeId volume) const;
 
  private:
   // A hash of the channel and the region.

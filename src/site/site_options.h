@@ -13,6 +13,8 @@ struct SiteOptions {
   uint64_t capacity_bytes = 0;
   // The bound on the rate of staged payload, which keeps disk and network available for reads; 0 is unlimited.
   uint64_t staging_bytes_per_second = 256 * kMiB;
+  // After this long, a release counts as staged without the rest of its payload, which is copied in the background.
+  Duration staging_timeout = 10min;
   // Payload that is being fetched or flushed at one time.
   size_t staging_window_bytes = 32 * kMiB;
   // How long a peer may take to start on a map, or to stage its next object, before the next source is tried.

@@ -7,7 +7,6 @@
 #include "rpc/schema/gateway.h"
 #include "site/cache_group_table.h"
 #include "site/channel_reader.h"
-#include "site/read_advisor.h"
 #include "site/site_storage.h"
 #include "site/site_worker.h"
 
@@ -72,7 +71,7 @@ struct SiteServer::State {
     ROWAN_CO_RETURN_IF_ERROR(CheckChannelAccess(peer, request.channel));
     ROWAN_CO_ASSIGN_OR_RETURN(const MapStore* maps, storage.GetMaps());
     ReadAdvice advice;
-    ROWAN_CO_ASSIGN_OR_RETURN(advice.regions, advisor.AdviseHost(request));
+    ROWAN_CO_ASSIGN_OR_RETURN(advice.regions, storage.advisor().AdviseHost(request));
     for (auto staged = maps->staged_releases().lower_bound({request.channel});
          staged != maps->staged_releases().end() && staged->first.channel == request.channel; ++staged) {
       advice.newest_release = staged->second;
@@ -154,7 +153,6 @@ struct SiteServer::State {
   uint64_t& resolution_count = context.runtime.metrics().GetValue("site_resolutions_total");
   uint64_t& refusal_count = context.runtime.metrics().GetValue("site_unstaged_refusals_total");
   ChannelReader channels;
-  ReadAdvisor advisor;
   SpareCapacity spare_capacity;
   CacheGroupTable cache_groups{[this](const PeerIdentity& host, const std::string& channel) {
     return !context.rpc_client.peer_directory().IsRevoked(host) && CheckChannelAccess(host, channel).ok();

@@ -12,8 +12,8 @@ constexpr Duration kMonitorInterval = 500ms;
 
 SiteStorage::Staging::Staging(SiteStorage& storage, std::unique_ptr<MapStore> opened_maps)
     : maps(std::move(opened_maps)),
-      context{storage.context_,  storage.options_,  *maps,
-              *storage.payload_, storage.follower_, storage.transfer_advanced_},
+      context{storage.context_, storage.options_,          *maps, *storage.payload_, storage.follower_,
+              storage.advisor_, storage.transfer_advanced_},
       stager(context, storage.plan_changed_) {}
 
 SiteStorage::SiteStorage(NodeContext context, const SiteOptions& options)

@@ -23,6 +23,7 @@ class SiteStorage {
   const std::atomic<uint64_t>& view_change_count() const { return view_change_count_; }
   Result<VersionedAnswer> AnswerQuery(const ViewQuery& query);
   SitePayload& payload() { return *payload_; }
+  ReadAdvisor& advisor() { return advisor_; }
   // Requires that GetMaps succeeds.
   MapState GetMapState(const View& view) const { return staging_->stager.GetMapState(view); }
   // Notified when a map grows or is complete, and when an object ceases to be pending.
@@ -52,6 +53,7 @@ class SiteStorage {
   WaitQueue transfer_advanced_;
   std::unique_ptr<SitePayload> payload_;
   PlanFollower follower_;
+  ReadAdvisor advisor_;
   std::unique_ptr<Staging> staging_;
   TaskGroup tasks_;
 };

@@ -11,7 +11,7 @@ constexpr Duration kMinDiskCheckInterval = 100ms;
 constexpr Duration kMaxDiskCheckInterval = 1s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
-constexpr size_t kDeletionPageSize = 1024;
+constexpr size_t kPageSize = 1024;
 
 }  // namespace
 
@@ -25,6 +25,18 @@ std::vector<StagingProgress> Stager::GetProgress() const {
   std::vector<StagingProgress> progress;
   for (const auto& [channel, job] : jobs_) {
     if (!job.is_finished) progress.push_back(job.progress);
+  }
+  for (const auto& [key, release] : maps_.staged_releases()) {
+    std::optional<StagingProgress> sum;
+    for (const ReleasedVolume& volume : release.volumes) {
+      const auto backlog = backlogs_.find(volume.view.volume);
+      if (backlog == backlogs_.end() || backlog->second.task.size() == 0) continue;
+      if (!sum) sum.emplace().release = key;
+      sum->staged_bytes += backlog->second.progress.staged_bytes;
+      sum->total_bytes += backlog->second.progress.total_bytes;
+      if (sum->problem.empty()) sum->problem = backlog->second.progress.problem;
+    }
+    if (sum) progress.push_back(*std::move(sum));
   }
   return progress;
 }
@@ -41,6 +53,7 @@ MapState Stager::GetMapState(const View& view) const {
 Task<> Stager::Run() {
   while (!(co_await context_.follower.RefreshPlan()).ok()) {
   }
+  for (const VolumeId volume : maps_.replica().ListVolumes()) StartBacklog(volume, {});
   while (true) {
     DropRetiredReleases();
     for (const VolumeId volume : maps_.replica().ListVolumes()) DropRetiredSnapshots(volume);
@@ -112,11 +125,12 @@ Task<> Stager::WatchDisk(Job& job) {
 Task<> Stager::RunJob(Job& job, Release release) {
   Runtime& runtime = context_.node.runtime;
   const TimePoint start_time = runtime.Now();
+  const TimePoint payload_deadline = runtime.GetDeadline(context_.options.staging_timeout);
   Backoff backoff(runtime, kMinRetryDelay, kMaxRetryDelay);
   TaskGroup disk_watch;
   disk_watch.Spawn(WatchDisk(job));
   for (Status previous_error;;) {
-    const Status status = co_await StageRelease(job, release);
+    const Status status = co_await StageRelease(job, release, payload_deadline);
     if (status.ok()) break;
     if (status.code != previous_error.code) {
       LogWarning("cannot stage release {} of channel {:?}: {}", release.number, release.channel, status);
@@ -134,19 +148,64 @@ Task<> Stager::RunJob(Job& job, Release release) {
   changed_.NotifyAll();
 }
 
-Task<Status> Stager::StageRelease(Job& job, const Release& release) {
+Task<Status> Stager::StageRelease(Job& job, const Release& release, TimePoint payload_deadline) {
+  // A site that cannot fetch payload could not serve the release either, so the deadline does not end a failure.
+  const auto is_overdue = [&] {
+    return context_.node.runtime.Now() >= payload_deadline && job.progress.problem.empty();
+  };
   for (const ReleasedVolume& volume : release.volumes) {
     if (maps_.FindChannels(volume.view) != nullptr) continue;
     const PlanFollower::Plan& plan = context_.follower.plan();
     const auto planned = plan.find(job.progress.release);
     if (planned == plan.end()) co_return MakeError(ErrorCode::kStale, "the release is retired");
     job.current_view = volume.view;
-    VolumeTransfer transfer(context_, volume.view, planned->second.sources, job.progress);
+    const std::vector<NodeId> sources = planned->second.sources;
+    VolumeTransfer transfer(context_, volume.view, sources, job.progress, is_overdue);
     if (const Status status = co_await transfer.Run(); !status.ok()) {
       co_return MakeError(status.code, "volume {:?}: {}", volume.name, status);
     }
+    StartBacklog(volume.view.volume, sources);
   }
   co_return co_await maps_.AddStagedRelease(release);
+}
+
+void Stager::StartBacklog(VolumeId volume, std::vector<NodeId> sources) {
+  if (!maps_.HasBacklog(volume)) return;
+  Backlog& backlog = backlogs_[volume];
+  if (!sources.empty()) backlog.sources = std::move(sources);
+  backlog.is_counted = false;
+  if (backlog.task.size() == 0) backlog.task.Spawn(RunBacklog(volume, backlog));
+}
+
+Task<> Stager::RunBacklog(VolumeId volume, Backlog& backlog) {
+  const auto is_volume_in_use = [&] {
+    return std::ranges::any_of(jobs_, [&](const auto& entry) { return entry.second.current_view.volume == volume; });
+  };
+  StagingProgress& progress = backlog.progress = {};
+  // Runs beside the copying, which a long count after each of many releases would otherwise starve.
+  TaskGroup count;
+  for (Backoff backoff(context_.node.runtime, kMinRetryDelay, kMaxRetryDelay); maps_.HasBacklog(volume);) {
+    if (count.size() == 0 && !std::exchange(backlog.is_counted, true)) count.Spawn(CountBacklog(volume, progress));
+    co_await backoff.Wait();
+    if (is_volume_in_use() || (count.size() > 0 && progress.total_bytes == 0)) continue;
+    VolumeTransfer transfer(context_, {volume}, backlog.sources, progress, is_volume_in_use);
+    const Status status = co_await transfer.CopyBacklog();
+    progress.problem = status.ok() ? "" : status.ToString();
+  }
+  // A release may have been dropped while one of its objects was being fetched.
+  may_have_orphans_ = true;
+  context_.follower.RequestReport();
+  changed_.NotifyAll();
+}
+
+Task<> Stager::CountBacklog(VolumeId volume, StagingProgress& progress) {
+  uint64_t total_bytes = progress.staged_bytes;
+  for (auto page = maps_.ListPendingObjects(volume, std::nullopt, kPageSize); !page.empty();
+       page = maps_.ListPendingObjects(volume, page.back().object, kPageSize)) {
+    for (const PendingObject& pending : page) total_bytes += pending.blocks.GetByteCount();
+    co_await context_.node.runtime.Yield();
+  }
+  progress.total_bytes = total_bytes;
 }
 
 Task<> Stager::RunReclamation() {
@@ -174,7 +233,7 @@ Task<Status> Stager::ReclaimSpace() {
   while (!replica.ListUnreferencedObjects(1).empty()) {
     // Otherwise a crash could bring back a release without its payload.
     ROWAN_CO_RETURN_IF_ERROR(co_await maps_.Flush());
-    const std::vector<ObjectId> objects = replica.ListUnreferencedObjects(kDeletionPageSize);
+    const std::vector<ObjectId> objects = replica.ListUnreferencedObjects(kPageSize);
     ROWAN_CO_RETURN_IF_ERROR(maps_.status());
     for (const ObjectId& object : objects) {
       ROWAN_CO_RETURN_IF_ERROR(context_.payload.DeleteCopy(object));
@@ -189,8 +248,7 @@ Task<Status> Stager::ReclaimSpace() {
 Task<Status> Stager::DeleteOrphanObjects() {
   ObjectLog& log = context_.payload.log();
   for (std::optional<ObjectId> last_object;;) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page,
-                              co_await log.ListObjects(last_object, kDeletionPageSize));
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::vector<StoredObject> page, co_await log.ListObjects(last_object, kPageSize));
     if (page.empty()) co_return {};
     for (const StoredObject& stored : page) {
       if (maps_.replica().IsObjectReferenced(SitePayload::GetCopiedObject(stored.object))) continue;

@@ -1,5 +1,6 @@
 // Makes a site's maps and payload match the plan. Channels are staged concurrently, and each channel's releases in
-// ascending order; what the plan omits is dropped. Nothing is dropped before a plan has been read.
+// ascending order; what the plan omits is dropped. Nothing is dropped before a plan has been read. The payload that a
+// release lacks after SiteOptions::staging_timeout is its volumes' backlog, which is copied in the background.
 #pragma once
 
 #include <map>
@@ -26,6 +27,13 @@ class Stager {
     TaskGroup task;
   };
 
+  struct Backlog {
+    StagingProgress progress;     // Names no release.
+    std::vector<NodeId> sources;  // The plan omits them once the release is staged.
+    bool is_counted = false;      // Whether `progress` includes all pending objects.
+    TaskGroup task;
+  };
+
   Task<> Run();
   void DropRetiredReleases();
   void DropRetiredSnapshots(VolumeId volume);
@@ -33,7 +41,12 @@ class Stager {
   // Tells the catalog and the peers at once if the disk keeps `job` from finishing, so that neither waits for it.
   Task<> WatchDisk(Job& job);
   Task<> RunJob(Job& job, Release release);
-  Task<Status> StageRelease(Job& job, const Release& release);
+  Task<Status> StageRelease(Job& job, const Release& release, TimePoint payload_deadline);
+
+  // Does nothing unless MapStore::HasBacklog. Empty `sources` keep the earlier ones.
+  void StartBacklog(VolumeId volume, std::vector<NodeId> sources);
+  Task<> RunBacklog(VolumeId volume, Backlog& backlog);
+  Task<> CountBacklog(VolumeId volume, StagingProgress& progress);
 
   Task<> RunReclamation();
   Task<Status> ReclaimSpace();
@@ -46,6 +59,7 @@ class Stager {
   bool is_reclamation_due_ = false;
   WaitQueue reclamation_due_;
   std::map<std::string, Job> jobs_;  // By channel.
+  std::map<VolumeId, Backlog> backlogs_;
   TaskGroup tasks_;
 };
 

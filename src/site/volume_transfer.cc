@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "payload/block_checksums.h"
 #include "rpc/schema/site.h"
+#include "volume/chunk.h"
 
 namespace rowan {
 namespace {
@@ -14,16 +15,20 @@ constexpr Duration kPeerTimeout = 20s;
 constexpr size_t kPendingPageSize = 1024;
 // The least that an object takes of the window, which thereby bounds the number of calls in flight too.
 constexpr size_t kMinObjectCost = 64 * kKiB;
+// Further objects of a release join the volume's backlog.
+constexpr size_t kMaxAddedObjectCount = 256 * 1024;
+constexpr uint64_t kAssumedUnlimitedRate = 256 * kMiB;
 
 }  // namespace
 
 VolumeTransfer::VolumeTransfer(StagingContext& context, View view, const std::vector<NodeId>& sources,
-                               StagingProgress& progress)
+                               StagingProgress& progress, std::function<bool()> should_defer_payload)
     : context_(context),
       replica_(context.maps.replica()),
       metrics_(context.node.runtime.metrics()),
       view_(view),
-      progress_(progress) {
+      progress_(progress),
+      should_defer_payload_(std::move(should_defer_payload)) {
   const auto& nodes = context.node.cluster.topology().nodes;
   for (const NodeId source : sources) {
     const auto found = nodes.find(source);
@@ -34,8 +39,23 @@ VolumeTransfer::VolumeTransfer(StagingContext& context, View view, const std::ve
 }
 
 Task<Status> VolumeTransfer::Run() {
+  MapStore& maps = context_.maps;
+  if (maps.HasBacklog(view_.volume)) added_objects_.emplace();
   ROWAN_CO_RETURN_IF_ERROR(co_await LockAndPullMap());
-  co_return co_await PullObjects();
+  ROWAN_CO_RETURN_IF_ERROR(co_await PullNewObjects());
+  maps.SetBacklog(view_.volume, maps.HasPendingObjects(view_.volume));
+  co_return maps.status();
+}
+
+Task<Status> VolumeTransfer::CopyBacklog() {
+  volume_lock_ = co_await context_.volume_mutexes.try_emplace(view_.volume, 1).first->second.Acquire();
+  // IsNeeded would reject the objects of a partial snapshot.
+  if (replica_.GetPartialSnapshot(view_.volume)) co_return {};
+  ROWAN_CO_RETURN_IF_ERROR(
+      co_await EvictObjects(progress_.total_bytes - std::min(progress_.staged_bytes, progress_.total_bytes)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await PullObjects(nullptr));
+  context_.maps.SetBacklog(view_.volume, context_.maps.HasPendingObjects(view_.volume));
+  co_return context_.maps.status();
 }
 
 void VolumeTransfer::DropPeer(const Address& peer, const Status& error) {
@@ -72,7 +92,7 @@ Task<Status> VolumeTransfer::LockAndPullMap() {
   while (true) {
     volume_lock_ = {};
     std::optional<CursorSource> source;
-    if (!replica_.HasSnapshot(view_) || !context_.maps.ListPendingObjects(view_.volume, std::nullopt, 1).empty()) {
+    if (!replica_.HasSnapshot(view_) || context_.maps.HasPendingObjects(view_.volume)) {
       source = co_await WaitForPeer();
     }
     const Address peer = source ? peers_.front() : Address();
@@ -154,7 +174,9 @@ Status VolumeTransfer::ApplyPage(const DifferencePage& page, CursorSource source
     pending.chunks.insert(chunk);
   }
   for (auto& [object, pending] : objects) {
-    if (!context_.payload.HasPrefix(object, pending.blocks)) context_.maps.AddPendingObject(std::move(pending));
+    if (context_.payload.HasPrefix(object, pending.blocks)) continue;
+    context_.maps.AddPendingObject(std::move(pending));
+    if (added_objects_ && added_objects_->size() < kMaxAddedObjectCount) added_objects_->insert(object);
   }
   metrics_.GetValue("site_staged_records_total") += page.changes.size();
   progress_.problem.clear();
@@ -174,14 +196,22 @@ bool VolumeTransfer::IsNeeded(const PendingObject& pending) {
   return false;
 }
 
-Task<Status> VolumeTransfer::PullObjects() {
+std::vector<PendingObject> VolumeTransfer::ListNextObjects(const std::vector<PendingObject>& previous_page) {
+  const auto after = previous_page.empty() ? std::nullopt : std::optional(previous_page.back().object);
+  if (!added_objects_) return context_.maps.ListPendingObjects(view_.volume, after, kPendingPageSize);
+  std::vector<PendingObject> page;
+  for (auto object = after ? added_objects_->upper_bound(*after) : added_objects_->begin();
+       object != added_objects_->end() && page.size() < kPendingPageSize; ++object) {
+    if (auto pending = context_.maps.FindPendingObject(*object)) page.push_back(*std::move(pending));
+  }
+  return page;
+}
+
+Task<Status> VolumeTransfer::PullNewObjects() {
   MapStore& maps = context_.maps;
-  const auto list_first_page = [&] { return maps.ListPendingObjects(view_.volume, std::nullopt, kPendingPageSize); };
-  const auto list_next_page = [&](const std::vector<PendingObject>& page) {
-    return maps.ListPendingObjects(view_.volume, page.back().object, kPendingPageSize);
-  };
   uint64_t pending_bytes = 0;
-  for (auto page = list_first_page(); !page.empty(); page = list_next_page(page)) {
+  for (auto page = ListNextObjects({}); !page.empty(); page = ListNextObjects(page)) {
+    if (should_defer_payload_()) co_return maps.status();
     for (const PendingObject& pending : page) {
       if (IsNeeded(pending)) {
         pending_bytes += pending.blocks.GetByteCount();
@@ -191,27 +221,67 @@ Task<Status> VolumeTransfer::PullObjects() {
     }
     ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
   }
+  if (pending_bytes == 0) co_return maps.status();
   progress_.total_bytes += pending_bytes;
-  // The margin is for record headers, and for the unneeded blocks of prefixes.
-  if (pending_bytes > 0) ROWAN_CO_RETURN_IF_ERROR(co_await EvictObjects(pending_bytes + pending_bytes / 4));
+  ROWAN_CO_RETURN_IF_ERROR(co_await EvictObjects(pending_bytes));
 
+  const SiteOptions& options = context_.options;
+  const uint64_t rate = options.staging_bytes_per_second ? options.staging_bytes_per_second : kAssumedUnlimitedRate;
+  // Other channels and slow sources may halve the rate.
+  const bool may_time_out = 2.0 * pending_bytes > rate * ConvertToSeconds(options.staging_timeout);
+  if (may_time_out || !context_.payload.HasSpaceFor(pending_bytes)) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const std::set<ChunkId> hot_chunks, co_await ListHotChunks());
+    if (!hot_chunks.empty()) ROWAN_CO_RETURN_IF_ERROR(co_await PullObjects(&hot_chunks));
+  }
+  co_return co_await PullObjects(nullptr);
+}
+
+// Regions name files by directory and name, so they also find a file that has replaced the one that hosts read.
+Task<Result<std::set<ChunkId>>> VolumeTransfer::ListHotChunks() {
+  constexpr uint64_t kChunksPerRegion = kFileRegionBytes / volume::kChunkBytes;
+  std::set<ChunkId> chunks;
+  for (const FileRegion& region : context_.advisor.ListReadRegions(view_.volume)) {
+    const auto answer =
+        replica_.AnswerQuery({.view = view_, .query = LookupQuery{region.directory, region.name}}).answer;
+    if (const auto* file = answer.ok() ? std::get_if<Attributes>(&*answer) : nullptr) {
+      for (uint64_t index = 0; index < kChunksPerRegion; ++index) {
+        chunks.insert({file->inode, region.index * kChunksPerRegion + index});
+      }
+    }
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.maps.YieldAndCheckpoint());
+  }
+  co_return chunks;
+}
+
+Task<Status> VolumeTransfer::PullObjects(const std::set<ChunkId>* hot_chunks) {
+  const auto should_stop = [this] { return !object_error_.ok() || should_defer_payload_(); };
+  const auto is_selected = [&](const ChunkId& chunk) { return hot_chunks == nullptr || hot_chunks->contains(chunk); };
+  waits_for_peers_ = hot_chunks == nullptr;
   TaskGroup object_tasks;
-  for (auto page = list_first_page(); !page.empty() && object_error_.ok(); page = list_next_page(page)) {
+  for (auto page = ListNextObjects({}); !page.empty() && !should_stop(); page = ListNextObjects(page)) {
     for (const PendingObject& pending : page) {
+      if (std::ranges::none_of(pending.chunks, is_selected)) continue;
       const uint32_t length = pending.blocks.GetByteCount();
+      if (!IsNeeded(pending)) {
+        context_.maps.RemovePendingObject(pending.object);
+        progress_.total_bytes -= std::min<uint64_t>(length, progress_.total_bytes);
+        continue;
+      }
       Semaphore::Permit permit = co_await context_.window.Acquire(std::max<size_t>(length, kMinObjectCost));
-      if (!object_error_.ok()) break;
+      if (should_stop()) break;
       if (context_.payload.HasSpaceFor(length)) co_await context_.rate_limiter.Acquire(length);
       object_tasks.Spawn(RunObjectTask(pending, std::move(permit)));
     }
-    ROWAN_CO_RETURN_IF_ERROR(co_await maps.YieldAndCheckpoint());
+    ROWAN_CO_RETURN_IF_ERROR(co_await context_.maps.YieldAndCheckpoint());
   }
   co_await object_tasks.Join();
   ROWAN_CO_RETURN_IF_ERROR(object_error_);
-  co_return maps.status();
+  co_return context_.maps.status();
 }
 
-Task<Status> VolumeTransfer::EvictObjects(uint64_t byte_count) {
+Task<Status> VolumeTransfer::EvictObjects(uint64_t payload_bytes) {
+  // The margin is for record headers, and for the unneeded blocks of prefixes.
+  const uint64_t byte_count = payload_bytes + payload_bytes / 4;
   SitePayload& payload = context_.payload;
   for (const VolumeId volume : replica_.ListVolumes()) {
     for (SupersededObjectScan scan; !scan.is_finished && !payload.HasSpaceFor(byte_count);) {
@@ -254,7 +324,7 @@ Task<Status> VolumeTransfer::PullObject(PendingObject pending) {
 
 Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectId object, BlockSet blocks) {
   const SiteOptions& options = context_.options;
-  const FetchObjectRequest request{object, blocks.bitmap, options.peer_wait_timeout};
+  const FetchObjectRequest request{object, blocks.bitmap, waits_for_peers_ ? options.peer_wait_timeout : Duration()};
   const auto is_complete = [&](const Buffer& data) {
     return (data.size() + kEncodedBlockBytes - 1) / kEncodedBlockBytes == blocks.GetCount();
   };
@@ -267,7 +337,9 @@ Task<Result<Buffer>> VolumeTransfer::FetchBlocks(ObjectId object, BlockSet block
       co_return data;
     }
     // A peer that lacks one object may well have the others.
-    if (!data.ok() && data.code() != ErrorCode::kNotFound) DropPeer(peer, data.status());
+    const bool is_missing =
+        data.code() == ErrorCode::kNotFound || (!waits_for_peers_ && data.code() == ErrorCode::kUnavailable);
+    if (!data.ok() && !is_missing) DropPeer(peer, data.status());
   }
   ROWAN_CO_ASSIGN_OR_RETURN(Buffer data, co_await context_.payload.ReadStoredBlocks(object, blocks));
   if (!is_complete(data)) {

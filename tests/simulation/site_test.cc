@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "rpc/schema/read_advice.h"
 #include "simulation/simulated_client.h"
 
 namespace rowan {
@@ -210,6 +211,69 @@ TEST_F(SiteTest, ServesTheOldReleaseAndReportsProgressDuringAThrottledRoll) {
   EXPECT_EQ(*Run(reader.channel().ResolveCurrent()), new_number);
   ExpectContent(reader, GetView(reader, old_number), old_content);
   ExpectContent(reader, GetView(reader, new_number), content_);
+}
+
+TEST_F(SiteTest, PayloadThatIsLeftAfterTheStagingTimeoutIsCopiedInTheBackground) {
+  StartCluster(3, [](SiteOptions& options) {
+    ThrottleStaging(options);
+    options.staging_timeout = 2s;
+  });
+  const auto count_copying_sites = [&] {
+    const auto channels = Run(cluster().CallCatalog(ListChannelsRequest{.includes_sites = true}));
+    return std::ranges::count_if(channels->front().releases.back().sites, [](const SiteReleaseStatus& site) {
+      return site.is_staged && site.progress.staged_bytes < site.progress.total_bytes;
+    });
+  };
+  WriteFiles(80);
+  Publish();
+  WriteFiles(2);
+  const ReleaseNumber number = Publish();
+  EXPECT_LT(GetStagedBytes("site-2"), 40 * kFileBytes);
+  cluster().RunFor(2s);
+  EXPECT_EQ(count_copying_sites(), 3);
+  EXPECT_GT(ExpectCurrentRelease("site-0", number), 0);
+  EXPECT_EQ(cluster().GetMetric("site_staged_store_bytes_total", "site-2"), 0);
+
+  cluster().GetHost("site-1").CutPower();
+  cluster().StartNode("site-1");
+  cluster().RunFor(60s);
+  EXPECT_EQ(count_copying_sites(), 0);
+  EXPECT_EQ(ExpectCurrentRelease("site-1", number), 0);
+  EXPECT_EQ(ExpectCurrentRelease("site-2", number), 0);
+}
+
+TEST_F(SiteTest, AReleaseWaitsForItsOwnPayloadButNotForTheBacklog) {
+  StartCluster(2, [](SiteOptions& options) {
+    ThrottleStaging(options);
+    options.staging_timeout = 20s;
+  });
+  WriteFiles(200);
+  Publish();
+  const uint64_t staged_bytes = GetStagedBytes("site-0");
+  content_.clear();
+  WriteFiles(3);
+  const ReleaseNumber number = Publish();
+  EXPECT_LT(GetStagedBytes("site-0") - staged_bytes, 12 * kFileBytes);
+  EXPECT_EQ(ExpectCurrentRelease("site-0", number), 0);
+}
+
+TEST_F(SiteTest, StagesTheFilesThatHostsReadFirst) {
+  StartCluster(3, [](SiteOptions& options) {
+    ThrottleStaging(options);
+    options.staging_timeout = 4s;
+  });
+  WriteFiles(1);
+  const ReleaseNumber first_number = Publish();
+  const VolumeId volume = GetView(AddReader("site-2", /*allows_failover=*/false), first_number).volume;
+  const AdviseReadsRequest request{
+      kChannel, SessionId(1), {{volume, kRootInode, "file-70"}, {volume, kRootInode, "file-79"}}};
+  ASSERT_THAT(Run(cluster().CallNode("site-2", request)), IsOk());
+  WriteFiles(80);
+  const ReleaseNumber number = Publish();
+  std::erase_if(content_, [](const auto& file) { return file.first != "file-70" && file.first != "file-79"; });
+  EXPECT_EQ(ExpectCurrentRelease("site-2", number), 0);
+  EXPECT_EQ(ExpectCurrentRelease("site-0", number), 2);
+  EXPECT_EQ(cluster().GetMetric("site_source_failovers_total"), 0);
 }
 
 TEST_F(SiteTest, FallsBackToTheStoresWhenAllSourcesDie) {
