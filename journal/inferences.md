@@ -87,3 +87,11 @@ model test accepted them. Evidence from `fs/fuse/dir.c` at Linux commit `b212829
 
 A request has no supplementary groups, and the thread id of a caller outside the PID namespace is 0. So a CREATE that finds a file whose
 permissions depend on such a group can only make the kernel repeat the call, which it does once.
+
+## Link counts
+
+After `unlink`, or a `rename` over a name, the kernel decrements its own copy of the file's link count. That copy can be
+outdated, or already include the removal if a GETATTR has overtaken the call. At 0 the kernel refuses `link` with ENOENT and
+sends no request. So a removal that leaves the file a name marks it for an update, which repeats until the kernel's count is
+positive. The result of a rename names the replaced file for this. One update per removal was not enough: a concurrent `fstat`
+can run it before the removing thread has decremented the count. So updates repeat until one has begun after that.

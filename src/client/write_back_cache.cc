@@ -218,7 +218,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   if (!result.ok()) co_return result;
   if (changes_links && result->attributes) ForgetLinks(result->attributes->inode);
-  if (result->leased_target) ForgetLinks(result->leased_target);
+  if (result->replaced_file) ForgetLinks(result->replaced_file);
   if (clears_loss) {
     if (file->lease && !file->lease->buffer.error().ok()) DropLease(*file);
     ClearLoss(*file);

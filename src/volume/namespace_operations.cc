@@ -265,8 +265,11 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);
   MutationResult result = MakeLinkResult(*source.target, source);
   result.previous_target_directory_version = target.directory_version;
-  if (target.target != nullptr && target.target->value.write_lease.epoch) {
-    result.leased_target = target.target->value.id();
+  if (target.target != nullptr) {
+    const Inode& replaced = target.target->value;
+    if (replaced.write_lease.epoch || (!is_exchange && replaced.attributes.link_count > 0)) {
+      result.replaced_file = replaced.id();
+    }
   }
   return result;
 }

@@ -46,6 +46,45 @@ while not select.select([sys.stdin], [], [], 0)[0]:
 print(wrong_count, len(sizes))
 """
 
+# Repeats one call on the file. None writes a zero byte.
+INTERFERENCE_SCRIPT = """
+import ctypes, mmap, os, select, sys
+path, method = sys.argv[1:]
+flags = {"copy": os.O_RDWR, "append": os.O_WRONLY | os.O_APPEND}.get(method, os.O_RDONLY)
+file, output = os.open(path, flags), os.memfd_create("output")
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+with open(path + ".source", "w+b", 0) as source_file:
+    source_file.write(b"y")
+    source = os.dup(source_file.fileno())
+
+def call_link():
+    os.link(path, path + ".link")
+    os.unlink(path + ".link")
+
+def call_copy():
+    os.copy_file_range(source, file, 1, 0, 0)
+
+def call_fstat():
+    os.fstat(file)
+
+def call_append():
+    os.write(file, b"y")
+
+def call_truncate():
+    os.truncate(path, 0)
+
+def call_fault():
+    # A fault without read-ahead. Within a call, a page after the end gives EFAULT instead of SIGBUS.
+    address = ctypes.c_void_p(libc.mmap(None, 1 << 15, mmap.PROT_READ, mmap.MAP_PRIVATE, file, ctypes.c_long(0)))
+    libc.madvise(address, 1 << 15, mmap.MADV_RANDOM)
+    libc.pwrite(output, address, 1 << 15, ctypes.c_long(0))
+    libc.munmap(address, 1 << 15)
+
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    globals()["call_" + method]()
+"""
+
 # Splices the end of standard input in a tight loop, until it sees "!". Exits with 1 if it sees a zero byte first.
 TAIL_SOURCE = """
 #define _GNU_SOURCE
@@ -96,6 +135,11 @@ def open_in_other_process(path):
 def append_bytes(path, data):
     with open(path, "ab") as file:
         file.write(data)
+
+
+def rewrite_file(path, rewrite_count):
+    for index in range(rewrite_count):
+        path.write_bytes(b"x" * (1 + index * 997 % 20000))
 
 
 def count_resident_pages(mapping):
@@ -158,12 +202,38 @@ def test_growth_waits_for_a_preempted_process_that_has_received_the_descriptor(m
 @pytest.mark.parametrize("copier_count, rewrite_count", [(2, 300), (6, 2000)])
 def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copier_count, rewrite_count):
     """With many copiers, a lookup can span the last close of the file and its next open."""
-    def rewrite_file():
-        for index in range(rewrite_count):
-            (mounts[1] / "file").write_bytes(b"x" * (1 + index * 997 % 20000))
-
     (mounts[1] / "file").write_bytes(b"x")
-    assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file, copier_count) == 0
+    assert count_wrong_copies(mounts[0] / "file", "sendfile", lambda: rewrite_file(mounts[1] / "file", rewrite_count),
+                              copier_count) == 0
+
+
+@pytest.mark.parametrize("method", ["link", "copy", "truncate", "fault"])
+def test_copies_of_a_rewritten_file_have_no_zeros_beside_other_local_calls(mounts, method):
+    (mounts[1] / "file").write_bytes(b"x")
+    with start_python(INTERFERENCE_SCRIPT, mounts[0] / "file", method) as process:
+        wrong_count = count_wrong_copies(mounts[0] / "file", "sendfile",
+                                         lambda: rewrite_file(mounts[1] / "file", 2000), copier_count=4)
+    assert (wrong_count, process.returncode) == (0, 0)
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_link_succeeds_after_a_removal_while_another_host_appends(mounts, removal):
+    """The kernel discards the replies that show growth, so it can miss a name or count its removal twice."""
+    local, remote = mounts[0], mounts[1]
+    (remote / "file").write_bytes(b"x")
+    with contextlib.ExitStack() as stack:
+        for path, method in [(remote / "file", "append")] * 2 + [(local / "file", "fstat")] * 3:
+            stack.enter_context(start_python(INTERFERENCE_SCRIPT, path, method))
+        for index in range(400):
+            directory = mounts[index % 2]
+            os.link(directory / "file", directory / "alias")
+            if removal == "rename":
+                (local / "other").touch()
+                os.rename(local / "other", local / "alias")
+            os.unlink(local / "alias")
+            os.link(local / "file", local / "second")
+            os.unlink(local / "second")
+    assert (local / "file").stat().st_nlink == 1
 
 
 @pytest.mark.parametrize("is_closed", [False, True], ids=["open", "closed"])
@@ -181,12 +251,12 @@ def test_smaller_size_does_not_zero_a_page_in_a_pipe(mounts, is_closed):
 
 def test_copies_of_a_file_that_this_host_truncates_have_no_zeros(mounts):
     with open(mounts[0] / "file", "wb", 0) as file:
-        def rewrite_file():
+        def truncate_and_write():
             for index in range(300):
                 file.truncate(0)
                 os.pwrite(file.fileno(), b"x" * (1 + index * 997 % 20000), 0)
 
-        assert count_wrong_copies(mounts[0] / "file", "sendfile", rewrite_file) == 0
+        assert count_wrong_copies(mounts[0] / "file", "sendfile", truncate_and_write) == 0
 
 
 def test_extension_does_not_expose_the_padding_of_a_cached_page(mounts):

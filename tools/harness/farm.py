@@ -120,7 +120,7 @@ class Machine(ABC):
         self.cleanup.callback(shutil.rmtree, mount_point.with_name("state") / "cache", ignore_errors=True)
         unmount_command = ["umount", "-l"] if os.geteuid() == 0 else ["fusermount3", "-uz"]
         # It fails if the mount has, and must not hide that error.
-        self.cleanup.callback(subprocess.run, [*unmount_command, mount_point])
+        self.cleanup.callback(lambda: subprocess.run([*unmount_command, mount_point]))
         return mount_point
 
 

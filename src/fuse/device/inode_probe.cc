@@ -65,7 +65,7 @@ std::optional<InodePermissions> ProbeInode(const std::string& mount_point, dev_t
   const auto status = ReadCachedStatus(descriptor, "", device_number);
   syscall(SYS_close, descriptor);
   if (!status || status->stx_ino != node) return std::nullopt;
-  return InodePermissions{status->stx_mode, status->stx_uid, status->stx_gid};
+  return InodePermissions{status->stx_mode, status->stx_uid, status->stx_gid, status->stx_nlink};
 }
 
 }  // namespace rowan

@@ -13,6 +13,7 @@ struct InodePermissions {
   uint32_t mode = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  uint32_t link_count = 0;  // At 0, the kernel refuses `link`.
 };
 
 // Makes the kernel send a GETATTR of `node`, and returns the kernel's copy of the permissions afterwards. Empty if the

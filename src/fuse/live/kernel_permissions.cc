@@ -58,7 +58,9 @@ Task<> KernelPermissions::PrepareReply(Attributes attributes, bool is_open) {
   if (updates_.contains(inode)) co_await WaitForUpdate(inode);
   if (!updates_.contains(inode)) {
     RecordReply(attributes, is_open);
-    if (!entries_.Find(inode)->needs_update) co_return;
+    Entry& entry = *entries_.Find(inode);
+    if (!entry.needs_update && entry.removals.empty()) co_return;
+    std::erase_if(entry.removals, [](const auto& is_applied) { return is_applied(); });
     updates_.try_emplace(inode);
     update_tasks_.Spawn(RunUpdate(inode));
   }
@@ -74,7 +76,8 @@ Task<> KernelPermissions::RunUpdate(InodeId inode) {
     if (entry == nullptr) break;
     entry->needs_update = false;
     if (!permissions) break;
-    if (HasPermissions(entry->attributes, *permissions)) {
+    if (HasPermissions(entry->attributes, *permissions) &&
+        (permissions->link_count > 0 || entry->attributes.link_count == 0)) {
       entry->has_pending_restriction = false;
       break;
     }
@@ -158,6 +161,10 @@ void KernelPermissions::RecordMutation(const Operation& operation, const Mutatio
   } else {
     UpdateEntry(*entry, attributes);
   }
+}
+
+void KernelPermissions::RecordRemoval(InodeId inode, std::function<bool()> is_applied) {
+  if (Entry* const entry = entries_.Find(inode)) entry->removals.push_back(std::move(is_applied));
 }
 
 void KernelPermissions::RecordUnsentAttributes(const Attributes& attributes) {

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "base/lru_cache.h"
 #include "client/volume_client.h"
@@ -31,6 +32,8 @@ class KernelPermissions {
     // The owner before another host's last chown, until the inode is closed. The kernel may have checked a call of that
     // user just before an update.
     std::optional<uint32_t> former_owner_id;
+    // Of RecordRemoval, until an update has begun after the kernel has applied them.
+    std::vector<std::function<bool()>> removals;
   };
   // As FuseConnection::RefreshInode.
   using InodeRefresher = std::function<Task<std::optional<InodePermissions>>(InodeId)>;
@@ -48,6 +51,9 @@ class KernelPermissions {
   void RecordReply(const Attributes& attributes, bool is_open);
   // For this host's own change. The kernel never discards the reply to a SETATTR or a creation.
   void RecordMutation(const Operation& operation, const MutationResult& result);
+  // For this host's removal of a name of a file that has another. The kernel decrements its own link count, which may
+  // be outdated or include the removal already, and refuses `link` at 0. `is_applied` says whether it has done so.
+  void RecordRemoval(InodeId inode, std::function<bool()> is_applied);
   // For current attributes that the kernel has not requested.
   void RecordUnsentAttributes(const Attributes& attributes);
   // Null if nothing is known. The pointer is valid until the next call that records attributes.

@@ -128,6 +128,15 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (!result.ok()) co_return result;
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
+  const bool keeps_link =
+      std::holds_alternative<RemoveEntry>(operation) && result->attributes && result->attributes->link_count > 0;
+  if (const InodeId unlinked = keeps_link ? result->attributes->inode : result->replaced_file) {
+    PendingReplies removal;
+    removal.AddReply(connection().WatchCurrentReply(), {}, runtime().Now());
+    kernel_permissions_.RecordRemoval(unlinked, [this, removal]() mutable {
+      return !removal.HasReply([](const ReplyEffect&) { return true; }, ReplyStage::kApplied, runtime().Now());
+    });
+  }
   moved_directories_.RecordMutation(operation, *result);
   co_return result;
 }

@@ -407,7 +407,8 @@ struct MutationResult {
   Version lease_epoch;  // Set if the requested write lease or lock delegation was granted.
   // Of a BufferedChange that has applied: the error of a later one that had arrived first.
   Status queued_change_error;
-  InodeId leased_target;                    // Of a rename: the file that had the target name, if it has a write lease.
+  // Of a rename: the file that had the target name, if it has a write lease or another name.
+  InodeId replaced_file;
   std::optional<WriteAllowance> allowance;  // With a new write lease, and with each of its changes.
 };
 

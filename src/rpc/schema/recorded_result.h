@@ -21,7 +21,7 @@ struct RecordedResult {
   static constexpr size_t kBaseFieldCount = 8;
   Version lease_epoch;
   Status queued_change_error;
-  InodeId leased_target;
+  InodeId replaced_file;
   std::optional<WriteAllowance> allowance;
 };
 
@@ -40,7 +40,7 @@ Result<Target> ConvertResult(const Result<Source>& result) {
                 .previous_target_directory_version = result->previous_target_directory_version,
                 .lease_epoch = result->lease_epoch,
                 .queued_change_error = result->queued_change_error,
-                .leased_target = result->leased_target,
+                .replaced_file = result->replaced_file,
                 .allowance = result->allowance};
 }
 
