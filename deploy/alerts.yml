@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has found damaged data on its disk."
           runbook: docs/runbooks.md#data-is-damaged
+      - alert: RowanCompactionBehind
+        expr: rowan_shard_compaction_behind > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Compaction on {{ $labels.node }} cannot keep up with the overwrites, so writes are slowed."
+          runbook: docs/runbooks.md#the-stores-are-full
       - alert: RowanRequestsFailing
         expr: |
           rate(rowan_request_failures_total[5m])

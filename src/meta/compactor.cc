@@ -1,21 +1,32 @@
 #include "meta/compactor.h"
 
 #include "base/log.h"
+#include "volume/chunk.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kMaxRoundDuration = 2s;
-// The payload in flight. Nobody waits for a periodic pass, so its bursts are kept short.
+// For the relocations of one page of candidates.
+constexpr Duration kMaxStepDuration = 4s;
+// The payload in flight while a caller waits.
 constexpr size_t kMaxBufferBytes = 4 * kMaxObjectBytes;
-constexpr size_t kMaxPeriodicBufferBytes = 2 * kMiB;
+constexpr Duration kFillRefreshInterval = 500ms;
+constexpr Duration kCatalogTimeout = 2s;
+// Above kLazyStoreFill, the pause between two periodic passes.
+constexpr Duration kMinPassInterval = 500ms;
+// When space is short, dead objects are deleted after this time, although some reads must then restart.
+constexpr Duration kShortGracePeriod = 500ms;
+// Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
+constexpr Duration kMaxScanDuration = 20ms;
+constexpr size_t kMaxPagesPerStep = 64;
 constexpr size_t kMaxPackedBytes = kMiB;
 
 uint32_t SumLengths(const CompactionCandidate& candidate) {
-  uint32_t length = 0;
-  for (const Extent& extent : candidate.extents) length += extent.source.length;
-  return length;
+  return static_cast<uint32_t>(volume::SumLengths(candidate.extents));
 }
+
+VolumeId GetVolume(const CompactionCandidate& candidate) { return candidate.extents.front().source.object.volume; }
 
 // Each result is for one new object.
 std::vector<std::vector<CompactionCandidate>> PackCandidates(std::vector<CompactionCandidate> candidates) {
@@ -23,7 +34,7 @@ std::vector<std::vector<CompactionCandidate>> PackCandidates(std::vector<Compact
   size_t batch_bytes = 0;
   for (CompactionCandidate& candidate : candidates) {
     batch_bytes += SumLengths(candidate);
-    if (batches.empty() || batch_bytes > kMaxPackedBytes) {
+    if (batches.empty() || batch_bytes > kMaxPackedBytes || GetVolume(candidate) != GetVolume(batches.back().front())) {
       batches.emplace_back();
       batch_bytes = SumLengths(candidate);
     }
@@ -60,86 +71,159 @@ std::vector<std::vector<CompactionCandidate>> GroupBySourceObject(std::span<cons
 
 }  // namespace
 
-Compactor::Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, ShardOptions options)
-    : context_(context), shard_(shard), rewriter_(rewriter), options_(options) {
+Compactor::Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, GarbageCollector& collector,
+                     ShardOptions options)
+    : context_(context), shard_(shard), rewriter_(rewriter), collector_(collector), options_(options) {
+  tasks_.Spawn(RefreshFills());
   tasks_.Spawn(Run());
 }
 
-Task<> Compactor::Run() {
+Task<> Compactor::RefreshFills() {
   while (true) {
-    co_await context_.runtime.Sleep(options_.compaction_interval);
-    Result<GarbageReport> report;
-    do {
-      report = co_await Compact(CompactionMode::kPeriodic);
-    } while (report.ok() && report->has_more_work);
-    if (!report.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), report.status());
+    co_await context_.runtime.Sleep(kFillRefreshInterval);
+    const Result<StoreFills> fills =
+        co_await context_.cluster.GetGroupClient(kCatalogGroup).Call(GetStoreFillsRequest{}, kCatalogTimeout);
+    if (fills.ok()) pacer_.RecordFills(fills->stores, GetCurrentDataFragmentCount(context_.cluster.topology()));
+    fills_refreshed_.NotifyAll();
+    SetBehind(pacer_.IsBehind(context_.runtime.Now()));
+    // A shard without changes asks only as often as it runs a regular pass.
+    co_await WaitUntil(context_.runtime, shard_.proposal_completed(),
+                       context_.runtime.Now() + options_.compaction_interval);
   }
+}
+
+void Compactor::SetBehind(bool is_behind) {
+  auto& shard_count = context_.runtime.metrics().GetValue("shard_compaction_behind");
+  shard_count -= std::exchange(is_behind_, is_behind) ? 1 : 0;
+  shard_count += is_behind ? 1 : 0;
+}
+
+Task<> Compactor::Run() {
+  Runtime& runtime = context_.runtime;
+  for (TimePoint regular_time = runtime.Now() + options_.compaction_interval;;) {
+    co_await runtime.Sleep(std::min(kMinPassInterval, options_.compaction_interval));
+    const bool is_regular = runtime.Now() >= regular_time;
+    if (!is_regular && pacer_.store_fill() <= kLazyStoreFill) continue;
+    const Status status = co_await RunPeriodicPass(is_regular);
+    if (!status.ok()) LogDebug("shard {}: compaction failed: {}", shard_.group().id(), status);
+    if (is_regular) regular_time = runtime.Now() + options_.compaction_interval;
+  }
+}
+
+Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
+  Runtime& runtime = context_.runtime;
+  const auto find_candidates = [&](ShardState& state) {
+    return state.garbage().FindPeriodicCandidates({pacer_.GetSettledFill(runtime.Now()), is_regular});
+  };
+  Candidates candidates;
+  size_t candidate_bytes = 0;
+  for (bool has_more_work = true; has_more_work || !candidates.empty();) {
+    std::optional<Semaphore::Permit> lock = co_await pass_mutex_.Acquire();
+    const TimePoint start_time = runtime.Now();
+    const Limits limits{.window_bytes = pacer_.GetWindowBytes(),
+                        .uses_reserve = pacer_.MayUseReserve(),
+                        .requires_coding = pacer_.store_fill() > kLazyStoreFill,
+                        .deadline = start_time + kMaxStepDuration};
+    for (size_t page_count = 0; has_more_work && page_count < kMaxPagesPerStep &&
+                                candidate_bytes < limits.window_bytes && runtime.Now() < start_time + kMaxScanDuration;
+         ++page_count) {
+      ROWAN_CO_ASSIGN_OR_RETURN(std::optional<Candidates> page, co_await shard_.RunScan(find_candidates));
+      has_more_work = page.has_value();
+      if (!page) break;
+      for (CompactionCandidate& candidate : *page) {
+        candidate_bytes += SumLengths(candidates.emplace_back(std::move(candidate)));
+      }
+      co_await runtime.Yield();
+    }
+    Candidates step_candidates;
+    for (size_t step_bytes = 0; step_bytes < limits.window_bytes && step_candidates.size() < candidates.size();) {
+      const uint32_t length = SumLengths(step_candidates.emplace_back(std::move(candidates[step_candidates.size()])));
+      step_bytes += length;
+      candidate_bytes -= length;
+    }
+    candidates.erase(candidates.begin(), candidates.begin() + std::ssize(step_candidates));
+    const uint64_t relocated_bytes = co_await RelocateAll(std::move(step_candidates), limits);
+    pacer_.RecordRound(runtime.Now(), relocated_bytes);
+    lock.reset();
+    if (pacer_.NeedsPromptDeletion(runtime.Now())) {
+      std::ignore = co_await collector_.Collect(std::min(kShortGracePeriod, options_.deletion_grace_period));
+    }
+    co_await runtime.Sleep(pacer_.GetPause(runtime.Now() - start_time));
+    if (pacer_.NeedsNewFills()) co_await WaitUntil(runtime, fills_refreshed_, runtime.Now() + kFillRefreshInterval);
+  }
+  co_return {};
 }
 
 Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
   const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
-  Semaphore buffer_space(mode == CompactionMode::kPeriodic ? kMaxPeriodicBufferBytes : kMaxBufferBytes);
+  const bool is_urgent = mode == CompactionMode::kUrgent;
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {
-    const TimePoint start_time = context_.runtime.Now();
     const auto find_candidates = [mode](ShardState& state) { return state.garbage().FindCompactionCandidates(mode); };
     ROWAN_CO_ASSIGN_OR_RETURN(auto candidates, co_await shard_.RunScan(find_candidates));
     if (!candidates) {
       report.has_more_work = false;
       break;
     }
-    std::vector<Task<Result<uint64_t>>> relocations;
-    const std::vector<std::vector<CompactionCandidate>> batches = PackCandidates(*std::move(candidates));
-    relocations.reserve(batches.size());
-    for (const std::vector<CompactionCandidate>& batch : batches) {
-      relocations.push_back(Relocate(batch, mode, buffer_space));
-    }
-    std::vector<CompactionCandidate> refused_candidates;
-    size_t batch_index = 0;
-    // A relocation that fails, usually because of a concurrent write, is left to the next pass.
-    for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
-      rewriter_.RecordResult(byte_count.code());
-      if (byte_count.ok()) report.relocated_bytes += *byte_count;
-      if (mode == CompactionMode::kUrgent && byte_count.code() == ErrorCode::kNoSpace) {
-        std::ranges::copy(batches[batch_index], std::back_inserter(refused_candidates));
-      }
-      ++batch_index;
-    }
-    // An object is freed only when all its extents have moved, so passes that succeed in part would fill the reserve.
-    for (std::vector<CompactionCandidate>& batch : GroupBySourceObject(refused_candidates)) {
-      const Result<uint64_t> byte_count = co_await Relocate(std::move(batch), mode, buffer_space);
-      rewriter_.RecordResult(byte_count.code());
-      if (!byte_count.ok()) {
-        break;
-      }
-      report.relocated_bytes += *byte_count;
-    }
-    // Commits and validations share this loop, and get it to themselves for half of the time.
-    co_await (mode == CompactionMode::kPeriodic ? context_.runtime.Sleep(context_.runtime.Now() - start_time)
-                                                : context_.runtime.Yield());
+    const Limits limits{.window_bytes = kMaxBufferBytes,
+                        .uses_reserve = is_urgent,
+                        .requires_coding = is_urgent,
+                        .retries_by_object = is_urgent,
+                        .deadline = context_.runtime.Now() + kMaxStepDuration};
+    report.relocated_bytes += co_await RelocateAll(*std::move(candidates), limits);
+    co_await context_.runtime.Yield();
   }
-  context_.runtime.metrics().GetValue("shard_relocated_bytes_total") += report.relocated_bytes;
   co_return report;
 }
 
-Task<Result<uint64_t>> Compactor::Relocate(std::vector<CompactionCandidate> candidates, CompactionMode mode,
-                                           Semaphore& buffer_space) {
+Task<uint64_t> Compactor::RelocateAll(Candidates candidates, Limits limits) {
+  Semaphore buffer_space(limits.window_bytes);
+  std::vector<Task<Result<uint64_t>>> relocations;
+  const std::vector<Candidates> batches = PackCandidates(std::move(candidates));
+  relocations.reserve(batches.size());
+  for (const Candidates& batch : batches) relocations.push_back(Relocate(batch, limits, buffer_space));
+  uint64_t relocated_bytes = 0;
+  Candidates refused_candidates;
+  size_t batch_index = 0;
+  for (const Result<uint64_t>& byte_count : co_await RunAll(std::move(relocations))) {
+    rewriter_.RecordResult(byte_count.code());
+    if (byte_count.ok()) relocated_bytes += *byte_count;
+    if (limits.retries_by_object && byte_count.code() == ErrorCode::kNoSpace) {
+      std::ranges::copy(batches[batch_index], std::back_inserter(refused_candidates));
+    }
+    ++batch_index;
+  }
+  // An object is freed only when all its extents have moved, so passes that succeed in part would fill the reserve.
+  for (Candidates& batch : GroupBySourceObject(refused_candidates)) {
+    const Result<uint64_t> byte_count = co_await Relocate(std::move(batch), limits, buffer_space);
+    rewriter_.RecordResult(byte_count.code());
+    if (!byte_count.ok()) break;
+    relocated_bytes += *byte_count;
+  }
+  context_.runtime.metrics().GetValue("shard_relocated_bytes_total") += relocated_bytes;
+  co_return relocated_bytes;
+}
+
+Task<Result<uint64_t>> Compactor::Relocate(Candidates candidates, const Limits& limits, Semaphore& buffer_space) {
   std::vector<ObjectRange> sources;
   for (const CompactionCandidate& candidate : candidates) {
     for (const Extent& extent : candidate.extents) sources.push_back(extent.source);
   }
   const auto object_size = static_cast<uint32_t>(SumLengths(sources));
   const Semaphore::Permit space = co_await buffer_space.Acquire(object_size);
-  const bool is_urgent = mode == CompactionMode::kUrgent;
+  if (context_.runtime.Now() > limits.deadline) {
+    co_return MakeError(ErrorCode::kBusy, "the deadline passed before a relocation of {} bytes began", object_size);
+  }
   Coding coding = Coding::kNever;
   if (GetCurrentDataFragmentCount(context_.cluster.topology()) > 1) {
     ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume,
                               co_await context_.cluster.FindVolume(sources.front().object.volume));
-    // Copies of coded data could take the whole reserve of full stores, and free nothing.
-    if (volume.redundancy == Redundancy::kAuto) coding = is_urgent ? Coding::kRequired : Coding::kWithAllFragments;
+    if (volume.redundancy == Redundancy::kAuto) {
+      coding = limits.requires_coding ? Coding::kRequired : Coding::kWithAllFragments;
+    }
   }
   Result<PlacementChoice> choice = rewriter_.payload().ChoosePlacement(object_size, coding);
-  PutOptions put_options{.needs_all_fragments = true, .uses_reserve = is_urgent};
+  PutOptions put_options{.needs_all_fragments = true, .uses_reserve = limits.uses_reserve};
   if (coding == Coding::kRequired && choice.code() == ErrorCode::kUnavailable) {
     // Every coded group has a store down. A write quorum is as durable as the writes that wait for the space (I2).
     const Result<PlacementChoice> degraded = rewriter_.payload().ChoosePlacement(object_size, Coding::kWithQuorum);

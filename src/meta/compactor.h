@@ -2,6 +2,8 @@
 // extents being unchanged, so it never undoes a write.
 #pragma once
 
+#include "meta/compaction_pacer.h"
+#include "meta/garbage_collector.h"
 #include "meta/object_rewriter.h"
 #include "meta/shard.h"
 #include "meta/shard_options.h"
@@ -10,21 +12,48 @@ namespace rowan {
 
 class Compactor {
  public:
-  Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, ShardOptions options);
+  Compactor(NodeContext context, Shard& shard, ObjectRewriter& rewriter, GarbageCollector& collector,
+            ShardOptions options);
+  ~Compactor() { SetBehind(false); }
 
   // Continues the current pass for a bounded time. GarbageReport::has_more_work is false when the pass has ended.
   Task<Result<GarbageReport>> Compact(CompactionMode mode);
+  // Counts only periodic passes.
+  bool HasRelocatedSince(TimePoint time) const { return pacer_.HasRelocatedSince(time); }
+  // As CompactionPacer::IsBehind.
+  bool is_behind() const { return is_behind_; }
 
  private:
+  using Candidates = std::vector<CompactionCandidate>;
+
+  // The limits on the relocations of one call of RelocateAll.
+  struct Limits {
+    size_t window_bytes = 0;
+    bool uses_reserve = false;
+    // Copies of coded data could take the last space of the stores, and free nothing.
+    bool requires_coding = false;
+    // Whether batches that find no space are tried again, one source object at a time.
+    bool retries_by_object = false;
+    TimePoint deadline;  // No relocation begins after it.
+  };
+
   Task<> Run();
+  Task<> RefreshFills();
+  Task<Status> RunPeriodicPass(bool is_regular);
+  // Returns the number of bytes moved. What fails is left to the next pass.
+  Task<uint64_t> RelocateAll(Candidates candidates, Limits limits);
   // Moves `candidates`, which are of one volume, into one new object. Returns the number of bytes moved.
-  Task<Result<uint64_t>> Relocate(std::vector<CompactionCandidate> candidates, CompactionMode mode,
-                                  Semaphore& buffer_space);
+  Task<Result<uint64_t>> Relocate(Candidates candidates, const Limits& limits, Semaphore& buffer_space);
+  void SetBehind(bool is_behind);
 
   NodeContext context_;
   Shard& shard_;
   ObjectRewriter& rewriter_;
+  GarbageCollector& collector_;
   ShardOptions options_;
+  CompactionPacer pacer_;
+  WaitQueue fills_refreshed_;
+  bool is_behind_ = false;
   Semaphore pass_mutex_{1};
   TaskGroup tasks_;
 };

@@ -54,6 +54,11 @@ Task<Result<NodeReport>> GroupServer::CreateReport(bool is_check) {
   if (shard_service_) {
     report.fenced_nodes = shard_service_->ListFencedNodes();
     auditor_->FillReport(report);
+    if (shard_service_->IsCompactionBehind()) {
+      report.AddProblem(Severity::kDegraded, fmt::format("compaction of shard {} cannot keep the stores under {:.0f}% "
+                                                         "full, so writes are slowed; add a store or free space",
+                                                         group_->id(), 100 * kEagerStoreFill));
+    }
   }
   co_return report;
 }

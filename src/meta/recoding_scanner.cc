@@ -15,10 +15,6 @@ constexpr double kMinTargetUtilization = 0.8;
 // All objects are listed again whenever a further part of this size of the targets has died.
 constexpr uint64_t kTargetGarbageDivisor = 20;
 
-double GetOverhead(uint32_t data_fragment_count) {
-  return static_cast<double>(data_fragment_count + kParityFragmentCount) / data_fragment_count;
-}
-
 // The object that has the bytes of `usage.object`.
 const ObjectId& GetBackingObject(const ObjectUsage& usage) {
   return usage.forward ? usage.forward->object : usage.object;
@@ -206,7 +202,7 @@ bool RecodingScanner::ShouldRecode(ShardState& state, const ObjectUsage& usage) 
   const uint32_t present_count = std::max(placement.data_fragment_count(), 1U);
   if (goal_.data_fragment_count == 1
           ? present_count > 1
-          : GetOverhead(present_count) > kMinOverheadRatio * GetOverhead(goal_.data_fragment_count)) {
+          : GetStorageOverhead(present_count) > kMinOverheadRatio * GetStorageOverhead(goal_.data_fragment_count)) {
     return true;
   }
   const std::optional<ObjectUsage> target =

@@ -187,7 +187,7 @@ ShardService::Leadership::Leadership(NodeContext context, Shard& shard, PayloadC
       expiry_monitor(context.runtime, shard, options),
       garbage_collector(context.runtime, shard, *leases, expiry_monitor, payload, options),
       rewriter(context, shard.group().id(), payload),
-      compactor(context, shard, rewriter, options),
+      compactor(context, shard, rewriter, garbage_collector, options),
       recoder(context, shard, rewriter, options),
       space_reclaimer(context.runtime, rewriter, compactor, recoder, garbage_collector),
       volume_mover(context, shard, *leases),

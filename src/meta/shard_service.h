@@ -21,6 +21,7 @@ class ShardService {
   std::shared_ptr<LeaseAuthority> FindLeaseAuthority() { return IsLeading() ? leadership_->leases : nullptr; }
   // For NodeReport::fenced_nodes.
   std::set<NodeId> ListFencedNodes();
+  bool IsCompactionBehind() { return IsLeading() && leadership_->compactor.is_behind(); }
 
  private:
   // Exists while the shard leads. Destroying it cancels its tasks, so handlers keep no reference across a co_await.

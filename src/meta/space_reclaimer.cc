@@ -4,6 +4,8 @@ namespace rowan {
 namespace {
 
 constexpr Duration kCompactionDuration = 500ms;
+constexpr Duration kMaxPeriodicStepInterval = 2s;
+constexpr Duration kPeriodicProgressWait = 50ms;
 // Gateways avoid a store for a while after it was full, and report their watermarks once per second.
 constexpr Duration kRecentDeletionPeriod = 2s;
 // A pass can fail only because it did not yet know which stores are full.
@@ -41,6 +43,11 @@ Task<Result<bool>> SpaceReclaimer::FreeSpace() {
   // Deletion copies nothing, so it comes first.
   ROWAN_CO_ASSIGN_OR_RETURN(const GarbageReport collection, co_await collector_.Collect(Duration::zero()));
   if (collection.deleted_bytes > 0 || collection.has_more_work) co_return true;
+  // A periodic pass frees more for each byte that it copies, so it keeps the reserve for as long as it makes progress.
+  if (compactor_.HasRelocatedSince(start_time - kMaxPeriodicStepInterval)) {
+    co_await runtime_.Sleep(kPeriodicProgressWait);
+    co_return true;
+  }
 
   const TimePoint deadline = runtime_.Now() + kCompactionDuration;
   bool has_relocated = false;

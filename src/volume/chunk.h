@@ -16,6 +16,18 @@ inline constexpr uint32_t kChunkBytes = 256 * kKiB;
 // A chunk with more extents is worth rewriting as one.
 inline constexpr size_t kMaxUnfragmentedExtents = 32;
 
+inline uint64_t SumLengths(std::span<const Extent> extents) {
+  uint64_t length = 0;
+  for (const Extent& extent : extents) length += extent.source.length;
+  return length;
+}
+
+// True if the two extents map each file offset that they share to the same byte of the same object.
+inline bool HaveSameSource(const Extent& left, const Extent& right) {
+  return left.source.object == right.source.object &&
+         left.file_offset - left.source.offset == right.file_offset - right.source.offset;
+}
+
 // Stored as these 32 bytes, because a random write re-encodes its whole chunk.
 struct ChunkExtent {
   uint32_t offset = 0;  // Within the chunk.

@@ -5,48 +5,12 @@
 namespace rowan::volume {
 namespace {
 
-// Objects that are left alone take at most 1 / 0.8 = 1.25 times their live bytes.
-constexpr double kMinObjectUtilization = 0.8;
-// Above this, the volume as a whole is within the same bound, and a pass is not worth its reads.
-constexpr double kMinVolumeUtilization = 0.85;
-// A volume with this many commits between two passes is busy. It may take twice its live bytes, and is not
-// defragmented.
-constexpr uint64_t kMinBusyCommitCount = 20'000;
-constexpr double kMinBusyUtilization = 0.5;
 // An urgent pass copies at most 19 bytes for each that it frees, and about half of the stores' reserve in total.
 constexpr double kMaxUrgentUtilization = 0.95;
 constexpr uint64_t kStoredBytesPerVictimByte = 50;
 constexpr uint64_t kMinVictimBudgetBytes = kMiB;
 constexpr size_t kMaxVictimCount = 1 << 20;
-// A relocation fails as a whole, so one with more extents would rarely succeed under random writes.
-constexpr size_t kMaxCandidateExtents = 256;
-// Smaller steps delay the requests of a busy volume less.
-constexpr size_t kMaxBusyCandidateExtents = 64;
 constexpr size_t kKeysPerScan = 64;
-
-void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent,
-               size_t max_extent_count) {
-  const auto has_capacity = [&](const std::vector<Extent>& extents) {
-    uint64_t length = extent.source.length;
-    for (const Extent& other : extents) length += other.source.length;
-    return extents.size() < max_extent_count && length <= kMaxObjectBytes;
-  };
-  if (candidates.empty() || candidates.back().inode != inode ||
-      extent.file_offset < candidates.back().extents.back().GetEndOffset() ||
-      !has_capacity(candidates.back().extents)) {
-    candidates.push_back({inode});
-  }
-  candidates.back().extents.push_back(extent);
-}
-
-// The number of extents that a rewrite would eliminate. It is 0 afterwards, so no range is rewritten forever.
-size_t CountMergeableExtents(const std::vector<Extent>& extents) {
-  size_t count = 0;
-  for (size_t index = 1; index < extents.size(); ++index) {
-    count += extents[index - 1].GetEndOffset() == extents[index].file_offset;
-  }
-  return count;
-}
 
 // `stored_key` is of the live table, or of the creation index, which also lists other kinds and history.
 std::optional<RecordKey> ParseLiveChunkKey(LiveVolume& volume, std::string_view stored_key) {
@@ -60,14 +24,12 @@ std::optional<RecordKey> ParseLiveChunkKey(LiveVolume& volume, std::string_view 
 
 }  // namespace
 
-std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes,
-                                                                                  bool spares_busy_volumes) {
-  is_volume_busy_ &= spares_busy_volumes;
+std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidates(LiveVolumes& volumes) {
   auto position = next_key_.empty() ? volumes.end() : volumes.find(*current_volume_);
   if (position == volumes.end()) {
     next_key_.clear();
     position = current_volume_ ? volumes.upper_bound(*current_volume_) : volumes.begin();
-    while (position != volumes.end() && !BeginPass(position->second, spares_busy_volumes)) ++position;
+    while (position != volumes.end() && !BeginPass(position->second)) ++position;
     if (position == volumes.end()) {
       current_volume_.reset();
       return std::nullopt;
@@ -91,25 +53,20 @@ std::optional<std::vector<CompactionCandidate>> CompactionScanner::FindCandidate
   return candidates;
 }
 
-bool CompactionScanner::BeginPass(LiveVolume& volume, bool spares_busy_volumes) {
+bool CompactionScanner::BeginPass(LiveVolume& volume) {
   const VolumeHeader& header = volume.header;
   const ObjectTotals& totals = header.map.objects;
   const Version newest_snapshot = volume.map.history().GetNewestSnapshot();
-  // References from history and from copies count twice, so then the totals do not bound the garbage.
-  const bool is_urgent = mode_ == CompactionMode::kUrgent;
-  const double utilization =
-      totals.stored_bytes == 0 ? 1 : static_cast<double>(totals.referenced_bytes) / totals.stored_bytes;
+  if (mode_ == CompactionMode::kUrgent
+          ? IsProvenCompact(header, kMaxUrgentUtilization)
+          : IsProvenCompact(header, kMinVolumeUtilization) && header.fragmented_chunk_count == 0) {
+    return false;
+  }
   Pass& pass = passes_[volume.map.volume()];
-  const uint64_t commit_count = header.version - std::exchange(pass.checked_version, header.version);
-  is_volume_busy_ = spares_busy_volumes && commit_count >= kMinBusyCommitCount;
-  const double min_utilization = is_volume_busy_ ? kMinBusyUtilization : kMinVolumeUtilization;
-  const bool is_compact = !newest_snapshot && !header.has_shared_extents &&
-                          utilization >= (is_urgent ? kMaxUrgentUtilization : min_utilization);
-  if (is_compact && (is_urgent || is_volume_busy_ || header.fragmented_chunk_count == 0)) return false;
   const std::tuple fingerprint(header.version, totals.referenced_bytes, newest_snapshot);
   if (!pass.needs_repeat && pass.fingerprint == fingerprint) return false;
-  pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/is_volume_busy_, header.version};
-  max_victim_utilization_ = std::min(utilization, kMaxUrgentUtilization);
+  pass = {fingerprint, std::get<0>(pass.fingerprint), /*needs_repeat=*/false};
+  max_victim_utilization_ = std::min(GetUtilization(totals), kMaxUrgentUtilization);
   victims_.clear();
   victim_budget_bytes_ = std::max(totals.stored_bytes / kStoredBytesPerVictimByte, kMinVictimBudgetBytes);
   // With a snapshot, only the records that were created after it can move.
@@ -145,17 +102,17 @@ size_t CompactionScanner::ExamineChunk(LiveVolume& volume, const RecordKey& key,
       mode_ == CompactionMode::kBackground && CountMergeableExtents(movable_extents) >= kMaxUnfragmentedExtents;
   if (is_fragmented || !sparse_object_extents.empty()) pass.needs_repeat = true;
   // A chunk that is still being written would only fragment again.
-  const bool should_merge = is_fragmented && !is_volume_busy_ && chunk->version <= pass.previous_version;
+  const bool should_merge = is_fragmented && chunk->version <= pass.previous_version;
   for (const Extent& extent : should_merge ? movable_extents : sparse_object_extents) {
-    AddExtent(candidates, key.inode, extent, is_volume_busy_ ? kMaxBusyCandidateExtents : kMaxCandidateExtents);
+    AddExtent(candidates, key.inode, extent);
   }
   return chunk->extents.size();
 }
 
 bool CompactionScanner::ShouldEmptyObject(const ObjectId& id, const ObjectRecord& object) {
-  const double utilization = static_cast<double>(object.referenced_bytes) / object.size;
+  const double utilization = GetUtilization(object);
   if (mode_ == CompactionMode::kBackground) {
-    return utilization < (is_volume_busy_ ? kMinBusyUtilization : kMinObjectUtilization);
+    return utilization < kMinObjectUtilization;
   }
   if (victim_budget_bytes_ == 0 || victims_.size() == kMaxVictimCount || utilization > max_victim_utilization_) {
     return victims_.contains(id);

@@ -1,4 +1,5 @@
-// Finds extents that are worth relocating. Its position is local to one process and is not replicated.
+// Finds extents that are worth relocating, by whole passes over the maps, for a caller that waits for the space. Its
+// position is local to one process and is not replicated.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -6,12 +7,9 @@
 #include <map>
 #include <tuple>
 
-#include "volume/live_volume.h"
-#include "volume/shard_garbage.h"
+#include "volume/compaction_rules.h"
 
 namespace rowan::volume {
-
-using LiveVolumes = std::map<VolumeId, LiveVolume>;
 
 class CompactionScanner {
  public:
@@ -19,7 +17,7 @@ class CompactionScanner {
       : page_record_count_(std::max<size_t>(page_record_count, 1)), mode_(mode) {}
 
   // As ShardGarbage::FindCompactionCandidates.
-  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes, bool spares_busy_volumes);
+  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes);
   void ForgetVolume(VolumeId volume) { passes_.erase(volume); }
 
  private:
@@ -28,11 +26,10 @@ class CompactionScanner {
     std::tuple<Version, uint64_t, Version> fingerprint;
     Version previous_version;  // When the previous pass began.
     bool needs_repeat = true;
-    Version checked_version;  // When a pass was last considered.
   };
 
   // Returns false if a pass could find nothing.
-  bool BeginPass(LiveVolume& volume, bool spares_busy_volumes);
+  bool BeginPass(LiveVolume& volume);
   // Returns the number of extents examined.
   size_t ExamineChunk(LiveVolume& volume, const RecordKey& key, std::vector<CompactionCandidate>& candidates);
   bool ShouldEmptyObject(const ObjectId& id, const ObjectRecord& object);
@@ -44,7 +41,6 @@ class CompactionScanner {
   // The keys that the pass over `current_volume_` has yet to visit. `next_key_` is empty after its last.
   std::string next_key_;
   Key end_key_;
-  bool is_volume_busy_ = false;
   // Of an urgent pass: the limit on an object's utilization, the objects chosen, and the bytes left for further ones.
   double max_victim_utilization_ = 0;
   absl::flat_hash_set<ObjectId> victims_;

@@ -20,12 +20,6 @@ Result<Cached<Inode>*> LoadFile(LiveVolume& volume, InodeId id) {
   return file;
 }
 
-uint64_t SumLengths(std::span<const Extent> extents) {
-  uint64_t length = 0;
-  for (const Extent& extent : extents) length += extent.source.length;
-  return length;
-}
-
 // Checks that the file may grow to include `range`.
 Status ValidateTargetRange(const LiveVolume& volume, const Inode& file, const ByteRange& range) {
   ROWAN_RETURN_IF_ERROR(ValidateRange(range));
@@ -161,7 +155,7 @@ OperationResult ApplyOperation(const OperationContext& context, const CopyRange&
   return result;
 }
 
-Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation) {
+Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version) {
   ROWAN_RETURN_IF_ERROR(ValidateRelocation(volume, relocation));
   if (volume.header.backup.revert) {
     return MakeError(ErrorCode::kConflict, "the volume is being reverted");
@@ -169,23 +163,33 @@ Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation) {
   const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
   if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
   Inode& inode = (*file)->value;
+  // Before feature version 3, a relocation applies whole or not at all.
+  const bool may_apply_partly = feature_version >= kFeatureVersion3;
+  std::vector<Extent> moved_extents;
+  ObjectRange copy = relocation.payload.range;
   for (const Extent& expected : relocation.expected_extents) {
-    const ByteRange range{expected.file_offset, expected.source.length};
+    const std::vector<Extent> present =
+        volume.GetReader().ListExtents(inode, {expected.file_offset, expected.source.length});
     // Moving what a snapshot covers would free nothing, and would add unchanged payload to the next difference.
-    if (volume.GetReader().ListExtents(inode, range) != std::vector{expected} ||
+    if ((!may_apply_partly && present != std::vector{expected}) ||
         volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp)) {
       return MakeError(ErrorCode::kConflict, "extent at offset {} of inode {} has changed or is in a snapshot",
                        expected.file_offset, inode.id());
     }
+    for (const Extent& part : present) {
+      if (!HaveSameSource(part, expected) || moved_extents.size() == kMaxExtentsPerOperation) continue;
+      const uint32_t offset = copy.offset + (part.source.offset - expected.source.offset);
+      moved_extents.push_back({part.file_offset, {copy.object, offset, part.source.length}});
+    }
+    copy.offset += expected.source.length;
+  }
+  if (may_apply_partly && moved_extents.empty()) {
+    return MakeError(ErrorCode::kConflict, "all relocated extents of inode {} have changed", inode.id());
   }
   ++volume.header.version;
   ExtentEditor editor(volume, inode);
-  Extent extent{.source = relocation.payload.range};
-  for (const Extent& expected : relocation.expected_extents) {
-    extent.file_offset = expected.file_offset;
-    extent.source.length = expected.source.length;
+  for (const Extent& extent : moved_extents) {
     editor.ReplaceRange({extent.file_offset, extent.source.length}, {&extent, 1}, relocation.payload.object_size);
-    extent.source.offset += extent.source.length;
   }
   volume.SaveInode(**file);
   return {};

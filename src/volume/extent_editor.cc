@@ -117,7 +117,11 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
   VolumeMap& map = volume_.map;
   const bool is_past_end = index * kChunkBytes >= file_.attributes.size && file_.removals.empty();
   Cached<Chunk>& chunk = is_past_end ? map.LoadAbsent<Chunk>(file_.id(), index) : map.Load<Chunk>(file_.id(), index);
-  if (extents.empty() && chunk->FindExtents(begin, end).empty()) return;
+  const bool replaces_extents = !chunk->FindExtents(begin, end).empty();
+  if (extents.empty() && !replaces_extents) return;
+  if (!file_.is_freed && (replaces_extents || chunk->extents.size() + extents.size() > kMaxUnfragmentedExtents)) {
+    volume_.compaction_hints.RecordChange(file_.id(), index);
+  }
   std::optional<std::string> history_copy = map.CopyIfCovered(chunk);
   if (history_copy) map.AddReferences(chunk.value);
   VolumeHeader& header = volume_.header;

@@ -60,6 +60,7 @@ bool LiveShard::StopServing(VolumeId id) {
   volumes.erase(id);
   store.Delete(Key(Table::kVolumeList, id));
   background_scanner.ForgetVolume(id);
+  periodic_scanner.ForgetVolume(id);
   urgent_scanner.ForgetVolume(id);
   return true;
 }

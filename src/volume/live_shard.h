@@ -5,6 +5,7 @@
 #include "volume/compaction_scanner.h"
 #include "volume/map_options.h"
 #include "volume/object_lifecycle.h"
+#include "volume/periodic_scanner.h"
 #include "volume/volume_exporter.h"
 
 namespace rowan::volume {
@@ -57,6 +58,7 @@ struct LiveShard {
   // These belong to this process, and are not replicated.
   CompactionScanner background_scanner;
   CompactionScanner urgent_scanner;
+  PeriodicScanner periodic_scanner{options.page_record_count};
   std::optional<VolumeExporter> exporter;
 };
 

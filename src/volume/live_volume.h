@@ -4,6 +4,7 @@
 #include <set>
 
 #include "volume/backup_state.h"
+#include "volume/compaction_hints.h"
 #include "volume/map_reader.h"
 #include "volume/quota_state.h"
 #include "volume/shard_queries.h"
@@ -124,6 +125,7 @@ struct LiveVolume {
   VolumeHeader header;
   VolumeMap map;
   bool is_header_dirty = false;
+  CompactionHints compaction_hints;
 };
 
 }  // namespace rowan::volume

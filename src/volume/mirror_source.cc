@@ -12,11 +12,6 @@ constexpr size_t kMaxPageBytes = 512 * kKiB;
 // An interrupted round repeats whole pages.
 constexpr uint64_t kMaxPageDataBytes = 16 * kMiB;
 
-bool HaveSameSource(const Extent& left, const Extent& right) {
-  return left.source.object == right.source.object &&
-         left.file_offset - left.source.offset == right.file_offset - right.source.offset;
-}
-
 // Returns the parts of `extents` that no extent of `others` overlaps, counting only the pairs that `is_match` accepts.
 std::vector<ByteRange> SubtractExtents(std::span<const Extent> extents, std::span<const Extent> others, auto is_match) {
   std::vector<ByteRange> ranges;

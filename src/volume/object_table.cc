@@ -1,6 +1,14 @@
 #include "volume/object_table.h"
 
 namespace rowan::volume {
+namespace {
+
+int64_t GetGarbageBytes(const ObjectRecord& record) {
+  if (record.referenced_bytes == 0 || record.role == ObjectRole::kForwardTarget) return 0;
+  return std::max<int64_t>(record.size - static_cast<int64_t>(record.referenced_bytes), 0);
+}
+
+}  // namespace
 
 void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size, ObjectRole role) {
   const bool is_target = role == ObjectRole::kForwardTarget;
@@ -12,7 +20,9 @@ void ObjectTable::AddReference(const ObjectRange& range, uint32_t object_size, O
     (is_target ? totals_.target_bytes : totals_.stored_bytes) += object_size;
     observer_.HandleFirstReference(range.object);
   }
+  garbage_growth_bytes_ -= GetGarbageBytes(record.value);
   record->referenced_bytes += range.length;
+  garbage_growth_bytes_ += GetGarbageBytes(record.value);
   (is_target ? totals_.forwarded_bytes : totals_.referenced_bytes) += range.length;
   cache_.MarkDirty(record);
 }
@@ -22,7 +32,9 @@ void ObjectTable::RemoveReference(const ObjectRange& range) {
   if (record->referenced_bytes < range.length) {
     return static_cast<void>(ReportMissingRecord(cache_.store(), "object sequence", range.object.sequence));
   }
+  garbage_growth_bytes_ -= GetGarbageBytes(record.value);
   record->referenced_bytes -= range.length;
+  garbage_growth_bytes_ += GetGarbageBytes(record.value);
   const bool is_target = record->role == ObjectRole::kForwardTarget;
   (is_target ? totals_.forwarded_bytes : totals_.referenced_bytes) -= range.length;
   if (record->referenced_bytes > 0) return cache_.MarkDirty(record);

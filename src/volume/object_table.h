@@ -57,6 +57,9 @@ class ObjectTable {
   // Sets or replaces the forward of the sealed `object`. Returns false unless it is referenced and fits `target`.
   bool Forward(const ObjectId& object, const StoredRange& target);
 
+  // The change in the unreferenced bytes of referenced objects since this process loaded the volume.
+  int64_t garbage_growth_bytes() const { return garbage_growth_bytes_; }
+
   std::optional<ObjectUsage> Find(const ObjectId& object);
   std::vector<ObjectUsage> List(const std::optional<ObjectId>& after, size_t max_count);
   // The forward of `object`, if it has one, and up to `max_count` in all of those that follow it in the same target.
@@ -76,6 +79,7 @@ class ObjectTable {
   const RecordHistory& history_;
   ObjectTotals& totals_;
   ObjectObserver& observer_;
+  int64_t garbage_growth_bytes_ = 0;
 };
 
 std::pair<ObjectId, ObjectRecord> DecodeObjectRecord(WriteBehindStore& store, VolumeId volume, const StoredPair& pair);

@@ -128,7 +128,7 @@ Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generati
   const ObjectId& object = relocation.payload.range.object;
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(object.volume));
   ROWAN_RETURN_IF_ERROR(shard_.lifecycle.CheckCommittable(generation, object));
-  return ApplyRelocation(*volume, relocation);
+  return ApplyRelocation(*volume, relocation, feature_version_);
 }
 
 Result<AttachResponse> CommandExecutor::Execute(const AttachCommand& command) {

@@ -129,7 +129,12 @@ std::vector<DeadObject> ShardGarbage::ListDeadObjects(size_t max_count) {
 std::optional<std::vector<CompactionCandidate>> ShardGarbage::FindCompactionCandidates(CompactionMode mode) {
   shard_.cache.Trim();
   return (mode == CompactionMode::kUrgent ? shard_.urgent_scanner : shard_.background_scanner)
-      .FindCandidates(shard_.volumes, mode == CompactionMode::kPeriodic);
+      .FindCandidates(shard_.volumes);
+}
+
+std::optional<std::vector<CompactionCandidate>> ShardGarbage::FindPeriodicCandidates(CompactionPolicy policy) {
+  shard_.cache.Trim();
+  return shard_.periodic_scanner.FindCandidates(shard_.volumes, policy);
 }
 
 }  // namespace rowan::volume

@@ -7,6 +7,7 @@
 
 #include "rpc/schema/recoding.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/topology.h"
 
 namespace rowan {
 
@@ -18,12 +19,21 @@ struct DeadObject {
 };
 
 enum class CompactionMode : uint8_t {
+  // For `rowan gc`. A pass empties every sparse object that no snapshot holds.
   kBackground,
-  // As kBackground, except that a volume under heavy writes keeps more garbage, much of which is about to die.
-  kPeriodic,
   // For full stores. A pass empties a small share of the objects, those with more garbage than the volume's mean, so
   // that its copies fit into the stores' reserve.
   kUrgent,
+};
+
+// Periodic compaction is lazy up to the first fill of the stores, and runs at its full speed from the second.
+inline constexpr double kLazyStoreFill = 0.6;
+inline constexpr double kEagerStoreFill = 0.85;
+
+struct CompactionPolicy {
+  double store_fill = 0;
+  // False for the additional passes above kLazyStoreFill, which examine only what has changed since the last pass.
+  bool is_regular_pass = true;
 };
 
 // Extents of one inode that are worth rewriting together: at most kMaxObjectBytes, and covered by no snapshot.
@@ -43,6 +53,11 @@ struct SealPoint {
   Generation end_generation;
   std::map<Generation, uint64_t> watermarks;  // Of the attachments.
 };
+
+// The bytes on the stores for each byte of an object. A copied object has a `data_fragment_count` of 1.
+inline double GetStorageOverhead(uint32_t data_fragment_count) {
+  return static_cast<double>(data_fragment_count + kParityFragmentCount) / data_fragment_count;
+}
 
 struct ForwardTotals {
   uint64_t target_bytes = 0;
@@ -78,6 +93,8 @@ class ShardGarbage {
   // shard, each with bounded work. The call that ends a pass returns nullopt. One in which a read misses
   // (WriteBehindStore::RunWithoutDisk) does not advance.
   std::optional<std::vector<CompactionCandidate>> FindCompactionCandidates(CompactionMode mode);
+  // The same, with work in proportion to the changes, and with limits on garbage that follow `policy`.
+  std::optional<std::vector<CompactionCandidate>> FindPeriodicCandidates(CompactionPolicy policy);
 
  private:
   LiveShard& shard_;

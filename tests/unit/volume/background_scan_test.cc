@@ -30,16 +30,22 @@ TEST_F(BackgroundScanTest, CompactionSkipsNothingAfterAMiss) {
     Write(file_, index * kMiB, 64 * kKiB);
     Write(file_, index * kMiB, 48 * kKiB);
   }
-  Reopen();
-  size_t extent_count = 0;
-  while (const auto candidates =
-             RunScan([&] { return state->garbage().FindCompactionCandidates(CompactionMode::kBackground); })) {
-    for (const CompactionCandidate& candidate : *candidates) {
-      extent_count += candidate.extents.size();
+  for (const bool is_periodic : {false, true}) {
+    Reopen();
+    disk.cached_keys.clear();
+    size_t extent_count = 0;
+    const auto find_candidates = [&] {
+      return is_periodic ? state->garbage().FindPeriodicCandidates({})
+                         : state->garbage().FindCompactionCandidates(CompactionMode::kBackground);
+    };
+    while (const auto candidates = RunScan(find_candidates)) {
+      for (const CompactionCandidate& candidate : *candidates) {
+        extent_count += candidate.extents.size();
+      }
     }
+    EXPECT_FALSE(disk.cached_keys.empty());
+    EXPECT_EQ(extent_count, 100u);
   }
-  EXPECT_FALSE(disk.cached_keys.empty());
-  EXPECT_EQ(extent_count, 100u);
 }
 
 TEST_F(BackgroundScanTest, ExportKeepsItsBacklogAfterAMiss) {

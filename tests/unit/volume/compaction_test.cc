@@ -25,9 +25,15 @@ class CompactionTest : public testing::Test, public TestShard {
   }
 
   // Returns the relocated bytes.
-  uint64_t RunPass(CompactionMode mode = CompactionMode::kBackground) {
+  uint64_t RunPass() {
+    return RelocateAll([&] { return state->garbage().FindCompactionCandidates(CompactionMode::kBackground); });
+  }
+  uint64_t RunPeriodicPass(CompactionPolicy policy = {}) {
+    return RelocateAll([&] { return state->garbage().FindPeriodicCandidates(policy); });
+  }
+  uint64_t RelocateAll(auto find_candidates) {
     uint64_t relocated_bytes = 0;
-    while (const auto candidates = state->garbage().FindCompactionCandidates(mode)) {
+    while (const auto candidates = find_candidates()) {
       for (const CompactionCandidate& candidate : *candidates) {
         EXPECT_EQ(Relocate(candidate), Status());
         for (const Extent& extent : candidate.extents) relocated_bytes += extent.source.length;
@@ -68,12 +74,60 @@ TEST_F(CompactionTest, BusyVolumeTakesUpToTwiceItsSizeUntilItIsIdle) {
     for (const uint64_t end = GetStoredBytes() + byte_count; GetStoredBytes() < end;) OverwriteAtRandom(kSize, 50);
   };
   overwrite(90 * kMiB);
-  EXPECT_EQ(RunPass(CompactionMode::kPeriodic), 0u);
+  const CompactionPolicy policy{.store_fill = kLazyStoreFill};
+  EXPECT_EQ(RunPeriodicPass(policy), 0u);
   overwrite(90 * kMiB);
-  EXPECT_GT(RunPass(CompactionMode::kPeriodic), 0u);
+  EXPECT_GT(RunPeriodicPass(policy), 0u);
   EXPECT_LE(GetStoredBytes(), 2 * kSize);
-  RunPass(CompactionMode::kPeriodic);
+  RunPeriodicPass(policy);
   EXPECT_LE(GetStoredBytes(), 1.3 * kSize);
+}
+
+TEST_F(CompactionTest, ToleratedGarbageFallsAsTheStoresFill) {
+  constexpr uint64_t kSize = 16 * kMiB;
+  Fill(kSize);
+  OverwriteAtRandom(kSize, 64);
+  EXPECT_EQ(RunPeriodicPass({.store_fill = 0.65, .is_regular_pass = false}), 0u);
+  OverwriteAtRandom(kSize, 1);
+  EXPECT_EQ(RunPeriodicPass({.store_fill = kEagerStoreFill, .is_regular_pass = false}), kSize);
+  EXPECT_EQ(GetStoredBytes(), kSize);
+  EXPECT_EQ(RunPeriodicPass({.store_fill = 1}), 0u);
+}
+
+TEST_F(CompactionTest, PeriodicPassReadsInProportionToTheChange) {
+  Fill(64 * kMiB);
+  const InodeId copy = Create("copy");
+  for (uint64_t offset = 0; offset < 8 * kGiB; offset += 64 * kMiB) {
+    ASSERT_TRUE(Mutate(CopyRange{file_, {0, 64 * kMiB}, copy, offset}).ok());
+  }
+  const InodeId last_file = Create("last");
+  options.cache_bytes = 0;
+  Reopen();
+  // The changed range does not wait for the sweep, which needs several passes.
+  Write(last_file, 0, kMiB);
+  Write(last_file, 0, kMiB / 2);
+  EXPECT_EQ(RunPeriodicPass(), kMiB / 2);
+  for (int pass = 0; pass < 12; ++pass) {
+    disk.read_count = 0;
+    EXPECT_EQ(RunPeriodicPass(), 0u);
+    EXPECT_LT(disk.read_count, 20'000u);
+  }
+  Write(last_file, kMiB, kMiB);
+  disk.read_count = 0;
+  RunPeriodicPass();
+  EXPECT_EQ(disk.read_count, 0u);
+}
+
+TEST_F(CompactionTest, SweepFindsTheOtherFileOfAPackedObject) {
+  StoredRange payload = MakePayload(2 * kBlockBytes);
+  payload.range.length = kBlockBytes;
+  ASSERT_TRUE(Mutate(WriteData{file_, 0, false, payload}).ok());
+  payload.range.offset = kBlockBytes;
+  ASSERT_TRUE(Mutate(WriteData{Create("other"), 0, false, payload}).ok());
+  EXPECT_EQ(RunPeriodicPass({.store_fill = 0.7}), 0u);
+  Write(file_, 0, kBlockBytes);
+  EXPECT_EQ(RunPeriodicPass(), kBlockBytes);
+  EXPECT_EQ(GetStoredBytes(), 2 * kBlockBytes);
 }
 
 TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {
@@ -97,7 +151,29 @@ TEST_F(CompactionTest, PayloadInASnapshotStaysUntilTheSnapshotIsDeleted) {
   EXPECT_EQ(GetStoredBytes(), kMiB);
 }
 
-TEST_F(CompactionTest, RelocationLosesToAConcurrentWrite) {
+TEST_F(CompactionTest, RelocationMovesOnlyTheBytesThatAreUnchanged) {
+  Fill(kMiB);
+  const CompactionCandidate candidate{file_, GetView().ListExtents(file_)};
+  const ObjectId original = candidate.extents.at(0).source.object;
+  const ObjectId written = Write(file_, 100, 1);
+  // This range keeps its object, but not its offset in it.
+  ASSERT_TRUE(Mutate(CopyRange{file_, {0, 10}, file_, 200}).ok());
+  ASSERT_TRUE(Mutate(SetAttributes{.inode = file_, .size = 300}).ok());
+  ASSERT_EQ(Relocate(candidate), Status());
+  ObjectId copy = original;
+  copy.sequence = last_object_sequence;
+  const std::vector<Extent> expected = {{0, {copy, 0, 100}},
+                                        {100, {written, 0, 1}},
+                                        {101, {copy, 101, 99}},
+                                        {200, {original, 0, 10}},
+                                        {210, {copy, 210, 90}}};
+  EXPECT_EQ(GetView().ListExtents(file_), expected);
+  EXPECT_EQ(Relocate(candidate).code, ErrorCode::kConflict);
+  EXPECT_EQ(GetView().ListExtents(file_), expected);
+}
+
+TEST_F(CompactionTest, RelocationLosesToAConcurrentWriteBeforeFeatureVersion3) {
+  feature_version = kFeatureVersion2;
   Fill(kMiB);
   Write(file_, 0, kMiB / 2);
   const CompactionCandidate candidate = state->garbage().FindCompactionCandidates(CompactionMode::kBackground)->at(0);

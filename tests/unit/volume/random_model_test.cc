@@ -199,7 +199,11 @@ class RandomModelTest : public testing::TestWithParam<int> {
   }
 
   void Compact() {
-    const auto candidates = shard_.state->garbage().FindCompactionCandidates(CompactionMode::kBackground);
+    volume::ShardGarbage garbage = shard_.state->garbage();
+    // A counter selects the scanner, so that it does not shift the other draws.
+    const uint64_t choice = compaction_count_++ % 4;
+    const auto candidates = choice == 0 ? garbage.FindCompactionCandidates(CompactionMode::kBackground)
+                                        : garbage.FindPeriodicCandidates({.store_fill = choice == 1 ? 0.9 : 0});
     for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
       ASSERT_EQ(shard_.Relocate(candidate), Status());
       if (!model_.inodes.contains(candidate.inode)) continue;
@@ -215,6 +219,31 @@ class RandomModelTest : public testing::TestWithParam<int> {
         if (changes.units[index].object_sequence != 0) units[index] = changes.units[index];
       }
     }
+    RelocateOutdatedExtent();
+  }
+
+  // Relocates an extent that the previous call listed, whatever writes, snapshots and reverts have happened since.
+  void RelocateOutdatedExtent() {
+    if (outdated_candidate_ && model_.inodes.contains(outdated_candidate_->inode)) {
+      const Status status = shard_.Relocate(*outdated_candidate_);
+      ASSERT_TRUE(status.ok() || status.code == ErrorCode::kConflict);
+      if (!status.ok()) --shard_.last_object_sequence;  // The shard has no record of a refused object.
+      const Extent& extent = outdated_candidate_->extents.front();
+      std::vector<UnitSource>& units = model_.inodes[outdated_candidate_->inode].file.units;
+      for (size_t index = 0; index < units.size(); ++index) {
+        const uint64_t offset = index * kUnitBytes - extent.file_offset;
+        if (status.ok() && offset < extent.source.length &&
+            units[index] == UnitSource{extent.source.object.sequence, extent.source.offset + offset}) {
+          units[index] = {shard_.last_object_sequence, offset};
+        }
+      }
+    }
+    std::vector<CompactionCandidate> candidates;
+    for (const auto& [id, inode] : model_.inodes) {
+      if (inode.is_directory) continue;
+      for (const Extent& extent : shard_.GetView().ListExtents(id)) candidates.push_back({id, {extent}});
+    }
+    if (!candidates.empty()) outdated_candidate_ = candidates[compaction_count_ % candidates.size()];
   }
 
   void ChangeSnapshots() {
@@ -390,6 +419,8 @@ class RandomModelTest : public testing::TestWithParam<int> {
   TestReplica peer_site_{DrawOptions()};
   TestMirror mirror_;
   Model model_;
+  uint64_t compaction_count_ = 0;
+  std::optional<CompactionCandidate> outdated_candidate_;
   std::set<Version> pins_;
   std::map<Version, Model> snapshot_models_;
 };
