@@ -143,13 +143,14 @@ TEST_F(GatewayChoiceTest, GatewayThatCannotAttachIsNotRecommended) {
   MountVolume({.preferred_server = fenced_name});
   cluster_->RunFor(3s);
 
+  // The recommended gateway is a random draw, so only about half of the sessions move.
   size_t moved_count = 0;
-  for (SimulatedClient* client : MountVolumes(30)) {
+  for (SimulatedClient* client : MountVolumes(90)) {
     if (cluster_->GetMetric("client_gateway_moves_total", client->host().name()) == 0) continue;
     ++moved_count;
     EXPECT_EQ(cluster_->GetMetric("client_failovers_total", client->host().name()), 0);
   }
-  EXPECT_GT(moved_count, 10);
+  EXPECT_GT(moved_count, 30);
 }
 
 TEST_F(GatewayChoiceTest, FailoverSkipsUnreachableGatewaysAtOnce) {
