@@ -4,13 +4,14 @@
 
 #include "rpc/schema/shard.h"
 #include "rpc/schema/shard_admin.h"
+#include "rpc/schema/snapshot_names.h"
 #include "rpc/schema/volume_drain.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
 
 std::string MakeSnapshotName(const std::string& channel, AttemptId attempt) {
-  return fmt::format("release/{}/{}", channel, attempt);
+  return fmt::format("{}{}/{}", kReleaseSnapshotPrefix, channel, attempt);
 }
 
 SnapshotCut::SnapshotCut(NodeContext context, const PendingPublish& publish, Duration hold_timeout)

@@ -11,9 +11,9 @@ constexpr size_t kMaxLocalLockCount = 1024;
 
 }  // namespace
 
-LockDelegations::LockDelegations(Runtime& runtime, RecallWatcher& watcher, WriteBackBackend& backend)
-    : runtime_(runtime), watcher_(watcher), backend_(backend) {
-  for (RetainedRecord& record : TakeInheritedRecords(backend.retained_memory(), RecordKind::kLockDelegation)) {
+LockDelegations::LockDelegations(Runtime& runtime, RecallWatcher& watcher, SessionKeeper& keeper)
+    : runtime_(runtime), watcher_(watcher), keeper_(keeper) {
+  for (RetainedRecord& record : TakeInheritedRecords(keeper.retained_memory(), RecordKind::kLockDelegation)) {
     auto [inode, epoch, locks] = record.Load<ReturnLockDelegation>();
     File& file = *GetFile(inode);
     file.epoch = epoch;
@@ -44,23 +44,23 @@ Task<Result<MutationResult>> LockDelegations::ApplyLock(SetLock operation) {
   if (!CanGrantLocally(*file)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ReturnDelegation(inode, *file));
     operation.requests_delegation = is_repeated && lock.type != LockType::kUnlocked &&
-                                    !backend_.mutation_journal().HasInheritedMutation() &&
+                                    !keeper_.mutation_journal().HasInheritedMutation() &&
                                     co_await watcher_.ShouldRequestLease(LeaseKind::kLockDelegation, inode);
-    Result<MutationResult> result = co_await backend_.Commit(operation, {}, {});
+    Result<MutationResult> result = co_await keeper_.Commit(operation, {}, {});
     if (result.code() == ErrorCode::kWouldBlock) watcher_.RecordSharing(LeaseKind::kLockDelegation, inode);
     if (!result.ok() || !result->lease_epoch) co_return result;
     // A delegation that may have been recalled, or that a predecessor has requested, is replaced with the lock itself.
     if (!std::exchange(operation.requests_delegation, false) || watcher_.MayHaveMissedRecall(result->lease_epoch)) {
-      co_return co_await backend_.Commit(operation, {}, {});
+      co_return co_await keeper_.Commit(operation, {}, {});
     }
     file->session = result->session;
     file->epoch = result->lease_epoch;
-    file->record = RetainedRecord(backend_.retained_memory(), RecordKind::kLockDelegation);
+    file->record = RetainedRecord(keeper_.retained_memory(), RecordKind::kLockDelegation);
   }
   if (FindConflictInSession(file->locks, lock).type != LockType::kUnlocked) co_return MakeError(ErrorCode::kWouldBlock);
   file->locks = ChangeLocks(std::move(file->locks), lock);
   file->record.Store(ReturnLockDelegation{inode, file->epoch, file->locks});
-  backend_.RecordLocks(inode, file->session, !file->locks.empty());
+  keeper_.RecordLocks(inode, file->session, !file->locks.empty());
   co_return MutationResult{.held_lock_type = GetHighestLockType(file->locks)};
 }
 
@@ -78,7 +78,7 @@ Task<Status> LockDelegations::ReturnDelegation(InodeId inode, File& file) {
   if (!file.epoch) co_return Status();
   file.is_recalled = true;
   const Result<MutationResult> result =
-      co_await backend_.Commit(ReturnLockDelegation{inode, file.epoch, file.locks}, {}, {});
+      co_await keeper_.Commit(ReturnLockDelegation{inode, file.epoch, file.locks}, {}, {});
   // kStale means that the inode is gone.
   if (result.code() != ErrorCode::kStale) ROWAN_CO_RETURN_IF_ERROR(result);
   file.epoch = Version();

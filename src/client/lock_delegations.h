@@ -7,14 +7,14 @@
 #include <map>
 
 #include "client/recall_watcher.h"
-#include "client/write_back_backend.h"
+#include "client/session_keeper.h"
 #include "rpc/schema/lock_list.h"
 
 namespace rowan {
 
 class LockDelegations {
  public:
-  LockDelegations(Runtime& runtime, RecallWatcher& watcher, WriteBackBackend& backend);
+  LockDelegations(Runtime& runtime, RecallWatcher& watcher, SessionKeeper& keeper);
 
   // As a commit of `operation`.
   Task<Result<MutationResult>> ApplyLock(SetLock operation);
@@ -44,7 +44,7 @@ class LockDelegations {
 
   Runtime& runtime_;
   RecallWatcher& watcher_;
-  WriteBackBackend& backend_;
+  SessionKeeper& keeper_;
   std::map<InodeId, std::shared_ptr<File>> files_;
   TaskGroup returns_;
 };

@@ -70,22 +70,22 @@ class WriteBackCache::FileReference {
 };
 
 WriteBackCache::Lease::Lease(WriteBackCache& cache, const Attributes& attributes, Version epoch)
-    : buffer(attributes, epoch, cache.memory_, cache.backend_.retained_memory(),
+    : buffer(attributes, epoch, cache.memory_, cache.keeper_.retained_memory(),
              std::bind_front(&WriteBackCache::CommitPiece, &cache)),
       session(attributes.write_lease_holder),
       change_time(cache.pool_.runtime().Now()) {}
 
-WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBackend& backend, bool is_root_squashed)
+WriteBackCache::WriteBackCache(ServerPool& pool, ViewReader& reader, SessionKeeper& keeper, bool is_root_squashed)
     : pool_(pool),
       reader_(reader),
-      backend_(backend),
+      keeper_(keeper),
       is_root_squashed_(is_root_squashed),
       buffered_change_count_(pool.runtime().metrics().GetValue("client_buffered_changes_total")),
       names_(kHistorySize),
       flushed_versions_(kHistorySize),
-      watcher_(pool, reader.view().volume, std::bind_front(&WriteBackBackend::session, &backend),
+      watcher_(pool, reader.view().volume, std::bind_front(&SessionKeeper::session, &keeper),
                std::bind_front(&WriteBackCache::HandleNotice, this)),
-      locks_(pool.runtime(), watcher_, backend) {
+      locks_(pool.runtime(), watcher_, keeper) {
   reader_.SetOverlay(this);
   timer_.Spawn(RunTimer());
   // The session may have leases that a predecessor of this process has acquired.
@@ -143,7 +143,7 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
   const bool is_first_write = !std::exchange(file->was_written, true);
   // The results of the buffered writes raise the allowance.
   if (file->lease && !file->lease->buffer.allowance().CoversWrite(data.size())) co_await FlushFile(*file);
-  const bool is_repeated = backend_.mutation_journal().HasInheritedMutation();
+  const bool is_repeated = keeper_.mutation_journal().HasInheritedMutation();
   if (!is_repeated && CanBufferWrite(*file, write, data.size())) {
     co_await WaitForMemory(*file);
     const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
@@ -152,7 +152,7 @@ Task<Result<MutationResult>> WriteBackCache::WriteBuffered(WriteData write, Buff
       const ByteRange range = lease.buffer.AddWrite(write, std::move(data), pool_.runtime().GetWallTime());
       const MutationResult result{.attributes = lease.buffer.attributes(), .range = range};
       // The write may commit before its request is answered, and a successor would then repeat that request.
-      MutationJournal& journal = backend_.mutation_journal();
+      MutationJournal& journal = keeper_.mutation_journal();
       const uint64_t fingerprint = MutationJournal::ComputeFingerprint(write, range.length);
       journal.FinishMutation(journal.BeginMutation({.fingerprint = fingerprint,
                                                     .result = ConvertResult<RecordedResult, MutationResult>(result)}),
@@ -213,8 +213,8 @@ Task<Result<MutationResult>> WriteBackCache::CommitThrough(Operation operation, 
     if (!is_outcome_known && file->lease) StartReturn(inode, file->lease->buffer.epoch());
   };
   // The predecessor that has sent this mutation may have used or returned the lease that came with it.
-  options.requests_write_lease &= !is_stopped_ && !backend_.mutation_journal().HasInheritedMutation();
-  Result<MutationResult> result = co_await backend_.Commit(operation, std::move(data), options);
+  options.requests_write_lease &= !is_stopped_ && !keeper_.mutation_journal().HasInheritedMutation();
+  Result<MutationResult> result = co_await keeper_.Commit(operation, std::move(data), options);
   is_outcome_known = result.code() != ErrorCode::kOutcomeUnknown;
   if (!result.ok()) co_return result;
   if (changes_links && result->attributes) ForgetLinks(result->attributes->inode);
@@ -304,14 +304,14 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
   const FileReference file(*this, close.inode);
   if (file->lease && file->lease->buffer.HasUncommittedChanges()) {
     co_await FlushFile(*file);
-    co_await backend_.WaitForNextMutation(kMaxCloseDelay);
+    co_await keeper_.WaitForNextMutation(kMaxCloseDelay);
   }
   const Semaphore::Permit permit = co_await file->mutex.Acquire(kExclusive);
   co_await FlushFile(*file);
   if (file->lease && file->lease->name) close.follow_up_lookup = std::apply(MakePathLookup, *file->lease->name);
   DropLease(*file);
   if (!file->error.ok()) close.failure = UnfinishedCause::kWriteBackFailed;
-  Result<MutationResult> result = co_await backend_.Commit(close, {}, {});
+  Result<MutationResult> result = co_await keeper_.Commit(close, {}, {});
   if (IsRetryable(result.code())) co_return result;
   ClearLoss(*file);
   file->unreturned_epoch = Version();
@@ -322,7 +322,7 @@ Task<Result<MutationResult>> WriteBackCache::CommitClose(CloseFile close) {
 
 Task<Result<MutationResult>> WriteBackCache::CommitPiece(Operation operation, BufferList data) {
   const size_t spread_bytes = data.size() >= kMinSpreadBytes ? data.size() : 0;
-  return backend_.Commit(std::move(operation), std::move(data), {.spread_bytes = spread_bytes});
+  return keeper_.Commit(std::move(operation), std::move(data), {.spread_bytes = spread_bytes});
 }
 
 void WriteBackCache::ForgetLinks(InodeId inode) {
@@ -374,7 +374,7 @@ Task<> WriteBackCache::RunReturn(InodeId inode, std::shared_ptr<Lease> lease, Ve
   for (;; co_await pool_.runtime().Sleep(kRetryInterval)) {
     const Semaphore::Permit permit = co_await file->return_mutex.Acquire();
     const ReturnWriteLease operation{inode, epoch, !file->error.ok() && pool_.feature_version() >= kFeatureVersion3};
-    if (!IsRetryable((co_await backend_.Commit(operation, {}, {})).code())) break;
+    if (!IsRetryable((co_await keeper_.Commit(operation, {}, {})).code())) break;
   }
   if (file->unreturned_epoch <= epoch) file->unreturned_epoch = Version();
   file->lease_returned.NotifyAll();

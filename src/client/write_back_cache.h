@@ -15,7 +15,7 @@ namespace rowan {
 class WriteBackCache final : public ReadOverlay {
  public:
   // The cache is the overlay of `reader` while it exists.
-  WriteBackCache(ServerPool& pool, ViewReader& reader, WriteBackBackend& backend, bool is_root_squashed);
+  WriteBackCache(ServerPool& pool, ViewReader& reader, SessionKeeper& keeper, bool is_root_squashed);
   ~WriteBackCache() override;
 
   // Commits `operation` after the buffered changes of the files that it uses. Locks, and changes of a leased file's
@@ -29,7 +29,7 @@ class WriteBackCache final : public ReadOverlay {
   // Stops buffering for good, and completes when all buffered changes have committed or failed.
   Task<> StopBuffering();
 
-  SessionId GetLeaseHolder() const override { return backend_.session(); }
+  SessionId GetLeaseHolder() const override { return keeper_.session(); }
   Task<Result<Answer>> AnswerQuery(Query query) override;
   Task<Result<BufferList>> ReadRange(InodeId inode, ByteRange range) override;
 
@@ -115,7 +115,7 @@ class WriteBackCache final : public ReadOverlay {
 
   ServerPool& pool_;
   ViewReader& reader_;
-  WriteBackBackend& backend_;
+  SessionKeeper& keeper_;
   const bool is_root_squashed_;
   uint64_t& buffered_change_count_;
   bool is_stopped_ = false;

@@ -6,12 +6,12 @@ namespace rowan {
 
 void WriteBackCache::InheritUnsavedChanges() {
   std::vector<UnsavedChanges> inherited;
-  for (RetainedRecord& record : TakeInheritedRecords(backend_.retained_memory(), RecordKind::kBufferedFile)) {
+  for (RetainedRecord& record : TakeInheritedRecords(keeper_.retained_memory(), RecordKind::kBufferedFile)) {
     inherited.push_back(record.Load<UnsavedChanges>());
     recoveries_.Spawn(RecoverChanges(std::move(record)));
   }
   // Abandons the pieces in flight, which belong to no request, so that none applies after its probe (I4).
-  if (!inherited.empty()) backend_.mutation_journal().FinishRequest(/*request_id=*/0);
+  if (!inherited.empty()) keeper_.mutation_journal().FinishRequest(/*request_id=*/0);
   // Each return waits for `recoveries_`, and keeps its file in `files_` meanwhile.
   for (const UnsavedChanges& changes : inherited) StartReturn(changes.inode, changes.epoch);
 }
@@ -30,7 +30,7 @@ Task<bool> WriteBackCache::HasCommitted(UnsavedChanges changes) {
   if (changes.end_index == 0) co_return false;
   const CommitAttributes probe{changes.inode,
                                {.epoch = changes.epoch, .index = changes.end_index, .change_time = WallTime{}}};
-  const Result<MutationResult> result = co_await backend_.Commit(probe, {}, {});
+  const Result<MutationResult> result = co_await keeper_.Commit(probe, {}, {});
   co_return result.ok() && result->attributes && result->attributes->content_version == result->version;
 }
 
@@ -40,7 +40,7 @@ void WriteBackCache::RecordLoss(File& file, UnsavedChanges changes, const Status
   file.error = error;
   file.has_lost_attributes = changes.has_attributes;
   changes.end_index = 0;
-  file.record = RetainedRecord(backend_.retained_memory(), RecordKind::kBufferedFile);
+  file.record = RetainedRecord(keeper_.retained_memory(), RecordKind::kBufferedFile);
   file.record.Store(changes);
   if (on_loss_) on_loss_(changes.inode);
 }

@@ -1,0 +1,77 @@
+// Keeps a client in a session of one volume: opens and renews it, replaces it after an expiry, reclaims its locks, and
+// continues it in a successor process. Every mutation of a VolumeClient is sent through here, buffered or not.
+#pragma once
+
+#include "client/session.h"
+#include "client/state_file.h"
+#include "client/volume_client.h"
+
+namespace rowan {
+
+class SessionKeeper {
+ public:
+  // What a process needs to continue the session of its predecessor.
+  struct RetainedState {
+    VolumeInfo volume;
+    Version snapshot;
+    SessionId session;
+    Version floor;
+    std::set<SessionId> expired_sessions;
+    std::set<InodeId> inodes_with_lost_locks;
+    bool has_write_back_state = false;
+  };
+
+  SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientOptions options, VolumeInfo volume);
+
+  // Call one of these two first. `record` has a RetainedState.
+  Task<Status> Start();
+  void Resume(RetainedRecord record);
+
+  // Sends `operation` to the shard, in a new session if the current one has expired.
+  Task<Result<MutationResult>> Commit(Operation operation, BufferList data, MutationOptions options);
+  // Records whether `session` has locks on `inode`, which must be reclaimed if it expires.
+  void RecordLocks(InodeId inode, SessionId session, bool has_locks);
+  // Whether this process or a predecessor has used write-back, whose delegated locks and lost writes outlast the
+  // option.
+  bool has_write_back_state() const { return has_write_back_state_; }
+
+  // The rest is as in VolumeClient.
+  const VolumeInfo& volume() const { return volume_; }
+  SessionId session() const { return session_ ? session_->id() : SessionId(); }
+  RetainedMemory* retained_memory() const { return options_.retained_memory; }
+  MutationJournal& mutation_journal() { return journal_; }
+  Task<> WaitForNextMutation(Duration timeout);
+  void SetHeldInodeLister(std::function<std::vector<InodeId>()> lister) { list_held_inodes_ = std::move(lister); }
+  void ForgetLocks(InodeId inode);
+  Task<Status> Close();
+
+ private:
+  std::vector<InodeId> ListLockedInodes() const;
+  Task<> ReclaimLocks(Session& successor, SessionId expired_session);
+  Task<Status> ReplaceSession(SessionId expired_session);
+  Task<Result<MutationResult>> SendOpenSession(SessionId predecessor);
+  Task<Status> OpenNewSession(SessionId predecessor);
+  Task<> SaveState(SessionId session);
+  void RetainState();
+  Task<> RunRenewals(bool is_resumed);
+
+  ServerPool& pool_;
+  ViewReader& reader_;
+  const VolumeClientOptions options_;
+  const VolumeInfo volume_;
+  StateFile state_file_{pool_.runtime(), options_.state_path};
+  RetainedRecord record_{retained_memory(), RecordKind::kVolumeClient};
+  MutationJournal journal_;
+  // Null after Close. Mutations in flight keep an expired session's object alive.
+  std::shared_ptr<Session> session_;
+  std::set<SessionId> expired_sessions_;
+  Semaphore session_mutex_{1};
+  WaitQueue mutation_started_;
+  std::map<InodeId, RetainedRecord> locked_inodes_;
+  std::set<InodeId> inodes_with_lost_locks_;
+  bool has_write_back_state_ = options_.uses_write_back;
+  std::function<std::vector<InodeId>()> list_held_inodes_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
