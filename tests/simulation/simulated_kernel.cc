@@ -53,7 +53,7 @@ Task<std::optional<InodePermissions>> SimulatedKernel::RefreshInode(InodeId inod
   if (!inodes_.contains(inode)) co_return std::nullopt;
   std::ignore = co_await SendRequest(kernel_permissions_.AnswerUpdate(inode), /*is_update=*/true);
   const Attributes& copy = inodes_.at(inode).attributes;
-  co_return InodePermissions{copy.mode, copy.user_id, copy.group_id};
+  co_return InodePermissions{copy.mode, copy.user_id, copy.group_id, copy.link_count};
 }
 
 // No thread owns a file.
