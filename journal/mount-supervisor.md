@@ -56,7 +56,10 @@ the command first checks its access in a process of its own. Until the new proce
 everything, and restarts its own server if the new one fails.
 
 A request that crashes the process would crash each successor. After three crashes in a row the next process fails the
-inherited requests with EIO, and after ten the supervisor closes the device. SIGKILL does not count.
+inherited requests with EIO, and after ten the supervisor closes the device. SIGKILL does not count. On a
+saturated host a killed server can take longer to exit than the 200 ms that the supervisor waits. Its signal was then unknown, so
+kills counted as crashes, and more than half of the runs of `test_changes_apply_once_across_restarts` failed at a load average of
+100. The supervisor now reads the status of such a process from `/proc`.
 
 The supervisor cannot wait for its child's exit. A thread that sends an invalidation may wait uninterruptibly for a lock
 whose holder waits for the successor. Such threads have their own descriptor table, so the end of a socket pair tells

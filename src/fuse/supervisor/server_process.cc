@@ -7,9 +7,11 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
+#include <sstream>
 #include <thread>
 
 #include "base/units.h"
+#include "fuse/caller/process_status.h"
 
 namespace rowan {
 namespace {
@@ -32,6 +34,18 @@ void DisableCoreDumps() {
     action.sa_sigaction = HandleCrash;
     if ((action.sa_flags & SA_SIGINFO) != 0) sigaction(signal_number, &action, nullptr);
   }
+}
+
+// The wait status of a process that has begun to exit, which can take long on a busy host. 0 if it is unknown.
+int ReadExitStatus(pid_t process_id) {
+  constexpr int kFirstIndexAfterName = 3;
+  constexpr int kExitCodeIndex = 52;  // As in proc_pid_stat(5).
+  std::string line = ReadProcessFile(process_id, "stat");
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int index = kFirstIndexAfterName; index < kExitCodeIndex; ++index) fields >> line;
+  int status = 0;
+  fields >> status;
+  return status;
 }
 
 }  // namespace
@@ -57,7 +71,8 @@ int ServerProcess::ReapProcess() const {
     if (reaped_id == id || reaped_id < 0) return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     std::this_thread::sleep_for(2ms);
   }
-  return 0;
+  const int status = ReadExitStatus(id);
+  return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
 }
 
 }  // namespace rowan
