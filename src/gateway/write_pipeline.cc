@@ -77,8 +77,7 @@ Task<Result<PackedData>> WritePipeline::StoreUpload(const PeerIdentity& peer, Ob
     co_return MakeError(ErrorCode::kStaleEpoch, "object {} is not reserved for {:?}", range.object, peer.name);
   }
   // A put would reach the stores one hop later than its fragments, so that of a stream's next write waits there.
-  static const bool kHasNoEarlyPuts = getenv("ROWAN_NO_EARLY_PUTS") != nullptr;
-  if (!kHasNoEarlyPuts && put.mapped().claim.continues_stream) {
+  if (put.mapped().claim.continues_stream) {
     ObjectRange next_range = range;
     ++next_range.object.sequence;
     StartUploadPut(peer.name, next_range);

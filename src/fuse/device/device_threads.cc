@@ -13,10 +13,6 @@
 namespace rowan {
 namespace {
 
-const bool kHasNoWriter = getenv("ROWAN_NO_WRITER") != nullptr;
-const bool kHasNoTurns = getenv("ROWAN_NO_TURNS") != nullptr;
-const bool kHasNoThreads = getenv("ROWAN_NO_THREADS") != nullptr;
-
 constexpr size_t kCoresPerThread = 4;
 // A thread that is busier than the maximum starts another, and one below the minimum parks one.
 constexpr Duration kLoadWindow = 1ms;
@@ -56,10 +52,8 @@ DeviceThreads::DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& sl
 }
 
 void DeviceThreads::Start(bool has_permanent_thread) {
-  has_permanent_thread &= !kHasNoThreads;
   min_thread_count_ = has_permanent_thread ? 1 : 0;
   max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_, kMaxThreadCount);
-  if (kHasNoThreads) max_thread_count_ = 0;
   has_permanent_thread ? ChangeActiveCount(+1) : loop_reading_.Spawn(ReadOnLoop());
 }
 
@@ -142,7 +136,7 @@ void DeviceThreads::AdjustThreadCount(Reader& reader, TimePoint now) {
 void DeviceThreads::RunPermanentThread() {
   Reader& reader = readers_[0];
   PollPolicy policy(EventLoop::Now);
-  if (getenv("ROWAN_NO_POLLING") == nullptr) policy.Enable(CountUsableCores());
+  policy.Enable(CountUsableCores());
   while (!is_stopping_) {
     const TimePoint start_time = EventLoop::Now();
     if (DoWork(reader, start_time)) continue;
@@ -202,7 +196,7 @@ bool DeviceThreads::ReceiveRequests(Reader& reader) {
     outcome = ReadRequest(reader);
   }
   Reply reply;
-  const bool has_run = !kHasNoTurns && runtime_.TryRunTurn([&] {
+  const bool has_run = runtime_.TryRunTurn([&] {
     own_reply_ = &reply;
     DispatchRequests();
     RunReadyTasks();
@@ -287,7 +281,7 @@ bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_co
 
 void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data,
                               size_t other_request_count) {
-  if (!kHasNoWriter && colocated_writer_.TryWriteReply(request, parts)) return;
+  if (colocated_writer_.TryWriteReply(request, parts)) return;
   const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
   const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
   const bool is_own = own_reply_ != nullptr && own_reply_->request == nullptr;

@@ -92,7 +92,7 @@ Task<Status> FuseConnection::Serve(FileSystem& file_system, std::function<void()
   co_await runtime_.Yield();  // Installs the signal handlers.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
   ROWAN_CO_RETURN_IF_ERROR(CreateLibraryState());
-  if (getenv("ROWAN_NO_POLLING") == nullptr) runtime_.EnablePolling();
+  runtime_.EnablePolling();
   dispatcher_ = std::make_unique<RequestDispatcher>(runtime_, supervisor_, *library_, file_system);
   dispatcher_->Start([&] {
     RaiseReadAhead(supervisor_.mount().device_number);
