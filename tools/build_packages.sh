@@ -48,6 +48,8 @@ install_files() {
   "$binary" manual | gzip -n >"$1/share/man/man1/rowan.1.gz"
   "$binary" completion >"$1/share/bash-completion/completions/rowan"
   install -D -m 0644 -t "$1/lib/systemd/system" "$deploy_directory"/systemd/*
+  install -d "$1/lib/systemd/system/sysinit.target.wants"
+  ln -s ../rowan-clock.service "$1/lib/systemd/system/sysinit.target.wants"
   install -D -m 0644 "$deploy_directory/sysctl.conf" "$1/lib/sysctl.d/60-rowan.conf"
   install -D -m 0644 -t "$1/share/rowan" "$deploy_directory"/{alerts.yml,smb-rowan.conf}
   cp -r "$source_directory"/{README.md,CHANGELOG.md,docs} "$1/share/doc/rowan"

@@ -7,6 +7,7 @@ mkdir -p /var/lib/rowan
 [ -d /var/lib/rowan/nodes ] || install -d -o rowan -g rowan -m 0700 /var/lib/rowan/nodes
 if [ -d /run/systemd/system ]; then
   systemctl daemon-reload
+  systemctl start rowan-clock.service || true
   # Without --prefix, this would also reset every other setting that was changed since the boot.
   /lib/systemd/systemd-sysctl --prefix=fs.fuse.max_pages_limit || true
 fi

@@ -1,10 +1,7 @@
 #include "runtime/hypervisor_clock.h"
 
 #include <fcntl.h>
-#include <spawn.h>
-#include <sys/wait.h>
 
-#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
@@ -34,18 +31,6 @@ std::optional<std::string> FindClockDevice() {
   return std::nullopt;
 }
 
-// Most distributions load neither driver by themselves.
-void LoadClockDriver() {
-  const std::string sources = ReadFirstLine("/sys/devices/system/clocksource/clocksource0/available_clocksource");
-  const bool is_kvm = sources.find("kvm-clock") != std::string::npos;
-  if (!is_kvm && !ReadFirstLine("/sys/class/dmi/id/sys_vendor").starts_with("VMware")) return;
-  const std::array<const char*, 4> arguments{"/sbin/modprobe", "--quiet", is_kvm ? "ptp_kvm" : "ptp_vmw", nullptr};
-  pid_t child = 0;
-  if (posix_spawn(&child, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ) == 0) {
-    waitpid(child, nullptr, 0);
-  }
-}
-
 std::optional<WallTime> ReadClockDevice(int descriptor) {
   const auto clock_id = static_cast<clockid_t>(~static_cast<unsigned>(descriptor) << 3 | 3);  // FD_TO_CLOCKID.
   timespec time{};
@@ -55,7 +40,6 @@ std::optional<WallTime> ReadClockDevice(int descriptor) {
 }  // namespace
 
 HypervisorClock OpenHypervisorClock() {
-  if (geteuid() == 0 && !FindClockDevice()) LoadClockDriver();
   const std::optional<std::string> path = FindClockDevice();
   if (!path) return nullptr;
   const auto device = std::make_shared<FileDescriptor>(open(path->c_str(), O_RDONLY | O_CLOEXEC));

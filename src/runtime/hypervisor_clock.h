@@ -12,7 +12,8 @@ namespace rowan {
 // Returns nothing if the clock cannot be read at the moment.
 using HypervisorClock = std::function<std::optional<WallTime>()>;
 
-// Null unless KVM or VMware offers its clock as a PTP device that this process may read. As root, it loads the driver.
+// Null unless KVM or VMware offers its clock as a PTP device that this process may read.
+// The packages load the driver (deploy/systemd/rowan-clock.service).
 HypervisorClock OpenHypervisorClock();
 
 }  // namespace rowan

@@ -37,6 +37,7 @@ def test_tarball_runs_the_demo(tmp_path, fuse):
     run_command("tar", "-C", tmp_path, "-xf", build_package("tarball", tmp_path))
     (prefix,) = tmp_path.glob("rowan-*")
     for path in ["sbin/mount.rowan", "lib/systemd/system/rowan@.service", "lib/sysctl.d/60-rowan.conf",
+                 "lib/systemd/system/sysinit.target.wants/rowan-clock.service",
                  "share/doc/rowan/libraries/libc6.copyright", "share/rowan/smb-rowan.conf", "share/rowan/alerts.yml"]:
         assert (prefix / path).is_file()
     assert r"rowan release publish" in run_command("zcat", prefix / "share/man/man1/rowan.1.gz")
@@ -152,7 +153,8 @@ def test_package_serves_a_mount_from_fstab_and_stops_nodes_at_removal(tmp_path, 
     build_package(package_format, tmp_path)
     assert run_in_namespaces(script, tmp_path, install_command, removal_command).splitlines() == [
         "rowan:700", "/usr/lib/rowan", "pixels", "systemctl --no-reload disable rowan@.service",
-        "systemctl daemon-reload", "systemctl stop rowan@*.service", "systemd-sysctl --prefix=fs.fuse.max_pages_limit"]
+        "systemctl daemon-reload", "systemctl start rowan-clock.service", "systemctl stop rowan@*.service",
+        "systemd-sysctl --prefix=fs.fuse.max_pages_limit"]
 
 
 @pytest.mark.old_kernel
