@@ -1,5 +1,8 @@
 # Threads for mounts, and the cost of `current`
 
+Loop turns on readers, readers in live mounts and replies from the caller's core have since been deleted: see
+[busy-hosts.md](busy-hosts.md).
+
 ## Problem
 
 Each path walk through `current` costs one FUSE request, because no answer may depend on a kernel timeout. One thread

@@ -23,22 +23,15 @@ constexpr size_t kMinOtherRequestCount = 2;
 // Replies that wait for a server come in bursts. So their rate over a longer window keeps threads active in between.
 constexpr Duration kReplyWindow = 8ms;
 constexpr size_t kRepliesPerRequiredThread = 96;
-// While the loop reads, this many threads only write. The loop sends all requests that it finds in one message, and
-// threads would send each by itself.
+// The limit while the loop reads, and on the threads that the rate of replies requires.
 constexpr size_t kMaxWriterCount = 2;
 constexpr Duration kMaxIdlePollDuration = 200us;
-// Requests that are dispatched together share their messages to the server.
-constexpr int kMaxBatchRequestCount = 16;
 constexpr size_t kLargeMessageBytes = 128 * kKiB;
 // The loop handles other events after this much input. A small request costs 1.
 constexpr size_t kMaxLoopBatchCost = 256;
 constexpr size_t kLargeRequestCost = 32;
 // A larger reply costs as much to copy as to write.
 constexpr size_t kMaxCopiedReplyBytes = 32 * kKiB;
-
-bool IsUnaffectedByRelease(uint32_t opcode) {
-  return opcode == FUSE_LOOKUP || opcode == FUSE_GETATTR || opcode == FUSE_GETXATTR || opcode == FUSE_READ;
-}
 
 }  // namespace
 
@@ -53,7 +46,8 @@ DeviceThreads::DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& sl
 
 void DeviceThreads::Start(bool has_permanent_thread) {
   min_thread_count_ = has_permanent_thread ? 1 : 0;
-  max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_, kMaxThreadCount);
+  max_thread_count_ = std::clamp(CountUsableCores() / kCoresPerThread, min_thread_count_,
+                                 has_permanent_thread ? kMaxThreadCount : kMaxWriterCount);
   has_permanent_thread ? ChangeActiveCount(+1) : loop_reading_.Spawn(ReadOnLoop());
 }
 
@@ -78,10 +72,8 @@ void DeviceThreads::WriteRemainingReplies() {
   }
 }
 
-Task<> DeviceThreads::Stop() {
-  co_await runtime_.Yield();  // Resumes on the loop's own thread.
+void DeviceThreads::Stop() {
   JoinThreads();
-  colocated_writer_.Shutdown();
   loop_reading_.Cancel();
   WriteRemainingReplies();
   ReadBatchOnLoop(16 * kMaxLoopBatchCost);  // A file may have been closed just now.
@@ -182,29 +174,15 @@ void DeviceThreads::RunExtraThread(size_t index) {
 
 bool DeviceThreads::DoWork(Reader& reader, TimePoint start_time) {
   AdjustThreadCount(reader, start_time);
-  const bool may_read = min_thread_count_ > 0 || active_count_ > kMaxWriterCount;
-  if (!WriteQueuedReply() && !(may_read && ReceiveRequests(reader))) return false;
+  if (!WriteQueuedReply() && !(min_thread_count_ > 0 && ReceiveRequest(reader))) return false;
   // One long step may be a preemption, or a single caller's large request. More threads would help with neither.
   reader.busy_time += std::min(EventLoop::Now() - start_time, kLoadWindow / 4);
   return true;
 }
 
-bool DeviceThreads::ReceiveRequests(Reader& reader) {
-  ReadOutcome outcome = ReadRequest(reader);
+bool DeviceThreads::ReceiveRequest(Reader& reader) {
+  const ReadOutcome outcome = ReadRequest(reader);
   if (outcome == ReadOutcome::kNothing || outcome == ReadOutcome::kAnswered) return outcome == ReadOutcome::kAnswered;
-  for (int count = 1; reader.is_batching && outcome == ReadOutcome::kQueued && count < kMaxBatchRequestCount; ++count) {
-    outcome = ReadRequest(reader);
-  }
-  Reply reply;
-  const bool has_run = runtime_.TryRunTurn([&] {
-    own_reply_ = &reply;
-    DispatchRequests();
-    RunReadyTasks();
-    own_reply_ = nullptr;
-  });
-  reader.is_batching = reply.request == nullptr;
-  if (reply.request != nullptr) WriteReply(reply);
-  if (has_run) return true;
   std::unique_lock lock(request_mutex_);
   const bool needs_post = !requests_.empty() && !std::exchange(is_dispatch_posted_, true);
   lock.unlock();
@@ -215,15 +193,9 @@ bool DeviceThreads::ReceiveRequests(Reader& reader) {
 DeviceThreads::ReadOutcome DeviceThreads::ReadRequest(Reader& reader) {
   if (reader.receive_slot == nullptr) reader.receive_slot = &slots_.AllocateReceiveSlot();
   RequestSlot& slot = *reader.receive_slot;
-  ++reader.read_sequence;
   const ssize_t size = read(device_, slot.GetBuffer().data(), RequestSlot::kCapacity);
   const int error_number = size < 0 ? errno : 0;
   slot.is_complete = size > 0;
-  const bool is_release = size > 0 && slot.header.opcode == FUSE_RELEASE;
-  if (is_release) QueueRequest(reader);
-  ++reader.read_sequence;
-  if (is_release) return ReadOutcome::kQueued;
-
   if (size <= 0) {
     if (error_number != EAGAIN && error_number != EINTR && error_number != ENOENT && !is_stopping_.exchange(true)) {
       receiver_.remote().Post([error_number](DeviceThreads& self) { self.handler_.HandleDisconnection(error_number); });
@@ -234,25 +206,10 @@ DeviceThreads::ReadOutcome DeviceThreads::ReadRequest(Reader& reader) {
     slot.Clear();
     return ReadOutcome::kAnswered;
   }
-  if (!IsUnaffectedByRelease(slot.header.opcode)) WaitForEarlierReads();
-  QueueRequest(reader);
-  return std::cmp_less(size, kLargeMessageBytes) ? ReadOutcome::kQueued : ReadOutcome::kQueuedLarge;
-}
-
-// close(2) does not wait for its RELEASE, which ends a flock. The caller's next request must not overtake it.
-void DeviceThreads::WaitForEarlierReads() const {
-  const auto wait_for = [](const Reader& reader) {
-    const uint64_t sequence = reader.read_sequence;
-    while (sequence % 2 == 1 && reader.read_sequence == sequence) sched_yield();
-  };
-  wait_for(loop_reader_);
-  std::ranges::for_each(std::span(readers_).first(started_count_), wait_for);
-}
-
-void DeviceThreads::QueueRequest(Reader& reader) {
-  RequestSlot& request = slots_.MoveRequest(*reader.receive_slot);
+  RequestSlot& request = slots_.MoveRequest(slot);
   const std::lock_guard lock(request_mutex_);
   requests_.push_back(&request);
+  return std::cmp_less(size, kLargeMessageBytes) ? ReadOutcome::kQueued : ReadOutcome::kQueuedLarge;
 }
 
 void DeviceThreads::DispatchRequests() {
@@ -281,21 +238,13 @@ bool DeviceThreads::ShouldQueueReply(size_t reply_bytes, size_t other_request_co
 
 void DeviceThreads::SendReply(RequestSlot& request, std::span<const iovec> parts, BufferList data,
                               size_t other_request_count) {
-  if (colocated_writer_.TryWriteReply(request, parts)) return;
   const size_t reply_bytes = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
   const bool is_cheap_to_keep = !data.empty() || reply_bytes <= kMaxCopiedReplyBytes;
-  const bool is_own = own_reply_ != nullptr && own_reply_->request == nullptr;
-  if (!is_cheap_to_keep || (!is_own && !ShouldQueueReply(reply_bytes, other_request_count))) {
-    return WriteReply(request, parts);
-  }
+  if (!is_cheap_to_keep || !ShouldQueueReply(reply_bytes, other_request_count)) return WriteReply(request, parts);
   Reply reply{.request = &request, .data = std::move(data)};
   for (const iovec& part : reply.data.empty() ? parts : parts.first(1)) {
     const auto* bytes = static_cast<const char*>(part.iov_base);
     reply.bytes.insert(reply.bytes.end(), bytes, bytes + part.iov_len);
-  }
-  if (is_own) {
-    *own_reply_ = std::move(reply);
-    return;
   }
   {
     const std::lock_guard lock(reply_mutex_);
@@ -315,14 +264,10 @@ bool DeviceThreads::WriteQueuedReply() {
   replies_.pop_front();
   has_replies_ = !replies_.empty();
   lock.unlock();
-  WriteReply(reply);
-  return true;
-}
-
-void DeviceThreads::WriteReply(const Reply& reply) {
   absl::InlinedVector<iovec, 8> parts{{const_cast<char*>(reply.bytes.data()), reply.bytes.size()}};
   for (const Buffer& buffer : reply.data.buffers()) parts.push_back({const_cast<char*>(buffer.data()), buffer.size()});
   WriteReply(*reply.request, parts);
+  return true;
 }
 
 void DeviceThreads::WriteReply(RequestSlot& request, std::span<const iovec> parts) {

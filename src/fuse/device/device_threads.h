@@ -1,12 +1,15 @@
 // The threads that read requests from /dev/fuse and write replies to it (journal/mount-threads.md).
 //
 // Most of a small request's cost is in those system calls, above all in the wake-up of its caller, so they run in
-// parallel. Handlers run one at a time, as turns of the mount's event loop: on the reading thread if the loop is idle,
-// and else on the loop's own. So an answer from a cache needs no thread hop, and handlers need no locks.
+// parallel. Handlers run only on the mount's event loop, and so need no locks. There are two modes:
+//
+//   The loop reads    Requests keep the kernel's order, so none overtakes the RELEASE that ends a flock. Threads only
+//                     write replies.
+//   Threads read      For a file system that answers lookups concurrently, and whose requests need no order.
 //
 // The kernel wakes a sleeping reader under the lock of its queue, which costs two thirds of its throughput. So only one
-// reader ever sleeps on the device: the loop itself, or else a permanent thread. Extra threads start when the loop
-// spends much of its time on replies, poll, and are parked when the load ends.
+// reader ever sleeps on the device: the loop, or else a permanent thread. Extra threads start under load, poll, and
+// are parked when the load ends.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -18,7 +21,6 @@
 #include <thread>
 
 #include "base/buffer.h"
-#include "fuse/device/colocated_writer.h"
 #include "fuse/device/request_slots.h"
 #include "runtime/cross_loop.h"
 #include "runtime/posix_runtime.h"
@@ -32,21 +34,20 @@ class DeviceThreads {
     virtual ~Handler() = default;
     // On any thread, concurrently with the loop. Returns true if it has written the reply.
     virtual bool TryAnswerConcurrently(RequestSlot& request) = 0;
-    // In a turn of the loop. The handler frees the slot, or replies. A RELEASE precedes every request that
-    // the kernel queued after it, except for those that only read.
+    // On the loop. The handler frees the slot, or replies.
     virtual void HandleRequest(RequestSlot& request) = 0;
-    // In a turn of the loop, after read(2) has failed with `error_number`.
+    // On the loop, after read(2) has failed with `error_number`.
     virtual void HandleDisconnection(int error_number) = 0;
   };
 
-  // All methods are for turns of `runtime`'s loop.
+  // All methods are for `runtime`'s loop.
   DeviceThreads(PosixRuntime& runtime, int device, RequestSlots& slots, Handler& handler);
   ~DeviceThreads() { JoinThreads(); }
 
   // A permanent thread lets TryAnswerConcurrently run while the loop is busy, but costs other requests CPU time.
   void Start(bool has_permanent_thread);
   // Ends the threads, and handles the requests that the kernel has queued. Replies can still be sent.
-  Task<> Stop();
+  void Stop();
 
   // The reply is `parts`. If `data` is not empty, it owns all of them but the first, which saves their copy.
   // `other_request_count` is the number of other requests in progress.
@@ -65,11 +66,7 @@ class DeviceThreads {
   };
 
   struct alignas(kCacheLineBytes) Reader {
-    // Odd from before a read until a RELEASE that it returned is in `requests_`.
-    std::atomic<uint64_t> read_sequence = 0;
     RequestSlot* receive_slot = nullptr;
-    // Whether its last requests had to wait for a server.
-    bool is_batching = false;
     // For the measurement of its load.
     TimePoint window_start_time;
     Duration busy_time{};
@@ -90,13 +87,10 @@ class DeviceThreads {
   void SleepOnDevice();
   // Writes a reply or receives requests. Returns false if there was neither.
   bool DoWork(Reader& reader, TimePoint start_time);
-  bool ReceiveRequests(Reader& reader);
+  bool ReceiveRequest(Reader& reader);
   ReadOutcome ReadRequest(Reader& reader);
-  void WaitForEarlierReads() const;
-  void QueueRequest(Reader& reader);
   void DispatchRequests();
   bool WriteQueuedReply();
-  void WriteReply(const Reply& reply);
   void AdjustThreadCount(Reader& reader, TimePoint now);
   void ChangeActiveCount(int change);
   void JoinThreads();
@@ -126,14 +120,11 @@ class DeviceThreads {
   std::deque<Reply> replies_;
   std::atomic<bool> has_replies_ = false;
 
-  // During a reader's turn: the reply that it will write itself.
-  alignas(kCacheLineBytes) Reply* own_reply_ = nullptr;
   // The replies that were sent while other requests were in progress, and the extra threads that their rate requires.
-  TimePoint reply_window_start_time_;
+  alignas(kCacheLineBytes) TimePoint reply_window_start_time_;
   size_t window_reply_count_ = 0;
   std::atomic<size_t> required_count_ = 0;
   std::atomic<TimePoint> requirement_end_time_;
-  ColocatedWriter colocated_writer_{runtime_, device_, slots_};
   TaskGroup loop_reading_;
   CallReceiver<DeviceThreads> receiver_{runtime_, *this};
 };

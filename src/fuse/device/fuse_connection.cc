@@ -101,7 +101,7 @@ Task<Status> FuseConnection::Serve(FileSystem& file_system, std::function<void()
   });
   tasks.Spawn(EndAfterDisconnection(*dispatcher_, ended));
   const Result<EndCause> cause = co_await ended.Take();
-  co_await dispatcher_->Stop();
+  dispatcher_->Stop();
   if (cause.ok() && *cause == EndCause::kHandover) co_await HandOver();
   tasks.Cancel();
   co_await JoinWithTimeout(runtime_, handlers_, kShutdownTimeout);

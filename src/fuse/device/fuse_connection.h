@@ -1,4 +1,4 @@
-// One kernel connection. Each request is a coroutine of the event loop, whose turns may run on any of DeviceThreads.
+// One kernel connection. Each request is a coroutine of the event loop.
 //
 // A handler either replies and returns success without suspending in between, or returns an error, which the connection
 // sends. A handler may be cancelled at any suspension, by a signal to its caller or by the end of the connection.

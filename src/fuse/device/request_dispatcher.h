@@ -28,7 +28,7 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   void Start(std::function<void()> on_ready);
   // Completes at an unmount, forced or not.
   Task<Status> WaitForDisconnection() const { return disconnection_.Get(); }
-  Task<> Stop() { return threads_.Stop(); }
+  void Stop() { threads_.Stop(); }
 
   // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
