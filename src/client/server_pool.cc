@@ -11,7 +11,8 @@
 namespace rowan {
 namespace {
 
-// An overloaded server is healthy, and leaving it would overload the next one. One that stays so may be stuck.
+// An overloaded server is healthy, and leaving it would overload the next one. One that completes none of this client's
+// operations for this long may be stuck.
 constexpr Duration kOverloadTimeout = 2s;
 constexpr Duration kListTimeout = 1s;
 // Connect tries this many servers even if io_timeout has passed, or if one has refused this client for good.
@@ -61,6 +62,9 @@ ServerPool::Attempts::Attempts(ServerPool& pool, size_t spread_bytes)
 
 ServerPool::Attempts::~Attempts() {
   if (is_retrying_) pool_.retry_budget_.RecordSuccess();
+  if (has_host_io_ && (is_retrying_ || failure_count_ == 0) && address_ == pool_.current_address_) {
+    pool_.last_completion_time_ = pool_.runtime().Now();
+  }
   if (has_host_io_ && GetElapsedTime() >= kMinSlowResponseTime) pool_.SuspectServer(address_);
 }
 
@@ -77,17 +81,19 @@ Task<> ServerPool::Attempts::SuspectSilentServer() {
 Task<bool> ServerPool::Attempts::PrepareRetry(const Status& error) {
   if (!IsRetryable(error.code)) co_return false;
   is_retrying_ = false;
+  ++failure_count_;
   path_.Reset();
   const bool is_same_on_every_server = error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld;
-  const bool is_briefly_overloaded = error.code == ErrorCode::kOverloaded && GetElapsedTime() < kOverloadTimeout;
-  if (!is_same_on_every_server && !is_briefly_overloaded) {
+  const TimePoint progress_time = std::max(start_time_, pool_.last_completion_time_);
+  const bool is_busy = error.code == ErrorCode::kOverloaded && pool_.runtime().Now() < progress_time + kOverloadTimeout;
+  if (!is_same_on_every_server && !is_busy) {
     pool_.ReportFailure(address_, /*was_slow=*/GetElapsedTime() >= kSilenceTimeout);
   }
   const Duration io_timeout = pool_.options_.io_timeout;
   // A quorum has asked this client to wait, so the cluster has not failed.
   if (error.code == ErrorCode::kVolumeHeld) timeout_start_time_ = pool_.runtime().Now();
   if (io_timeout != Duration::zero() && pool_.runtime().Now() - timeout_start_time_ >= io_timeout) co_return false;
-  if (failure_count_++ > 0) {
+  if (failure_count_ > 1) {
     co_await backoff_.Wait();
     co_await pool_.retry_budget_.WaitForRetry();
   }
@@ -260,7 +266,8 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
       servers_, [&](const Endpoint& server) { return server.address != address && !IsAvoided(server.address); });
   if (found == servers_.end()) co_return co_await comparison_backoff_.Wait();
   const Address alternative = found->address;
-  if (!co_await IsMuchSlower(rpc_client_, address, alternative)) {
+  // On a link of their own, the probes do not wait behind this client's backlog.
+  if (!co_await IsMuchSlower(rpc_client_, AddRouteKey(address, 0), alternative)) {
     // If all servers are overloaded, comparisons must become rare.
     co_await comparison_backoff_.Wait();
     // This also reorders `servers_`, so that the next comparison may be with another server.

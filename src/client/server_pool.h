@@ -170,6 +170,8 @@ class ServerPool {
   TimePoint last_failover_time_ = TimePoint::min();
   // The server of the latest slow operation, until its check begins.
   Address suspected_address_;
+  // When a read, query or mutation last ended without a retryable error.
+  TimePoint last_completion_time_ = TimePoint::min();
   Backoff comparison_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
