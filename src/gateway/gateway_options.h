@@ -10,8 +10,8 @@ struct GatewayOptions {
   WorkerOptions workers;
   // Of the main loop. Each other worker has an eighth as much.
   size_t map_cache_bytes = 64 * kMiB;
-  // Per worker. See RpcServerOptions::max_host_request_count.
-  uint32_t max_request_count = 4096;
+  // Per worker and request class. See RpcServerOptions::max_host_request_count.
+  uint32_t max_request_count = 16384;
   PayloadOptions payload;
   AttachmentOptions attachment;
   BatcherOptions validation = kDefaultValidationOptions;

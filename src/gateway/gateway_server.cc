@@ -1,6 +1,7 @@
 #include "gateway/gateway_server.h"
 
 #include "gateway/delegation_handlers.h"
+#include "gateway/gateway_admission.h"
 #include "gateway/gateway_worker.h"
 #include "gateway/meta_latency_monitor.h"
 #include "gateway/session_balancer.h"
@@ -76,6 +77,7 @@ Task<Status> GatewayServer::Start() {
   RegisterDelegationHandlers(state_->context);
   state_->workers.emplace(state_->context, state_->options.workers,
                           [&shared = state_->shared](NodeContext context, size_t index) {
+                            context.rpc_server.SetAdmissionPolicy(std::make_unique<GatewayAdmission>(context));
                             return std::make_unique<GatewayWorker>(context, shared, index);
                           });
   co_return {};

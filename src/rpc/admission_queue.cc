@@ -7,9 +7,9 @@
 namespace rowan {
 
 AdmissionQueue::AdmissionQueue(Runtime& runtime, std::string_view lane_name, const ConcurrencyLimit::Bounds& bounds,
-                               size_t max_cost_per_turn)
+                               size_t max_cost_per_turn, ConcurrencyLimit::PressureFunction get_pressure)
     : runtime_(runtime),
-      limit_(bounds),
+      limit_(bounds, std::move(get_pressure)),
       max_cost_per_turn_(max_cost_per_turn),
       burst_cost_(static_cast<int64_t>(bounds.min_limit / 4)),
       limit_gauge_(runtime.metrics().GetValue(fmt::format("rpc_admission_limit_bytes{{lane=\"{}\"}}", lane_name))),
@@ -29,14 +29,12 @@ void AdmissionQueue::Remove(Flow& flow) {
   waiting_flows_.erase({flow.virtual_time_, std::exchange(flow.sequence_, 0)});
 }
 
-ConcurrencyLimit::Ticket AdmissionQueue::Acquire(Flow& flow, uint32_t request_class, size_t cost,
-                                                 TimePoint arrival_time, TimePoint now) {
+ConcurrencyLimit::Ticket AdmissionQueue::Acquire(Flow& flow, size_t cost, TimePoint now) {
   virtual_time_ = std::max(virtual_time_, flow.virtual_time_);
   flow.virtual_time_ = std::max(flow.virtual_time_, virtual_time_ - burst_cost_) + static_cast<int64_t>(cost);
   cost_since_yield_ += cost;
-  recent_wait_ += (now - arrival_time - recent_wait_) / 16;
-  limit_gauge_ = limit_.limit();
-  return limit_.Acquire(request_class, cost, now);
+  limit_gauge_ += limit_.limit() - std::exchange(reported_limit_, limit_.limit());
+  return limit_.Acquire(cost, now);
 }
 
 void AdmissionQueue::Release(const ConcurrencyLimit::Ticket& ticket, TimePoint now) {
@@ -57,8 +55,8 @@ Task<> AdmissionQueue::StartWaitingRequests() {
       cost_since_yield_ = 0;
       continue;
     }
-    if (!waiting_flows_.empty() && interval_timer_expiry_ != limit_.interval_end_time()) {
-      interval_timer_expiry_ = limit_.interval_end_time();
+    if (!waiting_flows_.empty() && interval_timer_expiry_ != limit_.GetIntervalEndTime()) {
+      interval_timer_expiry_ = limit_.GetIntervalEndTime();
       interval_timer_.emplace(runtime_, interval_timer_expiry_, [this] { changed_.NotifyAll(); });
     }
     co_await changed_.Wait();

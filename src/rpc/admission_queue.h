@@ -35,19 +35,16 @@ class AdmissionQueue {
   // `max_cost_per_turn` keeps the turns of the event loop short even if requests complete without waiting. `lane_name`
   // labels the metrics.
   AdmissionQueue(Runtime& runtime, std::string_view lane_name, const ConcurrencyLimit::Bounds& bounds,
-                 size_t max_cost_per_turn);
+                 size_t max_cost_per_turn, ConcurrencyLimit::PressureFunction get_pressure);
+  ~AdmissionQueue() { limit_gauge_ -= reported_limit_; }
 
   bool CanStartAtOnce(TimePoint now) { return waiting_flows_.empty() && HasCapacity(now); }
   // Says that `flow` has a waiting request.
   void Add(Flow& flow);
   void Remove(Flow& flow);
 
-  ConcurrencyLimit::Ticket Acquire(Flow& flow, uint32_t request_class, size_t cost, TimePoint arrival_time,
-                                   TimePoint now);
+  ConcurrencyLimit::Ticket Acquire(Flow& flow, size_t cost, TimePoint now);
   void Release(const ConcurrencyLimit::Ticket& ticket, TimePoint now);
-
-  // How long the last requests have waited; zero if none is waiting.
-  Duration GetQueueingDelay() const { return waiting_flows_.empty() ? 0s : recent_wait_; }
 
  private:
   bool HasCapacity(TimePoint now) { return cost_since_yield_ < max_cost_per_turn_ && limit_.HasCapacity(now); }
@@ -64,9 +61,10 @@ class AdmissionQueue {
   const int64_t burst_cost_;
   uint64_t last_sequence_ = 0;
   std::map<std::pair<int64_t, uint64_t>, Flow*> waiting_flows_;
-  Duration recent_wait_{};
 
+  // The sum over the queues of one lane, and this queue's part of it.
   uint64_t& limit_gauge_;
+  size_t reported_limit_ = 0;
   uint64_t& delayed_request_count_;
   WaitQueue changed_;
   std::optional<Timer> interval_timer_;

@@ -45,6 +45,7 @@ class ClientChannel final : private Link::Owner {
   // Input from the wrong server does not count.
   TimePoint GetLastReceiveTime() const { return identity_error_.ok() ? last_receive_time_ : TimePoint(); }
   Duration server_queueing_delay() const { return server_queueing_delay_; }
+  Duration GetSendDelay() const { return active_link_ != nullptr ? active_link_->GetSendDelay(runtime_.Now()) : 0s; }
   Duration round_trip_time() const { return round_trip_time_; }
   bool has_certificate_error() const { return has_certificate_error_; }
 

@@ -7,96 +7,69 @@
 namespace rowan {
 namespace {
 
-constexpr Duration kMinInterval = 20ms;
-constexpr Duration kMaxInterval = 500ms;
-constexpr int kLatenciesPerInterval = 3;
-// The mean of fewer samples is too often low by chance.
-constexpr int64_t kMinSampleCountUnderLoad = 32;
+// A QueueMeter needs this long to show the effect of a step.
+constexpr Duration kInterval = 50ms;
 constexpr double kMinStepFactor = 0.5;
-constexpr double kMaxStepFactor = 1.25;
-constexpr int kIntervalsBetweenProbes = 24;
-// The first one drains the queue.
-constexpr int kIntervalsPerProbe = 2;
-constexpr size_t kProbeDivisor = 4;
+constexpr double kMaxStepFactor = 1.5;
+// The limit stays above what the server has lately completed in this time. A queue that remains at that limit is caused
+// by others, and yielding to them would only starve this server's hosts.
+constexpr Duration kMinBacklog = 8ms;
 constexpr double kThroughputHalfLifeSeconds = 4;
+// Bounds a queue that no server measures. Calls between servers time out at 1.5 times this mean latency.
+constexpr Duration kMaxLatency = 1s;
+// An unused limit returns to the initial one by this fraction per interval.
+constexpr size_t kDecayDivisor = 32;
 
 }  // namespace
 
-bool ConcurrencyLimit::IsProbing() const { return exhausted_interval_count_ >= kIntervalsBetweenProbes; }
-
 bool ConcurrencyLimit::HasCapacity(TimePoint now) {
-  if (now >= interval_end_time_) FinishInterval(now);
-  const size_t limit = IsProbing() ? std::max(limit_ / kProbeDivisor, bounds_.min_limit) : limit_;
-  const bool has_capacity = counted_costs_[0] + counted_costs_[1] < limit;
-  was_exhausted_ |= !has_capacity;
-  return has_capacity;
+  if (now >= GetIntervalEndTime()) FinishInterval(now);
+  interval_.was_exhausted |= cost_in_progress_ >= limit_;
+  return cost_in_progress_ < limit_;
 }
 
-ConcurrencyLimit::Ticket ConcurrencyLimit::Acquire(uint32_t request_class, size_t cost, TimePoint now) {
-  const Ticket ticket{now, interval_number_, cost, request_class, IsLoaded(total_cost_)};
-  peak_cost_ = std::max(peak_cost_, total_cost_);
-  total_cost_ += cost;
-  counted_costs_[interval_number_ % 2] += cost;
-  return ticket;
+ConcurrencyLimit::Ticket ConcurrencyLimit::Acquire(size_t cost, TimePoint now) {
+  cost_in_progress_ += cost;
+  interval_.peak_cost = std::max(interval_.peak_cost, cost_in_progress_);
+  return {now, cost};
 }
 
 void ConcurrencyLimit::Release(const Ticket& ticket, TimePoint now) {
-  total_cost_ -= ticket.cost;
-  completed_cost_ += ticket.cost;
-  has_loaded_sample_ |= ticket.was_loaded;
-  if (ticket.interval_number + 1 >= interval_number_) counted_costs_[ticket.interval_number % 2] -= ticket.cost;
-  ClassLatency& latency = latencies_[ticket.request_class];
-  // The bound keeps a few stalled requests from dominating the mean.
-  latency.sum += std::min(now - ticket.start_time, 2 * interval_);
-  ++latency.count;
+  cost_in_progress_ -= ticket.cost;
+  interval_.completed_cost += ticket.cost;
+  interval_.latency_sum += now - ticket.start_time;
+  ++interval_.completed_count;
 }
+
+TimePoint ConcurrencyLimit::GetIntervalEndTime() const { return interval_.start_time + kInterval; }
 
 void ConcurrencyLimit::FinishInterval(TimePoint now) {
-  const double seconds = ConvertToSeconds(std::max(now - std::exchange(interval_start_time_, now), kMinInterval));
+  const Interval interval = std::exchange(interval_, {.start_time = now, .peak_cost = cost_in_progress_});
+  const double seconds = ConvertToSeconds(now - interval.start_time);
   peak_throughput_ = std::max(peak_throughput_ * std::exp2(-seconds / kThroughputHalfLifeSeconds),
-                              static_cast<double>(std::exchange(completed_cost_, 0)) / seconds);
-  const bool was_unloaded = !IsLoaded(peak_cost_) && !has_loaded_sample_;
-  Duration latency_sum{};
-  Duration tolerated_sum{};
-  int64_t total_count = 0;
-  for (auto& [request_class, latency] : latencies_) {
-    if (latency.count == 0) continue;
-    const Duration mean = latency.sum / latency.count;
-    if (was_unloaded) {
-      latency.baseline += (mean - latency.baseline) / 4;
-    } else if (latency.count >= kMinSampleCountUnderLoad && mean < interval_) {
-      latency.baseline = std::min(latency.baseline, mean);
-    }
-    tolerated_sum += (2 * latency.baseline + kToleratedDelay) * latency.count;
-    latency_sum += std::exchange(latency.sum, {});
-    total_count += std::exchange(latency.count, 0);
+                              static_cast<double>(interval.completed_cost) / seconds);
+  if (interval.completed_count > 0) mean_latency_ = interval.latency_sum / interval.completed_count;
+  // The pressure says nothing about a limit that was far from being reached.
+  if (interval.peak_cost < limit_ / 2) {
+    limit_ = limit_ - limit_ / kDecayDivisor + bounds_.initial_limit / kDecayDivisor;
+    return;
   }
-  if (latency_sum > 0s) {
-    if (!IsProbing()) UpdateLimit(ConvertToSeconds(latency_sum) / ConvertToSeconds(tolerated_sum));
-    interval_ = std::min(kLatenciesPerInterval * latency_sum / total_count, 2 * interval_);
-  }
-  // A baseline below the tolerated delay has too little effect to be worth a probe.
-  if (IsProbing() || (was_exhausted_ && tolerated_sum > 3 * kToleratedDelay * total_count)) {
-    exhausted_interval_count_ = (exhausted_interval_count_ + 1) % (kIntervalsBetweenProbes + kIntervalsPerProbe);
-  }
-  interval_ = std::clamp(interval_, kMinInterval, kMaxInterval);
-  interval_end_time_ = now + interval_;
-  counted_costs_[++interval_number_ % 2] = 0;
-  peak_cost_ = 0;
-  has_loaded_sample_ = was_exhausted_ = false;
-}
-
-void ConcurrencyLimit::UpdateLimit(double latency_ratio) {
-  // The latency says nothing about a limit that was not reached.
-  if (!was_exhausted_ && (latency_ratio <= 1 || peak_cost_ < limit_ / 2)) return;
+  const double pressure = std::max(get_pressure_(), ConvertToSeconds(mean_latency_) / ConvertToSeconds(kMaxLatency));
+  if (pressure <= 1 && !interval.was_exhausted) return;
   // The square root damps the oscillation that the lag of one interval would cause.
-  const double factor = std::clamp(1 / std::sqrt(latency_ratio), kMinStepFactor, kMaxStepFactor);
-  // The constant term evens out the limits of servers that wait for the same bottleneck.
-  const size_t limit = static_cast<size_t>(static_cast<double>(limit_) * factor) + bounds_.min_limit / 16;
-  const auto sustained_limit = static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kToleratedDelay));
-  // A small one is not worth keeping the limit from its minimum, where the baselines are measured.
-  const bool is_sustained = sustained_limit > std::max(limit, 2 * bounds_.min_limit);
-  limit_ = std::clamp(is_sustained ? sustained_limit : limit, bounds_.min_limit, bounds_.max_limit);
+  const double factor = 1 / std::clamp(std::sqrt(pressure), 1 / kMaxStepFactor, 1 / kMinStepFactor);
+  size_t limit = limit_;
+  if (pressure <= 1) {
+    // The constant term evens out the limits of servers that wait for the same bottleneck.
+    limit = static_cast<size_t>(static_cast<double>(limit) * factor) + bounds_.min_limit / 16;
+  } else {
+    // Requests that are stalled, such as by a lease, add nothing to the queue. So the step is a share of the others.
+    const double active_cost =
+        static_cast<double>(interval.completed_cost) * std::min(ConvertToSeconds(mean_latency_) / seconds, 1.0);
+    limit -= std::min(limit, static_cast<size_t>(active_cost * (1 - factor)));
+  }
+  const auto sustained_limit = static_cast<size_t>(peak_throughput_ * ConvertToSeconds(kMinBacklog));
+  limit_ = std::clamp(std::max(limit, sustained_limit), bounds_.min_limit, bounds_.max_limit);
 }
 
 }  // namespace rowan

@@ -30,7 +30,8 @@ struct FrameHeader {
   // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.
   uint32_t time = 0;
   union {
-    // From the server: how long requests currently wait before it starts them.
+    // From the server: how long requests currently wait. A server is told the wait for the sender's own resources
+    // (rpc/queue_meter.h), and a host the wait for admission.
     uint32_t queueing_delay_ms = 0;
     // From the client: the caller's `current_task_user_id`.
     uint32_t user_id;

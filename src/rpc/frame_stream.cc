@@ -24,6 +24,7 @@ void FrameStream::QueueFrame(const FrameHeader& header, const BufferList& body) 
 
 Task<Status> FrameStream::Flush() {
   ++writes_;
+  flush_start_time_ = runtime_.Now();
   flushing_bytes_ = queued_frames_.size();
   bytes_sent_ += flushing_bytes_;
   BufferList data = queued_frames_.TakeBuffers();

@@ -20,6 +20,8 @@ class FrameStream {
   size_t GetQueuedBytes() const { return queued_frames_.size(); }
   // Also counts the bytes of a Flush in progress.
   size_t GetUnsentBytes() const { return queued_frames_.size() + flushing_bytes_; }
+  // How long the Flush in progress has taken; zero if there is none.
+  Duration GetFlushDuration(TimePoint now) const { return flushing_bytes_ > 0 ? now - flush_start_time_ : Duration(); }
   // Writes all queued frames. Frames may be queued meanwhile, for the next call.
   Task<Status> Flush();
 
@@ -37,6 +39,7 @@ class FrameStream {
   BulkPacer* const pacer_;
   Encoder queued_frames_;
   size_t flushing_bytes_ = 0;
+  TimePoint flush_start_time_;
   FrameParser parser_;
   size_t bytes_since_yield_ = 0;
   uint64_t& frames_sent_;

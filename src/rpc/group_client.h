@@ -24,6 +24,10 @@ class GroupClient {
   Address GetLoopAddress(const Address& member) const { return AddRouteKey(member, group_.value()); }
   // The loop addresses of the reachable members other than the presumed leader.
   std::vector<Address> ListFollowerAddresses() const;
+  // As the presumed leader last announced it. Zero while calls are relayed.
+  Duration GetQueueingDelay() const {
+    return route_.relay.empty() ? rpc_client_.GetQueueingDelay(GetLoopAddress(route_.leader)) : Duration();
+  }
 
   // Follows redirects and retries, also after an unknown outcome, so the request must be safe to repeat. When `timeout`
   // passes it returns kOutcomeUnknown if any attempt may have had an effect, and otherwise kUnavailable.

@@ -68,6 +68,10 @@ std::optional<SendProgress> Link::GetSendProgress(Lane lane) const {
   return GetStream(lane).frames.connection().GetSendProgress();
 }
 
+Duration Link::GetSendDelay(TimePoint now) const {
+  return std::max(primary_->frames.GetFlushDuration(now), GetStream(Lane::kBulk).frames.GetFlushDuration(now));
+}
+
 bool Link::HasIncompleteFrame() const {
   return primary_->frames.has_unparsed_bytes() || (bulk_ && bulk_->frames.has_unparsed_bytes());
 }

@@ -57,6 +57,8 @@ class Link {
   size_t GetPrimaryBacklog() const;
   // Of the connection `lane`; nullopt if there is none.
   std::optional<SendProgress> GetSendProgress(Lane lane) const;
+  // How long a full socket has delayed the write in progress, on the slower connection.
+  Duration GetSendDelay(TimePoint now) const;
   bool HasIncompleteFrame() const;
   // Of the frame that is arriving on the connection `lane`; 0 if there is none.
   uint64_t GetIncompleteCallId(Lane lane) const;

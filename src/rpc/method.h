@@ -25,6 +25,8 @@ enum class MethodKind : uint8_t {
   // Needed to learn a newer topology, and harmless at the wrong server. So it is also sent if the address leads to a
   // server that the caller does not know yet.
   kDiscovery,
+  // As kInternal, and its handler waits only for the server's disk (rpc/queue_meter.h).
+  kDiskIo,
 };
 
 struct Method {

@@ -117,6 +117,11 @@ Duration RpcClient::GetQueueingDelay(const Address& address) const {
   return channel == state_->channels_by_address.end() ? Duration() : channel->second->server_queueing_delay();
 }
 
+Duration RpcClient::GetSendDelay(const Address& address) const {
+  const auto channel = state_->channels_by_address.find(address);
+  return channel == state_->channels_by_address.end() ? Duration() : channel->second->GetSendDelay();
+}
+
 Runtime& RpcClient::runtime() const { return state_->context.runtime; }
 const RpcClientOptions& RpcClient::options() const { return state_->context.options; }
 

@@ -81,8 +81,10 @@ class RpcClient {
   Duration GetRoundTripTime(const Address& address) const;
   // When bytes last arrived from `address`; TimePoint() if never. It tells a busy server from a paused one.
   TimePoint GetLastReceiveTime(const Address& address) const;
-  // How long hosts' requests wait for admission at `address`, as that server last announced it.
+  // FrameHeader::queueing_delay_ms of the last frame from `address`.
   Duration GetQueueingDelay(const Address& address) const;
+  // As in Link.
+  Duration GetSendDelay(const Address& address) const;
 
   Runtime& runtime() const;
   const RpcClientOptions& options() const;

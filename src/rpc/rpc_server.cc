@@ -174,7 +174,7 @@ Task<> RpcServer::WaitUntilIdle() {
 size_t RpcServer::GetWaitingRequestCount() const { return state_->context.waiting_request_count; }
 
 Duration RpcServer::GetQueueingDelay() const {
-  return std::max(state_->context.short_queue.GetQueueingDelay(), state_->context.bulk_queue.GetQueueingDelay());
+  return std::max(state_->context.GetAdmissionWait(Lane::kShort), state_->context.GetAdmissionWait(Lane::kBulk));
 }
 
 RpcServer::SendProgressMap RpcServer::ListSendProgress() const {
@@ -199,6 +199,10 @@ void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
 
 void RpcServer::SetClientThrottle(std::shared_ptr<ClientThrottle> throttle) {
   state_->context.throttle = std::move(throttle);
+}
+
+void RpcServer::SetAdmissionPolicy(std::unique_ptr<AdmissionPolicy> policy) {
+  state_->context.admission_policy = std::move(policy);
 }
 
 Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {

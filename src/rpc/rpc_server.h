@@ -19,6 +19,7 @@
 
 namespace rowan {
 
+class AdmissionPolicy;
 class ClientThrottle;
 struct PeerDirectory;
 
@@ -61,6 +62,8 @@ class RpcServer {
   void SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers);
   // Applies to the requests of MethodKind::kHostIo.
   void SetClientThrottle(std::shared_ptr<ClientThrottle> throttle);
+  // Without one, those requests form one class, whose pressure is 0.
+  void SetAdmissionPolicy(std::unique_ptr<AdmissionPolicy> policy);
 
   // For a node with several event loops, each of which has a server.
   Remote<RpcServer> remote() const;

@@ -67,10 +67,25 @@ Result<ServerContext::RegisteredMethod*> ServerContext::FindPermittedMethod(cons
   return &registered;
 }
 
-AdmissionQueue ServerContext::CreateAdmissionQueue(Lane lane) const {
-  if (lane == Lane::kBulk) return {runtime, "bulk", {8 * kMiB, 32 * kMiB, 512 * kMiB}, /*max_cost_per_turn=*/2 * kMiB};
+AdmissionPolicy::Classification ServerContext::ClassifyRequest(const RegisteredMethod& registered,
+                                                               const Buffer& request) const {
+  if (admission_policy && registered.method.kind == MethodKind::kHostIo) {
+    if (const auto result = admission_policy->ClassifyRequest(registered.method.id, request)) return *result;
+  }
+  return {.max_reply_size = registered.get_reply_size ? registered.get_reply_size(request) : 0};
+}
+
+AdmissionQueue& ServerContext::GetAdmissionQueue(AdmissionKey key) {
+  const auto get_queue = [&](std::string_view lane_name, ConcurrencyLimit::Bounds bounds, size_t max_cost_per_turn) {
+    const auto get_pressure = [this, key] {
+      return admission_policy ? admission_policy->GetPressure(key.first, key.second) : 0;
+    };
+    return &admission_queues.try_emplace(key, runtime, lane_name, bounds, max_cost_per_turn, get_pressure)
+                .first->second;
+  };
+  if (key.second == Lane::kBulk) return *get_queue("bulk", {8 * kMiB, 32 * kMiB, 512 * kMiB}, 2 * kMiB);
   const auto get_cost = [&](size_t count) { return std::min(count, options.max_host_request_count) * kRequestCost; };
-  return {runtime, "short", {get_cost(64), get_cost(512), get_cost(SIZE_MAX)}, /*max_cost_per_turn=*/get_cost(256)};
+  return *get_queue("short", {get_cost(128), get_cost(512), get_cost(SIZE_MAX)}, get_cost(256));
 }
 
 void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
@@ -134,10 +149,10 @@ ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest(Requests::ite
 
 void ServerSession::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint now) {
   Request& request = waiting.request;
-  const uint32_t size_class = std::bit_width(waiting.byte_count / kMinBulkBytes) / 2;
   request.queue = &queue_;
-  request.ticket = queue_.Acquire(*this, size_class << 16 | request.header.method_id, kRequestCost + waiting.byte_count,
-                                  waiting.arrival_time, now);
+  request.ticket = queue_.Acquire(*this, kRequestCost + waiting.byte_count, now);
+  Duration& recent_wait = session_.context_.recent_admission_waits[static_cast<size_t>(SelectLane(waiting.byte_count))];
+  recent_wait += (now - waiting.arrival_time - recent_wait) / 16;
   const uint32_t previous_user_id = std::exchange(current_task_user_id, request.header.user_id);
   session_.StartRequest(request, std::move(waiting.body));
   current_task_user_id = previous_user_id;
@@ -173,8 +188,7 @@ Task<> ServerSession::Run() {
 void ServerSession::CloseLink() {
   link_.reset();
   UpdateUnsentBytes();
-  short_flow_.DropRequests();
-  bulk_flow_.DropRequests();
+  for (auto& [key, flow] : flows_) flow.DropRequests();
 }
 
 void ServerSession::RequestReconnect() {
@@ -224,8 +238,7 @@ Status ServerSession::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
   if (header.type == FrameType::kPing) {
     SendPong(lane);
   } else if (header.type == FrameType::kCancel) {
-    short_flow_.CancelRequest(header.call_id);
-    bulk_flow_.CancelRequest(header.call_id);
+    for (auto& [key, flow] : flows_) flow.CancelRequest(header.call_id);
   } else if (header.type != FrameType::kRequest && header.type != FrameType::kMessage) {
     return MakeError(ErrorCode::kCorrupt, "unexpected frame type {}", static_cast<int>(header.type));
   } else if (Status refusal = AcceptRequest(std::move(frame)); !refusal.ok()) {
@@ -274,23 +287,31 @@ Status ServerSession::AcceptRequest(Frame frame) {
   const TimePoint deadline = std::max(DecodeDeadline(frame.header.time, now), min_deadline_);
   if (deadline < now) return CountExpiredRequest(context_.runtime.metrics());
   ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));
-  const size_t reply_size = method->get_reply_size ? std::min(method->get_reply_size(frame.body), kMaxMessageBytes)
-                                                   : method->recent_reply_size;
+  if (peer().role == Role::kServer) context_.queue_meter.RecordArrival(now);
+  const auto [request_class, max_reply_size] = context_.ClassifyRequest(*method, frame.body);
+  const size_t reply_size =
+      method->get_reply_size ? std::min(max_reply_size, kMaxMessageBytes) : method->recent_reply_size;
   Request request{frame.header, method, context_.options.request_overhead_bytes + frame.body.size() + reply_size};
   ++total_request_count_;
   total_byte_count_ += frame.body.size();
   ++request_count_;
   UpdateUsedBytes(request.memory_bytes, 0);
   if (method->method.kind != MethodKind::kHostIo) {
+    request.ticket = {now, kRequestCost + frame.body.size()};
     StartRequest(request, std::move(frame.body));
     return {};
   }
   ++total_host_io_count_;
   request.max_reply_size = method->get_reply_size ? reply_size : 0;
   const size_t byte_count = frame.body.size() + request.max_reply_size;
-  HostFlow& flow = SelectLane(byte_count) == Lane::kShort ? short_flow_ : bulk_flow_;
+  HostFlow& flow = GetFlow({request_class, SelectLane(byte_count)});
   flow.AddRequest({request, std::move(frame.body), byte_count, now, std::min(deadline, now + kMaxAdmissionWait)});
   return {};
+}
+
+ServerSession::HostFlow& ServerSession::GetFlow(AdmissionKey key) {
+  if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
+  return flows_.try_emplace(key, *this, context_.GetAdmissionQueue(key)).first->second;
 }
 
 Task<> ServerSession::RunHandler(Request request, Buffer body) {
@@ -305,9 +326,13 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
   } else {
     ++*method.error_count;
   }
+  const size_t reply_size = result.ok() ? result->size() : 0;
+  if (method.method.kind == MethodKind::kDiskIo) {
+    const TimePoint now = context_.runtime.Now();
+    context_.queue_meter.RecordDiskIo(request.ticket.cost + reply_size, now - request.ticket.start_time, now);
+  }
   if (request.queue != nullptr) {
     request.queue->Release(request.ticket, context_.runtime.Now());
-    const size_t reply_size = result.ok() ? result->size() : 0;
     context_.throttle->ChargeBytes(peer().name, static_cast<int64_t>(reply_size - request.max_reply_size));
   }
   SendResponse(request.header, result);
@@ -316,9 +341,10 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
 }
 
 FrameHeader ServerSession::MakeHeader(FrameType type) const {
-  return {.type = type,
-          .time = ConvertToFrameTime(context_.runtime.Now()),
-          .queueing_delay_ms = static_cast<uint32_t>(context_.short_queue.GetQueueingDelay() / 1ms)};
+  const TimePoint now = context_.runtime.Now();
+  Duration delay = context_.GetAdmissionWait(Lane::kShort);
+  if (peer().role == Role::kServer) delay += context_.queue_meter.GetQueueingDelay(now) + link_->GetSendDelay(now);
+  return {.type = type, .time = ConvertToFrameTime(now), .queueing_delay_ms = static_cast<uint32_t>(delay / 1ms)};
 }
 
 void ServerSession::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {

@@ -5,15 +5,20 @@
 
 #include <map>
 
+#include "rpc/admission_policy.h"
 #include "rpc/admission_queue.h"
 #include "rpc/client_throttle.h"
 #include "rpc/link.h"
 #include "rpc/peer_directory.h"
+#include "rpc/queue_meter.h"
 #include "rpc/rpc_server.h"
 #include "rpc/slow_link.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
+
+// An AdmissionPolicy's request class, and a lane.
+using AdmissionKey = std::pair<uint64_t, Lane>;
 
 // What the sessions of one server share.
 struct ServerContext {
@@ -29,7 +34,12 @@ struct ServerContext {
 
   // Counts the request, and fails unless `peer` may make it.
   Result<RegisteredMethod*> FindPermittedMethod(const PeerIdentity& peer, uint16_t method_id);
-  AdmissionQueue CreateAdmissionQueue(Lane lane) const;
+  AdmissionPolicy::Classification ClassifyRequest(const RegisteredMethod& registered, const Buffer& request) const;
+  AdmissionQueue& GetAdmissionQueue(AdmissionKey key);
+  // How long the last requests have waited; zero if none is waiting.
+  Duration GetAdmissionWait(Lane lane) const {
+    return waiting_request_count > 0 ? recent_admission_waits[static_cast<size_t>(lane)] : Duration();
+  }
 
   Runtime& runtime;
   RpcServerOptions options;
@@ -42,8 +52,11 @@ struct ServerContext {
   // Set while the server is stopping.
   std::optional<uint16_t> only_admitted_method_id;
   BulkPacer pacer{runtime};
-  AdmissionQueue short_queue = CreateAdmissionQueue(Lane::kShort);
-  AdmissionQueue bulk_queue = CreateAdmissionQueue(Lane::kBulk);
+  QueueMeter queue_meter{runtime};
+  std::unique_ptr<AdmissionPolicy> admission_policy;
+  std::map<AdmissionKey, AdmissionQueue> admission_queues;
+  // Moving averages, by Lane.
+  std::array<Duration, kLaneCount> recent_admission_waits{};
   uint64_t& waiting_request_count = runtime.metrics().GetValue("rpc_requests_waiting");
 };
 
@@ -72,6 +85,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     size_t memory_bytes;
     // Set once a request of MethodKind::kHostIo has started.
     AdmissionQueue* queue = nullptr;
+    // Set then too, and for MethodKind::kDiskIo.
     ConcurrencyLimit::Ticket ticket;
     // What the ClientThrottle is charged in advance for the reply.
     size_t max_reply_size = 0;
@@ -88,7 +102,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     bool is_counted = false;
   };
 
-  // This session's requests of MethodKind::kHostIo in one lane.
+  // This session's requests of MethodKind::kHostIo with one AdmissionKey.
   class HostFlow final : public AdmissionQueue::Flow {
    public:
     HostFlow(ServerSession& session, AdmissionQueue& queue) : session_(session), queue_(queue) {}
@@ -129,6 +143,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   void UpdateUnsentBytes();
 
   Status AcceptRequest(Frame frame);
+  HostFlow& GetFlow(AdmissionKey key);
   void StartRequest(const Request& request, Buffer body) { handlers_.Spawn(RunHandler(request, std::move(body))); }
   Task<> RunHandler(Request request, Buffer body);
   void FinishRequest(const Request& request, const Result<BufferList>& result);
@@ -154,8 +169,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   // Set by an admission timeout. Requests are then refused without waiting, until one is admitted.
   bool is_shedding_ = false;
 
-  HostFlow short_flow_{*this, context_.short_queue};
-  HostFlow bulk_flow_{*this, context_.bulk_queue};
+  std::map<AdmissionKey, HostFlow> flows_;
 
   // Since a reader last made progress, in whole periods of EnforceTimeouts.
   Duration silence_{};

@@ -9,6 +9,7 @@
 #include "site/channel_reader.h"
 #include "site/site_storage.h"
 #include "site/site_worker.h"
+#include "store_client/store_admission.h"
 
 namespace rowan {
 namespace {
@@ -190,6 +191,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleFetchObject);
   state_->workers.emplace(state_->context, state_->options.workers,
                           [&shared = state_->shared](NodeContext context, size_t) {
+                            context.rpc_server.SetAdmissionPolicy(std::make_unique<StoreAdmission>(context));
                             return std::make_unique<SiteWorker>(context, shared);
                           });
   co_return {};

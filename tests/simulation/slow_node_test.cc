@@ -15,7 +15,7 @@ class SlowNodeTest : public ScenarioTest {
   };
 
   // A client of each of three gateways overwrites a file, and reads the file of the next one.
-  void StartLoad() {
+  void StartLoad(Duration arrival_interval = 10ms) {
     load_.Cancel();
     StartCluster({.gateway_count = 3, .configure = [](NodeConfig& config) { config.gateway.payload.cache_bytes = 0; }});
     cluster_->simulator().SetNetworkLatency(1ms);
@@ -26,7 +26,7 @@ class SlowNodeTest : public ScenarioTest {
     }
     for (size_t index = 0; index < writers.size(); ++index) {
       const auto [client, file] = writers[index];
-      load_.Spawn(GenerateArrivals(*client, file, writers[(index + 1) % writers.size()].second));
+      load_.Spawn(GenerateArrivals(*client, file, writers[(index + 1) % writers.size()].second, arrival_interval));
     }
     cluster_->RunFor(1s);
   }
@@ -59,12 +59,12 @@ class SlowNodeTest : public ScenarioTest {
  private:
   static constexpr ByteRange kShortRange{kRange.offset, 16};
 
-  Task<> GenerateArrivals(SimulatedClient& client, InodeId written_file, InodeId read_file) {
+  Task<> GenerateArrivals(SimulatedClient& client, InodeId written_file, InodeId read_file, Duration interval) {
     TaskGroup operations;
     for (int count = 0;; ++count) {
       const bool is_write = count % 4 == 0;
       operations.Spawn(RunOperation(client, is_write ? written_file : read_file, is_write));
-      co_await cluster_->runtime().Sleep(10ms);
+      co_await cluster_->runtime().Sleep(interval);
     }
   }
 
@@ -142,8 +142,8 @@ TEST_F(SlowNodeTest, DeepQueueBehindADelayedWriteStaysWithinTheShardsResults) {
   EXPECT_EQ(cluster_->GetMetric("client_failovers_total"), 0);
 }
 
-TEST_F(SlowNodeTest, DelayAtAllMetaServersMovesNoLeaderOrSession) {
-  StartLoad();
+TEST_F(SlowNodeTest, DelayAtAllMetaServersCostsNoThroughputAndMovesNoLeaderOrSession) {
+  StartLoad(/*arrival_interval=*/400us);
   const uint64_t election_count = cluster_->GetMetric("raft_elections_total");
   for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) SetDelay(name, 100ms);
   EXPECT_LT(MeasureAfter(5s, 3s).max_latency_ms, 1000);

@@ -23,7 +23,7 @@ struct PutObjectResponse {
 
 // Succeeds once the object is durable, and only if `epoch` is still the store's then; otherwise kStaleEpoch.
 struct PutObjectRequest {
-  static constexpr Method kMethod{400, "PutObject", Role::kServer};
+  static constexpr Method kMethod{400, "PutObject", Role::kServer, MethodKind::kDiskIo};
   using Response = PutObjectResponse;
 
   ObjectId object;
@@ -73,7 +73,7 @@ struct RewriteRangesRequest {
 // The blocks with their checksums; fewer at the end of the object. A store that lacks the object answers kStaleEpoch if
 // it knows a later epoch, and otherwise kNotFound. One that answers kCorrupt repairs its copy.
 struct ReadBlocksRequest {
-  static constexpr Method kMethod{401, "ReadBlocks", Role::kServer};
+  static constexpr Method kMethod{401, "ReadBlocks", Role::kServer, MethodKind::kDiskIo};
   using Response = Buffer;
 
   ObjectId object;

@@ -1,6 +1,7 @@
 // Overload in virtual time, against a modelled bottleneck: a FIFO queue with a fixed service time, then a fixed delay.
 #include <list>
 
+#include "rpc/admission_policy.h"
 #include "unit/rpc/rpc_fixture.h"
 
 namespace rowan {
@@ -11,8 +12,36 @@ struct WorkRequest {
   using Response = Empty;
   Duration stall{};
   size_t reply_size = 0;
+  uint64_t resource_index = 0;
 
   size_t GetMaxReplySize() const { return reply_size; }
+};
+
+struct DiskRequest {
+  static constexpr Method kMethod{5, "Disk", Role::kServer, MethodKind::kDiskIo};
+  using Response = Empty;
+};
+
+// When each of two resources will have served its queue.
+using IdleTimes = std::array<TimePoint, 2>;
+
+class ModelPolicy final : public AdmissionPolicy {
+ public:
+  ModelPolicy(Runtime& runtime, const IdleTimes& idle_times, const Duration& foreign_delay)
+      : runtime_(runtime), idle_times_(idle_times), foreign_delay_(foreign_delay) {}
+
+  std::optional<Classification> ClassifyRequest(uint16_t /*method_id*/, const Buffer& encoded) override {
+    const WorkRequest request = *DecodeMessage<WorkRequest>(encoded);
+    return Classification{request.resource_index, request.reply_size};
+  }
+  double GetPressure(uint64_t request_class, Lane /*lane*/) override {
+    return ConvertToSeconds(std::max(idle_times_[request_class] - runtime_.Now(), foreign_delay_)) / 0.008;
+  }
+
+ private:
+  Runtime& runtime_;
+  const IdleTimes& idle_times_;
+  const Duration& foreign_delay_;
 };
 
 class AdmissionTest : public RpcTest {
@@ -31,6 +60,8 @@ class AdmissionTest : public RpcTest {
     simulator_.SetNetworkLatency(50us);
     StartServer();
     server_->Register<WorkRequest>(this, &AdmissionTest::HandleWork);
+    server_->Register<DiskRequest>([this](const PeerIdentity& peer, DiskRequest) { return HandleWork(peer, {}); });
+    server_->SetAdmissionPolicy(std::make_unique<ModelPolicy>(server_host_.runtime(), idle_times_, foreign_delay_));
   }
 
   Host& AddHost(int caller_count, WorkRequest request = {}, Duration timeout = 10s) {
@@ -51,12 +82,15 @@ class AdmissionTest : public RpcTest {
 
   Duration service_time_ = 100us;
   Duration base_latency_ = 2ms;
+  // A queue of other servers' requests.
+  Duration foreign_delay_{};
 
  private:
   Task<Result<Empty>> HandleWork(const PeerIdentity&, WorkRequest request) {
     Runtime& runtime = server_host_.runtime();
-    idle_time_ = std::max(idle_time_, runtime.Now()) + service_time_;
-    co_await runtime.Sleep(idle_time_ - runtime.Now() + base_latency_ + request.stall);
+    TimePoint& idle_time = idle_times_[request.resource_index];
+    idle_time = std::max(idle_time, runtime.Now()) + service_time_;
+    co_await runtime.Sleep(idle_time - runtime.Now() + foreign_delay_ + base_latency_ + request.stall);
     co_return Empty();
   }
 
@@ -69,7 +103,7 @@ class AdmissionTest : public RpcTest {
     }
   }
 
-  TimePoint idle_time_;
+  IdleTimes idle_times_;
   std::list<Host> hosts_;
 };
 
@@ -97,11 +131,44 @@ TEST_F(AdmissionTest, LimitFollowsTheLatencyOfTheNetworkInBothDirections) {
   }
 }
 
+TEST_F(AdmissionTest, DelayWithoutAQueueRaisesTheLimit) {
+  const Host& host = AddHost(2000);
+  simulator_.RunFor(2s);
+  base_latency_ = 400ms;
+  MeasureAfter(4s);
+  EXPECT_EQ(server_->GetWaitingRequestCount(), 0);
+  EXPECT_LT(host.max_latency, 420ms);
+}
+
+TEST_F(AdmissionTest, StalledResourceTakesNoCapacityFromAnother) {
+  AddHost(8000, {.stall = 5s, .resource_index = 1});
+  const Host& unaffected = AddHost(10);
+  MeasureAfter(1s);
+  EXPECT_GT(server_->GetWaitingRequestCount(), 3000);
+  EXPECT_GT(unaffected.success_count, 4000);
+}
+
+TEST_F(AdmissionTest, ServerAnnouncesItsDiskQueueButNotItsDiskLatency) {
+  RpcClient peer(simulator_.AddHost("gateway").runtime());
+  const auto measure_delay = [&](int caller_count) {
+    const auto call_repeatedly = [&]() -> Task<> {
+      while (true) std::ignore = co_await peer.Call(kServerAddress, DiskRequest{}, 10s);
+    };
+    TaskGroup callers;
+    for (int index = 0; index < caller_count; ++index) callers.Spawn(call_repeatedly());
+    simulator_.RunFor(1s);
+    return peer.GetQueueingDelay(kServerAddress) / 1ms;
+  };
+  EXPECT_NEAR(measure_delay(1000), 90, 10);
+  base_latency_ = 100ms;
+  EXPECT_EQ(measure_delay(50), 0);
+}
+
 TEST_F(AdmissionTest, DelayThatOthersCauseLeavesAFastServerItsShare) {
   service_time_ = 25us;
   const Host& host = AddHost(1000);
   simulator_.RunFor(300ms);
-  base_latency_ = 16ms;
+  foreign_delay_ = 14ms;
   MeasureAfter(0s);
   EXPECT_GT(host.success_count, 16'000);
 }

@@ -1,0 +1,22 @@
+// A gateway's classes of requests: for each shard, those that need only its leader, those whose payload passes between
+// the gateway and the stores, and writes that the host uploads itself.
+#pragma once
+
+#include "store_client/store_admission.h"
+
+namespace rowan {
+
+class GatewayAdmission final : public StoreAdmission {
+ public:
+  using StoreAdmission::StoreAdmission;
+
+  std::optional<Classification> ClassifyRequest(uint16_t method_id, const Buffer& request) override;
+  double GetPressure(uint64_t request_class, Lane lane) override;
+
+ private:
+  enum class PayloadPath : uint8_t { kNone, kThroughGateway, kUpload };
+
+  uint64_t GetRequestClass(VolumeId volume, PayloadPath path) const;
+};
+
+}  // namespace rowan

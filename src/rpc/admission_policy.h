@@ -1,0 +1,32 @@
+// Divides a server's requests of MethodKind::kHostIo into classes by the resources that they need. Each class has its
+// own AdmissionQueue per lane, so a slow or saturated resource delays only the requests that use it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/buffer.h"
+
+namespace rowan {
+
+enum class Lane : uint8_t;
+
+class AdmissionPolicy {
+ public:
+  struct Classification {
+    // The number of different values must be bounded, whatever the hosts send.
+    uint64_t request_class = 0;
+    size_t max_reply_size = 0;  // Of the payload.
+  };
+
+  virtual ~AdmissionPolicy() = default;
+
+  // `request` may be malformed. Nullopt stands for class 0 and the request's own GetMaxReplySize.
+  virtual std::optional<Classification> ClassifyRequest(uint16_t /*method_id*/, const Buffer& /*request*/) {
+    return std::nullopt;
+  }
+  // As in ConcurrencyLimit.
+  virtual double GetPressure(uint64_t request_class, Lane lane) = 0;
+};
+
+}  // namespace rowan
