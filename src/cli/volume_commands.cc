@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_session.h"
+#include "cli/audit_command.h"
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -342,6 +343,7 @@ void AddVolumeCommands(Command& root) {
   group.AddCommand("show", "Show a volume's size and usage", RunShow);
   AddUsageCommand(group);
   AddQuotaCommand(group);
+  AddAuditCommand(group);
   group.AddCommand("resize", "Grow a block volume, or change a quota", RunResize);
   group.AddCommand("set", "Change how a volume's data is protected, while it serves", RunSet);
   group.AddCommand("move", "Move a volume to another shard while it serves", RunMove);

@@ -115,6 +115,7 @@ bool WriteBackCache::CanBufferWrite(const File& file, const WriteData& write, si
 
 bool WriteBackCache::CanBufferAttributes(const File& file, const SetAttributes& change) const {
   if (!CanBuffer(file) || change.size || change.closes_file) return false;
+  if (file.lease->buffer.WouldHideAuditedChange(change)) return false;
   if (is_root_squashed_ && (change.user_id || change.group_id)) return false;
   // Only the shard knows whether the new owner has room for the file.
   const bool changes_owner = change.user_id && change.user_id != file.lease->buffer.attributes().user_id;

@@ -99,6 +99,15 @@ void WriteBuffer::StoreBytes(Piece& piece, uint64_t offset, Buffer data) {
   memory_.dirty_payload_bytes += piece.size - previous_size;
 }
 
+bool WriteBuffer::WouldHideAuditedChange(const SetAttributes& change) const {
+  // Only a change at feature version 3 has a caller.
+  if (!change.caller_id || GetEndIndex() <= flush_index_) return false;
+  const BufferedChange& open = pieces_.back().change;
+  const auto replaces = [](const auto& value, const auto& buffered) { return value && buffered && value != buffered; };
+  return replaces(change.caller_id, open.caller_id) || replaces(change.mode, open.mode) ||
+         replaces(change.user_id, open.user_id) || replaces(change.group_id, open.group_id);
+}
+
 void WriteBuffer::AddAttributes(const SetAttributes& change, WallTime time) {
   Piece& piece = FindOpenPiece() != nullptr ? pieces_.back() : AddPiece();
   const WallTime now = RecordChange(piece, time);
@@ -110,6 +119,7 @@ void WriteBuffer::AddAttributes(const SetAttributes& change, WallTime time) {
   set(attributes_.access_time, piece.change.access_time, change.sets_access_time_to_now ? now : change.access_time);
   set(attributes_.modification_time, piece.change.modification_time,
       change.sets_modification_time_to_now ? now : change.modification_time);
+  if (change.caller_id) piece.change.caller_id = change.caller_id;
   if (change.mode) {
     piece.change.mode = change.mode;
     attributes_.mode = (attributes_.mode & S_IFMT) | (*change.mode & ALLPERMS);

@@ -53,6 +53,8 @@ class WriteBuffer {
   // send nothing, so that the caller can journal the change before it may commit.
   ByteRange AddWrite(const WriteData& write, Buffer data, WallTime time);
   void AddAttributes(const SetAttributes& change, WallTime time);
+  // Whether AddAttributes would merge `change` with another such that the audit trail misses one, or its caller.
+  bool WouldHideAuditedChange(const SetAttributes& change) const;
   // Whether so much is uncommitted that a writer should wait for WriteMemory::freed.
   bool IsFull() const;
   bool HasUncommittedData() const { return dirty_bytes_ > 0; }

@@ -5,6 +5,7 @@
 #include "gateway/session_balancer.h"
 #include "gateway/squashed_reads.h"
 #include "rpc/client_throttle.h"
+#include "rpc/schema/audit.h"
 
 namespace rowan {
 namespace {
@@ -216,6 +217,9 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
                             co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation)));
   mutation.principal = GetPrincipal(peer);
+  const bool is_audited =
+      IsAudited(mutation.operation) && context_.cluster.topology().HasFeatureVersion(kFeatureVersion3);
+  mutation.client_name = is_audited ? std::string_view(peer.name) : std::string_view();
   if (route.is_root_squashed && mutation.privilege != Privilege::kNobody) {
     mutation.privilege = Privilege::kAnyUserButRoot;
   }

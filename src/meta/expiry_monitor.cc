@@ -8,14 +8,14 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxTick = 500ms;
-constexpr Duration kSnapshotPurgeInterval = 5min;
+constexpr Duration kPurgeInterval = 5min;
 
 }  // namespace
 
 ExpiryMonitor::ExpiryMonitor(Runtime& runtime, Shard& shard, ShardOptions options)
     : runtime_(runtime), shard_(shard), options_(options) {
   tasks_.Spawn(Run());
-  tasks_.Spawn(RunSnapshotPurges());
+  tasks_.Spawn(RunPurges());
 }
 
 Result<RenewResponse> ExpiryMonitor::Renew(RenewRequest request) {
@@ -70,10 +70,18 @@ Task<Status> ExpiryMonitor::PurgeSnapshots(Duration min_age) {
   co_return Status{};
 }
 
-Task<> ExpiryMonitor::RunSnapshotPurges() {
+Task<> ExpiryMonitor::PurgeAuditRecords() {
+  for (const VolumeId volume : shard_.state().queries().ListVolumes()) {
+    if (!shard_.state().queries().HasExpiredAuditRecords(volume, runtime_.GetWallTime())) continue;
+    std::ignore = co_await shard_.Propose(ExpireAuditRecords{volume});
+  }
+}
+
+Task<> ExpiryMonitor::RunPurges() {
   while (true) {
-    co_await runtime_.Sleep(kSnapshotPurgeInterval);
+    co_await runtime_.Sleep(kPurgeInterval);
     std::ignore = co_await PurgeSnapshots(ShardOptions::kDeletedSnapshotLifetime);
+    co_await PurgeAuditRecords();
   }
 }
 

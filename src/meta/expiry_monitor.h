@@ -31,7 +31,8 @@ class ExpiryMonitor {
   };
 
   Task<> Run();
-  Task<> RunSnapshotPurges();
+  Task<> RunPurges();
+  Task<> PurgeAuditRecords();
   Task<> ExpireAttachments(Duration tick);
   Task<> ExpireVolumeSessions(VolumeId volume, Duration tick);
   Task<> ExpireHold(VolumeId volume, Duration tick);

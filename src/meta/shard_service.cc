@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "lease/lease_keys.h"
+#include "meta/request_log.h"
 
 namespace rowan {
 namespace {
@@ -159,18 +159,6 @@ Task<Result<GarbageReport>> CompactAndCollect(Runtime& runtime, CollectGarbageRe
   co_return report;
 }
 
-template <typename Request>
-std::string DescribeRequest(const Request& request) {
-  std::string text = fmt::format("{} on shard {}", Request::kMethod.name, request.group);
-  if constexpr (requires { request.volume; }) text += fmt::format(", volume id {:016x}", request.volume);
-  if constexpr (requires { request.name; }) text += fmt::format(", name {:?}", request.name);
-  if constexpr (requires { request.is_deleted; }) text += fmt::format(", deleted {}", request.is_deleted);
-  if constexpr (requires { request.is_fenced; }) {
-    text += fmt::format(", node id {}, fenced {}", request.node, request.is_fenced);
-  }
-  return text;
-}
-
 Task<> Fulfill(Future<Result<GarbageReport>> future, Task<Result<GarbageReport>> task) { future.Set(co_await task); }
 
 }  // namespace
@@ -242,6 +230,7 @@ ShardService::ShardService(NodeContext context, RaftGroup& group, ShardOptions o
   server.Register(this, &ShardService::HandleSpaceQuery<ListVolumeSpaceRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ScanUserUsageRequest>);
   server.Register(this, &ShardService::HandleSpaceQuery<ListUserQuotasRequest>);
+  server.Register(this, &ShardService::HandleListAuditRecords);
   tasks_.Spawn(FollowLeadership());
 }
 
@@ -313,14 +302,16 @@ Task<Result<typename Request::Response>> ShardService::HandleProposal(const Peer
       co_return MakeError(ErrorCode::kInvalidArgument, "request_id must not be 0");
     }
   }
-  if (peer.role == Role::kAdmin && !std::is_same_v<Request, UpdateMirrorRequest>) {
-    LogInfo("audit: {:?} requested: {}", peer.name, DescribeRequest(request));
-  }
-  if constexpr (requires { request.client_name; }) {
-    if (!request.client_name.empty()) {
-      LogInfo("audit: {:?} requested: {}, through {}", request.client_name, DescribeRequest(request), peer.name);
-    }
-  }
+  const std::string caller = GetLoggedCaller(peer, request);
+  if (caller.empty()) co_return co_await ProposeRequest<Request, Command>(std::move(request));
+  const std::string peer_name = peer.name;
+  auto response = co_await ProposeRequest<Request, Command>(request);
+  co_await LogRequest(context_.cluster, caller, peer_name, std::move(request), response.status());
+  co_return response;
+}
+
+template <typename Request, typename Command>
+Task<Result<typename Request::Response>> ShardService::ProposeRequest(Request request) {
   if (EndsAllReadLeases(request)) {
     co_return co_await ProposeChange(ConvertFields<Command>(request), [] { return std::vector{kAllLeaseKeys}; });
   }
@@ -379,6 +370,12 @@ template <typename Request>
 Task<Result<typename Request::Response>> ShardService::HandleSpaceQuery(const PeerIdentity& /*peer*/, Request request) {
   ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
   co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().MeasureSpace(request); });
+}
+
+Task<Result<AuditPage>> ShardService::HandleListAuditRecords(const PeerIdentity& /*peer*/,
+                                                             ListAuditRecordsRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(CheckLeadership(request.group));
+  co_return co_await shard_.RunFreshQuery([&](ShardState& state) { return state.queries().ListAuditRecords(request); });
 }
 
 Task<Result<CommitResponse>> ShardService::HandleCommit(const PeerIdentity& /*peer*/, CommitRequest request) {

@@ -62,6 +62,9 @@ class ShardService {
   // Proposes `command` without the mutations that a cut or a drain defers. The response has a result for each of them
   // too.
   Task<Result<CommitResponse>> ProposeCommit(Term term, CommitCommand command);
+  // Proposes the command for `request` in the way that its type needs. Requires leadership.
+  template <typename Request, typename Command>
+  Task<Result<typename Request::Response>> ProposeRequest(Request request);
   template <typename Request, typename Command>
   Task<Result<typename Request::Response>> HandleProposal(const PeerIdentity& peer, Request request);
   template <typename Request, typename Command>
@@ -72,6 +75,7 @@ class ShardService {
   Task<Result<Empty>> HandleQuotaChange(const PeerIdentity& peer, Request request);
   template <typename Request>
   Task<Result<typename Request::Response>> HandleSpaceQuery(const PeerIdentity& peer, Request request);
+  Task<Result<AuditPage>> HandleListAuditRecords(const PeerIdentity& peer, ListAuditRecordsRequest request);
   Task<Result<CommitResponse>> HandleCommit(const PeerIdentity& peer, CommitRequest request);
   Task<Result<ValidateResponse>> HandleValidate(const PeerIdentity& peer, ValidateRequest request);
   Task<Result<LeaseUpdate>> HandleSyncLeases(const PeerIdentity& peer, SyncShardLeasesRequest request);

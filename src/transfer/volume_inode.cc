@@ -1,7 +1,9 @@
 #include "transfer/volume_inode.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include "rpc/schema/audit.h"
 #include "runtime/synchronization.h"
 
 namespace rowan {
@@ -137,7 +139,7 @@ class VolumeInode final : public TreeInode {
 
   Task<Status> Modify(Operation operation) {
     is_modified_ = true;
-    co_return (co_await client_.Mutate(std::move(operation))).status();
+    co_return (co_await client_.Mutate(AddCaller(std::move(operation), geteuid(), client_.feature_version()))).status();
   }
 
   Task<Status> ReplaceXattrs(const std::map<std::string, std::string>& xattrs) {

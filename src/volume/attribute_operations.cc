@@ -1,6 +1,7 @@
 // Operations that change attributes, xattrs and ACLs.
 #include <linux/limits.h>
 
+#include "volume/audit_trail.h"
 #include "volume/extent_editor.h"
 #include "volume/operations.h"
 #include "volume/posix_acl.h"
@@ -125,6 +126,41 @@ Status CheckOwner(const Inode& inode, std::optional<uint32_t> required_owner_id)
                    inode.attributes.user_id, *required_owner_id);
 }
 
+// Records each attribute that `operation` has set to another value than that in `previous`.
+void AuditAttributeChanges(const OperationContext& context, const SetAttributes& operation, const Attributes& previous,
+                           const Inode& inode) {
+  const auto audit = [&](AuditAction action, uint64_t old_value, uint64_t new_value) {
+    if (old_value == new_value) return;
+    AuditInodeChange(
+        context, inode,
+        {.action = action, .user_id = operation.caller_id, .old_value = old_value, .new_value = new_value});
+  };
+  const Attributes& current = inode.attributes;
+  audit(AuditAction::kTruncate, previous.size, current.size);
+  audit(AuditAction::kChangeOwner, previous.user_id, current.user_id);
+  audit(AuditAction::kChangeGroup, previous.group_id, current.group_id);
+  if (operation.mode) audit(AuditAction::kChangeMode, previous.mode & ALLPERMS, current.mode & ALLPERMS);
+}
+
+// As SetAcl, and records the change of the ACL, or else that of the mode.
+Status SetAndAuditAcl(const OperationContext& context, Inode& inode, const SetXattr& operation) {
+  const auto copy_acl = [&] {
+    const std::string* value = FindXattr(context.volume, inode, operation.name);
+    return value != nullptr ? *value : std::string();
+  };
+  const std::string previous_acl = copy_acl();
+  const Attributes previous = inode.attributes;
+  ROWAN_RETURN_IF_ERROR(SetAcl(context.volume, inode, operation));
+  if (copy_acl() == previous_acl) {
+    AuditAttributeChanges(context, {.mode = inode.attributes.mode, .caller_id = operation.caller_id}, previous, inode);
+  } else {
+    const auto action =
+        operation.name == kAccessAclName ? AuditAction::kChangeAccessAcl : AuditAction::kChangeDefaultAcl;
+    AuditInodeChange(context, inode, {.action = action, .user_id = operation.caller_id});
+  }
+  return {};
+}
+
 }  // namespace
 
 void RemoveCapabilities(LiveVolume& volume, Inode& inode) {
@@ -147,6 +183,7 @@ void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, u
 OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation) {
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * inode, context.volume.LoadInode(operation.inode));
   ROWAN_RETURN_IF_ERROR(CheckOwner(inode->value, operation.required_owner_id));
+  const Attributes previous = inode->value.attributes;
   if (operation.size) ROWAN_RETURN_IF_ERROR(ResizeFile(context, inode->value, operation));
   Attributes& attributes = inode->value.attributes;
   if (operation.mode) {
@@ -163,6 +200,7 @@ OperationResult ApplyOperation(const OperationContext& context, const SetAttribu
   attributes.modification_time = operation.sets_modification_time_to_now
                                      ? context.time
                                      : operation.modification_time.value_or(attributes.modification_time);
+  AuditAttributeChanges(context, operation, previous, inode->value);
   if (operation.closes_file) FinishFile(context, inode->value);
   context.SaveChanged(*inode);
   return MakeResult(*inode);
@@ -174,9 +212,8 @@ OperationResult ApplyOperation(const OperationContext& context, const SetXattr& 
   ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * inode, volume.LoadInode(operation.inode));
   ROWAN_RETURN_IF_ERROR(CheckOwner(inode->value, operation.required_owner_id));
   if (operation.mode != XattrMode::kRemove) ROWAN_RETURN_IF_ERROR(CheckXattrCapacity(volume, inode->value, operation));
-  const bool is_acl = operation.name == kAccessAclName || operation.name == kDefaultAclName;
-  ROWAN_RETURN_IF_ERROR(is_acl ? SetAcl(volume, inode->value, operation)
-                               : SetPlainXattr(volume, inode->value, operation));
+  ROWAN_RETURN_IF_ERROR(IsAclName(operation.name) ? SetAndAuditAcl(context, inode->value, operation)
+                                                  : SetPlainXattr(volume, inode->value, operation));
   if (operation.clears_setgid) inode->value.attributes.mode &= ~S_ISGID;
   context.SaveChanged(*inode);
   return MakeResult(*inode);

@@ -32,6 +32,7 @@ enum class VolumeTable : char {
   kUserAccounts = 'b',      // User id.
   kCreations = 'c',         // Creation stamp, RecordKey.
   kReplacements = 'd',      // End stamp, RecordKey.
+  kAuditRecords = 'e',      // Record index.
   kForwards = 'f',          // As kObjects.
   kHistory = 'h',           // RecordKey, end stamp.
   kRecoveryCommands = 'j',  // No further parts.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "volume/audit_state.h"
 #include "volume/backup_state.h"
 #include "volume/compaction_hints.h"
 #include "volume/map_reader.h"
@@ -56,6 +57,7 @@ struct VolumeHeader {
   QuotaState quotas;
   // The files in kRemovalQueue whose Inode::removed_bytes may be too low, so that reclamation changes their attributes.
   std::set<InodeId> files_with_estimated_allocation;
+  AuditState audit;
 };
 
 struct LiveVolume {

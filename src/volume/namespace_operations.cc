@@ -1,4 +1,5 @@
 // Operations that change directory entries.
+#include "volume/audit_trail.h"
 #include "volume/operations.h"
 #include "volume/reclamation.h"
 #include "volume/unfinished_files.h"
@@ -196,6 +197,19 @@ Status ValidateRename(LiveVolume& volume, const Link& source, const Link& target
   return {};
 }
 
+// Call it before the links change. `target` is null for a removal.
+void AuditLinkChange(const OperationContext& context, AuditAction action, std::optional<uint32_t> caller_id,
+                     const Link& source, const Link* target = nullptr) {
+  if (!IsAuditing(context)) return;
+  const auto build_path = [&](const Link& link) {
+    return BuildAuditPath(context.volume, link.directory->value.id(), link.name);
+  };
+  AppendAuditRecord(context, {.action = action,
+                              .user_id = caller_id,
+                              .path = build_path(source),
+                              .target_path = target != nullptr ? build_path(*target) : std::string()});
+}
+
 }  // namespace
 
 void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command) {
@@ -246,6 +260,8 @@ OperationResult ApplyOperation(const OperationContext& context, const RemoveEntr
   ROWAN_ASSIGN_OR_RETURN(const Link link, ResolveLink(context.volume, operation.directory, operation.name));
   ROWAN_RETURN_IF_ERROR(CheckExists(link));
   ROWAN_RETURN_IF_ERROR(CheckRemovable(link, operation.is_directory));
+  AuditLinkChange(context, operation.is_directory ? AuditAction::kRemoveDirectory : AuditAction::kRemove,
+                  operation.caller_id, link);
   SetLinkTarget(context, link, nullptr);
   DropLink(context, *link.target);
   return MakeLinkResult(*link.target, link);
@@ -260,6 +276,10 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   const bool is_exchange = operation.mode == RenameMode::kExchange;
   ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context, source.target->value));
   if (is_exchange) ROWAN_RETURN_IF_ERROR(CheckMayGetNewName(context, target.target->value));
+  const AuditAction action = is_exchange                ? AuditAction::kExchange
+                             : target.target != nullptr ? AuditAction::kReplace
+                                                        : AuditAction::kRename;
+  AuditLinkChange(context, action, operation.caller_id, source, &target);
   SetLinkTarget(context, source, is_exchange ? target.target : nullptr);
   SetLinkTarget(context, target, source.target);
   if (!is_exchange && target.target != nullptr) DropLink(context, *target.target);

@@ -26,6 +26,7 @@ struct OperationContext {
   bool is_space_low = false;                          // As in CommitCommand.
   FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
   bool is_buffered = false;                           // Whether the operation is a BufferedChange.
+  std::string_view client_name;                       // As in Mutation.
 };
 
 using OperationResult = Result<MutationResult>;

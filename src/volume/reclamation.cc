@@ -1,5 +1,6 @@
 #include "volume/reclamation.h"
 
+#include "volume/audit_trail.h"
 #include "volume/extent_editor.h"
 #include "volume/user_quotas.h"
 #include "volume/write_leases.h"
@@ -146,10 +147,11 @@ void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
 
 bool HasReclaimableRecords(LiveVolume& volume) {
   return HasReclaimableLiveRecords(volume.header) || volume.header.quotas.IsCounting() ||
-         volume.map.history().HasSweeps();
+         volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords();
 }
 
 size_t ReclaimBatch(LiveVolume& volume) {
+  if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
   if (!HasReclaimableLiveRecords(volume.header)) {
     return volume.header.quotas.IsCounting() ? CountNextInodes(volume) : volume.map.SweepHistory();
   }

@@ -195,6 +195,13 @@ struct PurgeDeletedSnapshots {
   Duration min_age{};
 };
 
+// Drops the volume's audit records that have outlived kAuditLifetime. Feature version 3.
+struct ExpireAuditRecords {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+};
+
 // Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
 struct FreeUnlinkedInodes {
   using Format = LogEntryFormat;
@@ -248,7 +255,7 @@ using ShardOperation =
                  PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
                  SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
                  AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
-                 DemoteVolumeCommand, ResyncVolumeCommand>;
+                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords>;
 
 // For the commands whose Response is Empty.
 inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }

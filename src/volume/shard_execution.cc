@@ -1,5 +1,6 @@
 #include "volume/shard_execution.h"
 
+#include "volume/audit_trail.h"
 #include "volume/live_shard.h"
 #include "volume/mutation_dispatch.h"
 #include "volume/reclamation.h"
@@ -46,6 +47,7 @@ class CommandExecutor {
   Result<Empty> Execute(const AcceptUnfinishedCommand& command);
   Result<Empty> Execute(const BreakWriteLeaseCommand& command);
   Result<Empty> Execute(const ExpireSessions& command);
+  Result<Empty> Execute(const ExpireAuditRecords& command);
   Result<Empty> Execute(const FreeUnlinkedInodes& command);
   Empty Execute(const ReclaimRecords&);
   Empty Execute(const ForgetObjects& command);
@@ -120,8 +122,9 @@ OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const
                                 : mutation.session;
   const bool is_buffered =
       write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(mutation.operation);
-  return ApplyMutation({*volume, session, time_, command.is_space_low, feature_version_, is_buffered}, mutation,
-                       admission);
+  return ApplyMutation(
+      {*volume, session, time_, command.is_space_low, feature_version_, is_buffered, mutation.client_name}, mutation,
+      admission);
 }
 
 Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generation generation) {
@@ -252,6 +255,12 @@ Result<Empty> CommandExecutor::Execute(const ExpireSessions& command) {
   ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
   ++volume->header.version;
   for (const SessionId session : command.sessions) EndSession(*volume, session);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const ExpireAuditRecords& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  DropAuditRecords(volume->header.audit, time_);
   return Empty();
 }
 

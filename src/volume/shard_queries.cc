@@ -1,5 +1,6 @@
 #include "volume/shard_queries.h"
 
+#include "volume/audit_trail.h"
 #include "volume/difference.h"
 #include "volume/live_shard.h"
 #include "volume/mutation_dispatch.h"
@@ -52,6 +53,11 @@ void TouchOperation(LiveVolume& volume, const T& operation) {
   }
 }
 
+// An audit record needs the directories above what it names.
+void TouchAncestors(LiveVolume& volume, const Operation& operation) {
+  for (const OperationTarget& target : GetProperties(operation).targets) BuildAuditPath(volume, target.inode, {});
+}
+
 }  // namespace
 
 void ShardQueries::TouchRecords(const Mutation& mutation) {
@@ -60,6 +66,7 @@ void ShardQueries::TouchRecords(const Mutation& mutation) {
   if (!volume.ok()) return;
   LoadSession(**volume, mutation.session);
   std::visit([&](const auto& operation) { TouchOperation(**volume, operation); }, mutation.operation);
+  if (IsAudited(mutation.operation)) TouchAncestors(**volume, mutation.operation);
 }
 
 void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {
@@ -108,6 +115,16 @@ Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
   ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, shard_.FindVolume(id));
   return VolumeSummary{volume->GetVisibleVersion(), volume->header.hold, volume->header.unlinked_inode_count > 0,
                        volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
+}
+
+Result<AuditPage> ShardQueries::ListAuditRecords(const ListAuditRecordsRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  return volume::ListAuditRecords(*volume, request, shard_.options.page_record_count);
+}
+
+bool ShardQueries::HasExpiredAuditRecords(VolumeId id, WallTime time) {
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() && (*found)->header.audit.HasExpiredSegment(time);
 }
 
 std::map<SessionId, Version> ShardQueries::ListSessions(VolumeId id) {

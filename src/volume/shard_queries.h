@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "rpc/schema/audit.h"
 #include "rpc/schema/user_quota.h"
 #include "rpc/schema/volume_space.h"
 #include "volume/cut_effects.h"
@@ -49,6 +50,9 @@ class ShardQueries {
   void TouchRecords(const Mutation& mutation);
   VersionedAnswer AnswerQuery(const ViewQuery& query);
   Result<DifferencePage> ReadDifference(const ReadDifferenceRequest& request);
+  Result<AuditPage> ListAuditRecords(const ListAuditRecordsRequest& request);
+  // Whether an ExpireAuditRecords command for the volume `id` would drop a record at `time`.
+  bool HasExpiredAuditRecords(VolumeId id, WallTime time);
   // In space_queries.cc.
   Result<std::map<VolumeId, VolumeSpace>> MeasureSpace(const ListVolumeSpaceRequest& request);
   Result<UserUsagePage> MeasureSpace(const ScanUserUsageRequest& request);

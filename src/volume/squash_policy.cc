@@ -59,7 +59,7 @@ class SquashPolicy {
   }
 
   Status Restrict(SetXattr& set) {
-    if (set.name == kAccessAclName || set.name == kDefaultAclName) return CheckOwner(set.inode);
+    if (IsAclName(set.name)) return CheckOwner(set.inode);
     return set.name.starts_with("user.") ? CheckAccess(set.inode, S_IWOTH)
                                          : MakeSquashError(ErrorCode::kNotPermitted, set.inode);
   }

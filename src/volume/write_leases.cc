@@ -52,7 +52,7 @@ void RecordSupersededAttributes(const Operation& operation, SupersededAttributes
 Result<SetAttributes> MergeAttributes(const Inode& file, const BufferedChange& change) {
   const Attributes& current = file.attributes;
   const SupersededAttributes& superseded = file.write_lease.superseded;
-  SetAttributes set{.inode = file.id(), .modification_time = change.modification_time};
+  SetAttributes set{.inode = file.id(), .modification_time = change.modification_time, .caller_id = change.caller_id};
   if (change.mode) set.mode = (*change.mode & ~superseded.mode_mask) | (current.mode & superseded.mode_mask);
   if (!superseded.has_user_id) set.user_id = change.user_id;
   if (!superseded.has_group_id) set.group_id = change.group_id;

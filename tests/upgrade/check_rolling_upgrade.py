@@ -212,6 +212,25 @@ def test_quotas_bind_write_back_hosts_of_both_releases(old_cluster, old_release)
         fill_quota(mount, QUOTA_BYTES // 4)
 
 
+def test_audit_trail_begins_with_the_confirmation_for_hosts_of_both_releases(old_cluster, old_release):
+    def remove_new_file(path):
+        path.touch()
+        path.unlink()
+
+    mounts = mount_with_each_release(old_cluster, old_release, "assets")
+    for phase in iterate_upgrade_phases(old_cluster):
+        if phase != "confirmed":
+            assert "needs feature version 3" in old_cluster.run("volume", "audit", "assets", check=False).stderr
+            for mount in mounts:
+                remove_new_file(mount / phase)
+    remove_new_file(mounts[0] / "old-host")
+    remove_new_file(old_cluster.mount("assets").path / "new-host")
+    records = old_cluster.run_json("volume", "audit", "assets")["records"]
+    assert [(record["path"], record["user_id"]) for record in records] == [
+        ("/old-host", None), ("/new-host", os.getuid())]
+    assert all(record["client"] and record["host"] for record in records)
+
+
 @pytest.mark.parametrize("options", [(), ("--write-back",)], ids=["default", "write-back"])
 def test_publish_drains_writers_of_both_releases(old_cluster, old_release, options):
     cluster = old_cluster

@@ -158,9 +158,9 @@ Task<Result<Attributes>> LiveFileSystem::TruncateForOpen(fuse_req_t request, Att
   const auto open_file = FindOpenFile(file.inode.value());
   ROWAN_CO_ASSIGN_OR_RETURN(const bool clears_privilege_bits, co_await privileges_.PrepareChange(caller, file));
   if (clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await privileges_.RemoveSetgid(caller, file));
-  ROWAN_CO_ASSIGN_OR_RETURN(
-      const MutationResult result,
-      co_await open_file->Truncate(caller.thread_id(), open_file->IsWritable(handle), clears_privilege_bits));
+  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result,
+                            co_await open_file->Truncate(caller.thread_id(), fuse_req_ctx(request)->uid,
+                                                         open_file->IsWritable(handle), clears_privilege_bits));
   co_return result.attributes.value_or(file);
 }
 

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "fuse/device/replies.h"
 #include "fuse/immutable/snapshot_file_system.h"
+#include "rpc/schema/audit.h"
 
 namespace rowan {
 namespace {
@@ -123,6 +124,7 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   const Status permission = co_await permissions_.CheckMutation(caller, operation, client_.feature_version());
   if (!client_.mutation_journal().HasInheritedMutation()) ROWAN_CO_RETURN_IF_ERROR(permission);
   resolver_.ForgetThread(caller.thread_id());
+  operation = AddCaller(std::move(operation), fuse_req_ctx(request)->uid, client_.feature_version());
   Result<MutationResult> result =
       co_await (caller.is_squashed() ? client_.MutateAsNobody(operation) : client_.Mutate(operation));
   if (!result.ok()) co_return result;

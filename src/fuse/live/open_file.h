@@ -44,7 +44,7 @@ class OpenFile {
   Task<Status> Finish();
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
-  Task<Result<MutationResult>> Truncate(pid_t thread_id, bool is_writable, bool clears_privilege_bits);
+  Task<Result<MutationResult>> Truncate(pid_t thread_id, uid_t user_id, bool is_writable, bool clears_privilege_bits);
   // As in VolumeClient.
   Task<Status> Flush() { return client_.Flush(inode_); }
 

@@ -94,6 +94,9 @@ struct RemoveEntry {
   std::string name;
   bool is_directory = false;
 
+  static constexpr size_t kBaseFieldCount = 3;
+  std::optional<uint32_t> caller_id;  // The user who makes the call, for the audit trail. Feature version 3.
+
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
             OperationTargets{{OperationTarget::kEntry, directory, name}}};
@@ -109,6 +112,9 @@ struct RenameEntry {
   InodeId target_directory;
   std::string target_name;
   RenameMode mode = RenameMode::kReplace;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::optional<uint32_t> caller_id;  // As in RemoveEntry.
 
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
@@ -135,6 +141,7 @@ struct SetAttributes {
   static constexpr size_t kBaseFieldCount = 12;
   // For a change that only the owner may make: kNotPermitted unless this user still owns the inode. Feature version 3.
   std::optional<uint32_t> required_owner_id;
+  std::optional<uint32_t> caller_id;  // As in RemoveEntry.
 
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
@@ -248,6 +255,7 @@ struct SetXattr {
 
   static constexpr size_t kBaseFieldCount = 5;
   std::optional<uint32_t> required_owner_id;  // As in SetAttributes.
+  std::optional<uint32_t> caller_id;          // As in RemoveEntry.
 
   OperationProperties GetProperties() const {
     return {RequiredGrant::kWrite, FileEffect::kGrows, Deduplication::kBySequence, FollowUpLeases::kRequested,
@@ -377,6 +385,8 @@ struct Mutation {
   bool accepts_allowance = false;      // Without it, a volume that has a quota grants no write lease.
   // Set by the gateway if the sender has only a mirror grant. The mutation then applies only as the data of a round.
   bool needs_mirror_round = false;
+  // Set by the gateway for an audited operation: the name in the sender's certificate. Feature version 3.
+  std::string client_name;
 };
 
 inline constexpr size_t kMaxAbandonedSequences = 4096;

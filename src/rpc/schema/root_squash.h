@@ -19,6 +19,8 @@ inline constexpr uint32_t kNobodyId = 65534;
 inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
+inline bool IsAclName(std::string_view name) { return name == kAccessAclName || name == kDefaultAclName; }
+
 inline bool MayActAsOwner(Privilege privilege, const Attributes& attributes) {
   if (privilege == Privilege::kUnrestricted) return true;
   return privilege == Privilege::kAnyUserButRoot ? attributes.user_id != 0 : attributes.user_id == kNobodyId;

@@ -40,6 +40,9 @@ struct BufferedChange {
   std::optional<uint32_t> mode;
   std::optional<uint32_t> user_id;
   std::optional<uint32_t> group_id;
+
+  static constexpr size_t kBaseFieldCount = 8;
+  std::optional<uint32_t> caller_id;  // As in RemoveEntry, for the three fields above.
 };
 
 // How much the holder of a write lease may buffer, so that no buffered write fails for lack of room. A lease without
