@@ -1,0 +1,67 @@
+#include "meta/volume_drains.h"
+
+#include "unit/meta/leader_test.h"
+
+namespace rowan {
+namespace {
+
+class VolumeDrainsTest : public LeaderTest {
+ protected:
+  Result<Duration> Drain(Duration duration, LogIndex attempt = LogIndex(1)) {
+    return drains_.HandleRequest({kShard, kVolume, attempt, duration});
+  }
+  bool IsDeferred(const Mutation& mutation) { return drains_.AdmitMutation(mutation).code == ErrorCode::kVolumeHeld; }
+  bool IsDeferred(Operation operation) { return IsDeferred(MakeMutation(std::move(operation))); }
+
+  VolumeDrains drains_{*runtime_, *shard_};
+};
+
+TEST_F(VolumeDrainsTest, DefersNewFilesButLetsOpenFilesFinish) {
+  const Mutation creation = MakeMutation(MakeCreation("open"));
+  const InodeId file = Commit(creation)->attributes->inode;
+  ASSERT_TRUE(Drain(2s).ok());
+  EXPECT_TRUE(IsDeferred(MakeCreation("new")));
+  EXPECT_FALSE(IsDeferred(creation));  // A retry, which has applied.
+  EXPECT_FALSE(IsDeferred(SetAttributes{.inode = file, .size = 10}));
+  EXPECT_FALSE(IsDeferred(CloseFile{file}));
+  EXPECT_FALSE(IsDeferred(CreateInode{kRootInode, "directory", S_IFDIR | 0755}));
+}
+
+TEST_F(VolumeDrainsTest, LastsUntilEveryAttemptHasEndedOrTimedOut) {
+  ASSERT_TRUE(Drain(2s, LogIndex(1)).ok());
+  ASSERT_TRUE(Drain(2s, LogIndex(2)).ok());
+  ASSERT_TRUE(Drain(0s, LogIndex(1)).ok());
+  EXPECT_TRUE(IsDeferred(MakeCreation("new")));
+  simulator_.RunFor(2s);
+  EXPECT_FALSE(IsDeferred(MakeCreation("new")));
+  EXPECT_EQ(Drain(kMaxDrainRenewal + 1s).code(), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(VolumeDrainsTest, LetsAProgramReplaceTheFileThatItHasJustRemoved) {
+  EXPECT_FALSE(IsDeferred(RemoveEntry{kRootInode, "file"}));
+  const Duration delay = *Drain(2s);
+  EXPECT_FALSE(IsDeferred(MakeCreation("file")));
+  EXPECT_TRUE(IsDeferred(RemoveEntry{kRootInode, "other"}));
+  simulator_.RunFor(delay);
+  EXPECT_TRUE(IsDeferred(MakeCreation("file")));
+}
+
+TEST_F(VolumeDrainsTest, DefersTheRemovalOfAnOpenFileOnlyBriefly) {
+  ASSERT_TRUE(Commit(MakeMutation(MakeCreation("open"))).ok());
+  ASSERT_TRUE(Drain(2s).ok());
+  const Mutation removal = MakeMutation(RemoveEntry{kRootInode, "open"});
+  EXPECT_TRUE(IsDeferred(removal));
+  simulator_.RunFor(1s);
+  EXPECT_FALSE(IsDeferred(removal));
+}
+
+TEST_F(VolumeDrainsTest, EndlessRenewalsPauseBeforeAClientTimesOut) {
+  size_t deferral_count = 0;
+  for (; deferral_count < 120 && Drain(2s).ok() && IsDeferred(MakeCreation("new")); ++deferral_count) {
+    simulator_.RunFor(500ms);
+  }
+  EXPECT_EQ(deferral_count * 500ms, 32s);
+}
+
+}  // namespace
+}  // namespace rowan
