@@ -8,19 +8,19 @@
 
 namespace rowan {
 
+// What a process needs to continue the session of its predecessor.
+struct RetainedState {
+  VolumeInfo volume;
+  Version snapshot;
+  SessionId session;
+  Version floor;
+  std::set<SessionId> expired_sessions;
+  std::set<InodeId> inodes_with_lost_locks;
+  bool has_write_back_state = false;
+};
+
 class SessionKeeper {
  public:
-  // What a process needs to continue the session of its predecessor.
-  struct RetainedState {
-    VolumeInfo volume;
-    Version snapshot;
-    SessionId session;
-    Version floor;
-    std::set<SessionId> expired_sessions;
-    std::set<InodeId> inodes_with_lost_locks;
-    bool has_write_back_state = false;
-  };
-
   SessionKeeper(ServerPool& pool, ViewReader& reader, VolumeClientOptions options, VolumeInfo volume);
 
   // Call one of these two first. `record` has a RetainedState.

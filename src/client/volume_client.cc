@@ -96,7 +96,7 @@ Task<Result<std::unique_ptr<VolumeClient>>> OpenClient(ServerPool& pool, VolumeC
     options.retained_memory = pool.options().retained_memory;
   }
   if (auto records = TakeInheritedRecords(options.retained_memory, RecordKind::kVolumeClient); !records.empty()) {
-    const auto state = records.front().Load<SessionKeeper::RetainedState>();
+    const auto state = records.front().Load<RetainedState>();
     options.is_writer &= !state.snapshot;
     auto client = std::make_unique<SessionVolumeClient>(pool, options, state.volume, state.snapshot);
     client->Resume(std::move(records.front()));
