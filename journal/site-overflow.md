@@ -1,7 +1,5 @@
 # Reading releases from gateways while a site queues
 
-This is a design. Nothing of it is built, and its gains are estimates.
-
 ## The roofline counts messages too
 
 A site's VM on the farm slice sends at most 590 MB/s in large replies, or answers 35,000 short exchanges per second. If both use one
@@ -20,15 +18,40 @@ forty shots, a single pair of runs in which the sites lost 34% and 18% of their 
 2.5 times cached MooseFS is 45 tasks/s. Removing all waste does not reach that, and a tile's neighbors cost more in bytes than they
 save in messages. Meanwhile each of 6 gateways sends under 10 MB/s.
 
-## Design
+## Options
 
-- A release consists of snapshots, which a gateway can already read. A new request names the channel. The gateway checks the
-  host's grant for it, and confirms with `ListChannels` that the view belongs to one of its releases.
-- A host whose reads queue at its site sends data reads to one or two near gateways, while those answer sooner. It stops when they
-  queue too, because live volumes come first. Any failure falls back to the site. Names and `current` stay with the sites.
-- On the same signal the host stops guessing and asking for advice. Today it goes on until a site refuses a guess.
+Only the last of each group was built. The other verdicts are reasoned.
 
-Eight servers would allow about 130 tasks/s, less the gateways' misses. The hosts' 160 vCPUs, at 1.45 s per task, allow 110.
+| Source | Verdict |
+|---|---|
+| The stores, with permits from the site | The site still handles a message per read, which is half of its load, and the read takes two round trips |
+| Other hosts | Built as `--share-cache`. It opens a port, and so cannot be the default. |
+| Gateways | They already read snapshots and cache payload. They only need to know which snapshots a channel has. |
+
+| Signal | Verdict |
+|---|---|
+| The site's vote of late connections (`spare-capacity.md`) | Needs 8 ms of queue, and says nothing about the gateways |
+| The site's response time above a threshold | Also rises when the host's own link or CPU is the limit, where a gateway does not help |
+| The ratio of the two response times | A limit in the host affects both. A busy gateway repels releases by itself, which protects live volumes. |
+
+A gateway's share is 1 - (its time / the site's time)^4, drawn for each read. Always taking the faster would leave the other's
+estimate stale, and move all hosts at once. A sample is divided by 1 + (the host's bytes in flight to that server) / 256 KiB, so that
+a host's own prefetches do not look like a queue.
+
+Rendezvous hashing assigns each MiB of a file to one gateway. On the slice the gateways then fetched 0.12 bytes for each byte that they sent.
+
+## Results
+
+On the slice, one run each on one set of machines, in this order:
+
+| | Tasks/s | Slowest cold start, s | Slowest first task, s | MB per task from sites; gateways |
+|---|---|---|---|---|
+| Default | 70.0 | 3.4 | 10.3 | 8.5; 12.9 |
+| `--no-prefetch` | 67.2 | 3.3 | 9.9 | 9.3; 10.0 |
+| `--no-gateway-reads` | 33.4 | 6.3 | 19.4 | 23.3; 0.9 |
+| Cached MooseFS | 16.8 | 21.2 | 27.4 | |
+
+On one machine, with 32 hosts and 35 MB/s per server, the default made 8.0 tasks/s and `--no-gateway-reads` 2.4.
 
 ## The machine that did not finish
 

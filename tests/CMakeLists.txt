@@ -67,3 +67,7 @@ add_dependencies(tests fuse_request_benchmark)
 add_executable(caller_benchmark benchmark/caller_benchmark.cc)
 target_link_libraries(caller_benchmark PRIVATE rowan_base)
 add_dependencies(tests caller_benchmark)
+
+add_executable(store_link_benchmark benchmark/store_link_benchmark.cc)
+target_link_libraries(store_link_benchmark PRIVATE rowan_bench rowan_node)
+add_dependencies(tests store_link_benchmark)

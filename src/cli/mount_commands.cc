@@ -180,6 +180,7 @@ struct ReleaseMountArguments {
   ClientServiceArguments service;
   std::optional<ByteSize> disk_cache_size;
   bool disables_prefetching = false;
+  bool disables_gateway_reads = false;
   std::optional<std::string> share_address;
 
   void Declare(Command& command) {
@@ -189,6 +190,7 @@ struct ReleaseMountArguments {
     command.AddParameter("--disk-cache-size SIZE", disk_cache_size,
                          "File data kept in the state directory (default 10G, at most a tenth of its file system)");
     command.AddFlag("--no-prefetch", disables_prefetching, "Fetch only the file data that is read");
+    command.AddFlag("--no-gateway-reads", disables_gateway_reads, "Read only from sites, even while they queue");
     command.AddFlag("--share-cache", mount.shares_cache,
                     "Exchange file data with the channel's other hosts; opens a port");
     command.AddParameter(
@@ -202,6 +204,7 @@ struct ReleaseMountArguments {
 Status RunReleaseMount(const GlobalOptions& options, const ReleaseMountArguments& arguments) {
   ReleaseMountOptions mount = arguments.mount;
   mount.prefetches = !arguments.disables_prefetching;
+  mount.uses_gateways = !arguments.disables_gateway_reads;
   if (arguments.share_address) {
     if (!mount.shares_cache) return MakeError(ErrorCode::kInvalidArgument, "--share-address needs --share-cache");
     if (const Status status = ValidateReachableAddress(*arguments.share_address); !status.ok()) {

@@ -68,6 +68,8 @@ Task<Result<BufferList>> PrefetchSources::Fetch(Address address, PrefetchRequest
   Source& source = sources_[address];
   TransferWindow::Transfer transfer(sites_.download_window(), request.range.length);
   transfer.Start();
+  std::optional<ResponseTimeEstimator::Request> timed_request;
+  if (address == sites_.current_address()) timed_request.emplace(estimator_, request.range.length, runtime_.Now());
   const Duration timeout = kFetchTimeout + sites_.download_window().EstimateDrainTime();
   Result<BufferList> data =
       co_await (is_guess && runtime_.Now() >= source.outdated_end_time ? CallPrefetch(address, request, timeout)
@@ -80,6 +82,7 @@ Task<Result<BufferList>> PrefetchSources::Fetch(Address address, PrefetchRequest
   }
   if (is_complete) {
     transfer.Finish(data->size());
+    if (timed_request) timed_request->RecordResponse(runtime_.Now());
     co_return data;
   }
   if (is_guess && data.ok() && data->empty() && runtime_.Now() < source.next_guess_time) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "client/response_time_estimator.h"
 #include "client/server_pool.h"
 #include "rpc/schema/prefetch.h"
 
@@ -11,7 +12,8 @@ namespace rowan {
 
 class PrefetchSources {
  public:
-  explicit PrefetchSources(ServerPool& sites) : sites_(sites) {}
+  // `estimator` gets the requests to the current site of `sites`.
+  PrefetchSources(ServerPool& sites, ResponseTimeEstimator& estimator) : sites_(sites), estimator_(estimator) {}
 
   // From when FetchGuess may be called. TimePoint::max() if one of its calls must complete first.
   TimePoint GetGuessTime();
@@ -45,6 +47,7 @@ class PrefetchSources {
   Task<Result<BufferList>> CallRead(Address address, PrefetchRequest request, Duration timeout);
 
   ServerPool& sites_;
+  ResponseTimeEstimator& estimator_;
   Runtime& runtime_ = sites_.runtime();
   std::map<Address, Source> sources_;
   TimePoint busy_end_time_ = TimePoint::min();

@@ -122,8 +122,14 @@ Task<Result<BufferList>> ReleaseContent::ReadFromGroupOrSite(ReleasedFile file, 
   Result<BufferList> data;
   if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, range, /*is_guess=*/false);
   if (data.ok()) co_return data;
+  if (overflow_) {
+    std::optional<BufferList> copy = co_await overflow_->TryRead(file.reader->view(), file.content.inode, range);
+    if (copy) co_return *std::move(copy);
+  }
   const TimePoint start_time = runtime_.Now();
+  ResponseTimeEstimator::Request request(site_estimator_, range.length, start_time);
   data = co_await file.reader->Read(file.content.inode, range);
+  request.RecordResponse(runtime_.Now());
   if (cache_group_ != nullptr) cache_group_->RecordSiteRead(start_time);
   co_return data;
 }
@@ -149,7 +155,7 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
 
 Task<Result<BufferList>> ReleaseContent::FetchWhenAdmitted(PrefetchRequest request) {
   while (true) {
-    const TimePoint start_time = sources_.GetGuessTime();
+    const TimePoint start_time = GetGuessTime();
     if (start_time > runtime_.Now()) {
       co_await WaitUntil(runtime_, queue_or_window_changed_, std::min(start_time, runtime_.Now() + kMaxQueueTime));
       continue;
@@ -192,7 +198,7 @@ TimePoint ReleaseContent::GetStartTime(const QueuedRange& range) {
   if (window_bytes_ >= std::min(GetWindowLimit(range.kind), sites_.download_window().GetCapacity() / 2)) {
     return TimePoint::max();
   }
-  return range.kind == PrefetchKind::kStream || IsShared(range) ? TimePoint::min() : sources_.GetGuessTime();
+  return range.kind == PrefetchKind::kStream || IsShared(range) ? TimePoint::min() : GetGuessTime();
 }
 
 Task<> ReleaseContent::RunQueue() {
@@ -227,14 +233,22 @@ Task<> ReleaseContent::RunQueue() {
 }
 
 Task<Result<BufferList>> ReleaseContent::FetchFromSite(const QueuedRange& queued) {
-  return queued.kind == PrefetchKind::kStream ? sources_.FetchStream(queued.ToRequest())
+  return queued.kind == PrefetchKind::kStream ? FetchStream(queued.ToRequest())
                                               : sources_.FetchGuess(queued.ToRequest());
+}
+
+Task<Result<BufferList>> ReleaseContent::FetchStream(PrefetchRequest request) {
+  if (overflow_) {
+    std::optional<BufferList> data = co_await overflow_->TryRead(request.view, request.inode, request.range);
+    if (data) co_return *std::move(data);
+  }
+  co_return co_await sources_.FetchStream(request);
 }
 
 Task<Result<BufferList>> ReleaseContent::FetchFromGroup(QueuedRange queued) {
   const bool is_guess = queued.kind != PrefetchKind::kStream;
   Result<BufferList> data = co_await cache_group_->Read(queued.file, queued.ToRequest().range, is_guess);
-  if (data.code() != ErrorCode::kUnavailable || (is_guess && sources_.GetGuessTime() > runtime_.Now())) co_return data;
+  if (data.code() != ErrorCode::kUnavailable || (is_guess && GetGuessTime() > runtime_.Now())) co_return data;
   co_return co_await FetchFromSite(queued);
 }
 

@@ -1,4 +1,5 @@
-// The file data of releases on one host: prefetched blocks in memory, then the disk cache, the cache group and a site.
+// The file data of releases on one host: prefetched blocks in memory, then the disk cache, the cache group, and a site
+// or a gateway.
 //
 // Content is immutable (I12), so a prefetch can only waste bandwidth, and a credit bounds that waste: guessed blocks
 // spend it, and reads earn it. Guesses also wait until a site has spare capacity. A failed prefetch is invisible,
@@ -10,6 +11,7 @@
 
 #include "base/lru_cache.h"
 #include "client/disk_cache.h"
+#include "client/gateway_overflow.h"
 #include "client/prefetch_sources.h"
 #include "client/view_reader.h"
 
@@ -45,6 +47,8 @@ class ReleaseContent {
 
   // Makes fetches try `group` before a site. It must outlive this object.
   void SetCacheGroup(CacheGroup& group) { cache_group_ = &group; }
+  // Lets reads go to gateways while the site queues.
+  void EnableOverflow(std::string channel) { overflow_.emplace(sites_, std::move(channel), site_estimator_); }
 
   // `range` lies within the file.
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range);
@@ -56,7 +60,7 @@ class ReleaseContent {
   Task<Status> FetchToDisk(ReleasedFile file, ByteRange range);
 
   uint64_t credit_bytes() const { return credit_bytes_; }
-  bool AreSitesBusy() const { return sources_.AreSitesBusy(); }
+  bool AreSitesBusy() const { return sources_.AreSitesBusy() || GetSaturationEndTime() > runtime_.Now(); }
 
  private:
   using BlockKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
@@ -89,6 +93,8 @@ class ReleaseContent {
   Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
   Task<Result<BufferList>> ReadFromGroupOrSite(ReleasedFile file, ByteRange range);
   void AddCredit(uint64_t bytes);
+  TimePoint GetSaturationEndTime() const { return overflow_ ? overflow_->saturation_end_time() : TimePoint::min(); }
+  TimePoint GetGuessTime() { return std::max(sources_.GetGuessTime(), GetSaturationEndTime()); }
 
   size_t GetWindowLimit(PrefetchKind kind) const;
   void Enqueue(QueuedRange range);
@@ -96,6 +102,7 @@ class ReleaseContent {
   TimePoint GetStartTime(const QueuedRange& range);
   Task<> RunQueue();
   Task<Result<BufferList>> FetchFromSite(const QueuedRange& queued);
+  Task<Result<BufferList>> FetchStream(PrefetchRequest request);
   Task<Result<BufferList>> FetchFromGroup(QueuedRange queued);
   Task<> FetchBlock(QueuedRange queued, std::shared_ptr<Block> block, Task<Result<BufferList>> fetch);
   Task<Result<BufferList>> FetchWhenAdmitted(PrefetchRequest request);
@@ -114,7 +121,9 @@ class ReleaseContent {
   uint64_t resident_bytes_ = 0;
   std::deque<QueuedRange> stream_queue_;
   std::deque<QueuedRange> guess_queue_;
-  PrefetchSources sources_{sites_};
+  ResponseTimeEstimator site_estimator_;
+  PrefetchSources sources_{sites_, site_estimator_};
+  std::optional<GatewayOverflow> overflow_;
   uint64_t window_bytes_ = 0;  // The cost of the requests in flight.
   WaitQueue queue_or_window_changed_;
   TaskGroup fetches_;

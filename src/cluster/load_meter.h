@@ -8,6 +8,7 @@
 #include "rpc/schema/direct_path.h"
 #include "rpc/schema/load.h"
 #include "rpc/schema/prefetch.h"
+#include "rpc/schema/release_read.h"
 
 namespace rowan {
 
@@ -45,6 +46,7 @@ class LoadMeter {
   static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
   static Sample Describe(const ReadProvenPagesRequest& request) { return {LoadKind::kRead, request.block.volume}; }
   static Sample Describe(const PrefetchRequest& request) { return Describe(request.ToReadRequest()); }
+  static Sample Describe(const ReadReleaseRequest& request) { return Describe(request.ToReadRequest()); }
   static Sample Describe(const QueryRequest& request) { return {LoadKind::kQuery, request.query.view.volume}; }
   static Sample Describe(const MutateRequest& request) {
     return {request.GetDataSize() == 0 ? LoadKind::kMetadataChange : LoadKind::kWrite, request.mutation.volume,

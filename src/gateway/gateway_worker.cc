@@ -106,6 +106,7 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleRead);
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandleMutate);
   load_meter.RegisterMetered(server, this, &GatewayWorker::HandlePlanRead);
+  load_meter.RegisterMetered(server, this, &GatewayWorker::HandleReadRelease);
   server.Register(this, &GatewayWorker::HandleReserveUploads);
   server.Register(this, &GatewayWorker::HandleRenewSession);
   server.Register(this, &GatewayWorker::HandleSyncLeases);
@@ -173,6 +174,18 @@ Task<Result<ReadResponse>> GatewayWorker::ResolveRouteAndRead(const PeerIdentity
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckSquashedQuery(route.link->validator, answers_, query));
   }
   co_return co_await file_reader_.Read(route.link->validator, request, delegate);
+}
+
+Task<Result<ReadResponse>> GatewayWorker::HandleReadRelease(const PeerIdentity& peer, ReadReleaseRequest request) {
+  ROWAN_CO_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kChannel, request.channel, Access::kRead));
+  ROWAN_CO_RETURN_IF_ERROR(co_await released_views_.CheckView(request.channel, request.view));
+  const VolumeInfo* cached_volume = context_.cluster.FindCachedVolume(request.view.volume);
+  GroupId group = cached_volume != nullptr ? cached_volume->group : GroupId();
+  if (cached_volume == nullptr) {
+    ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(request.view.volume));
+    group = volume.group;
+  }
+  co_return co_await file_reader_.Read(GetLink(group).validator, request.ToReadRequest());
 }
 
 bool GatewayWorker::KnowsAllRevocations(uint64_t known_count) const {

@@ -8,8 +8,10 @@
 #include "cluster/worker_group.h"
 #include "gateway/gateway_options.h"
 #include "gateway/recall_relay.h"
+#include "gateway/released_views.h"
 #include "gateway/write_pipeline.h"
 #include "reader/file_reader.h"
+#include "rpc/schema/release_read.h"
 
 namespace rowan {
 
@@ -60,6 +62,7 @@ class GatewayWorker final : public Worker {
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request);
   Task<Result<VersionedAnswer>> HandleQuery(const PeerIdentity& peer, QueryRequest request);
   Task<Result<ReadResponse>> HandleRead(const PeerIdentity& peer, ReadRequest request);
+  Task<Result<ReadResponse>> HandleReadRelease(const PeerIdentity& peer, ReadReleaseRequest request);
   Task<Result<PlanReadResponse>> HandlePlanRead(const PeerIdentity& peer, PlanReadRequest request);
   Task<Result<UploadReservation>> HandleReserveUploads(const PeerIdentity& peer, ReserveUploadsRequest request);
   Task<Result<MutationResult>> HandleMutate(const PeerIdentity& peer, MutateRequest request);
@@ -88,6 +91,7 @@ class GatewayWorker final : public Worker {
   PayloadClient payload_;
   AnswerCache answers_;
   FileReader file_reader_;
+  ReleasedViews released_views_{context_.runtime, context_.cluster};
   std::map<GroupId, ShardLink> links_;
   CallReceiver<GatewayWorker> receiver_{context_.runtime, *this};
 };

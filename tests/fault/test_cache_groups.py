@@ -43,7 +43,7 @@ class Farm:
         cluster = self.cluster
         original_prefix = cluster.command_prefix
         cluster.command_prefix = cluster.network.hosts[host_index].command_prefix
-        mount = cluster.mount_release("assets", "--share-cache", config=self.config)
+        mount = cluster.mount_release("assets", "--share-cache", "--no-gateway-reads", config=self.config)
         cluster.command_prefix = original_prefix
         return mount
 

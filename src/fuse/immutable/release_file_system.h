@@ -25,6 +25,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   void EnablePrefetching(std::string channel) {
     prefetcher_.emplace(sites_, std::move(channel), content_, directories());
   }
+  void EnableOverflow(std::string channel) { content_.EnableOverflow(std::move(channel)); }
   void SetCacheGroup(CacheGroup& group) { content_.SetCacheGroup(group); }
   fuse_lowlevel_ops GetOperations() const override;
   bool HasConcurrentLookups() const override { return true; }

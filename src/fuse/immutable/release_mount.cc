@@ -38,6 +38,7 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
                              .capabilities = ReleaseFileSystem::kCapabilities});
   ReleaseFileSystem file_system(connection, client, sites, *disk_cache);
   if (options.prefetches) file_system.EnablePrefetching(connection.options().source_name);
+  if (options.uses_gateways) file_system.EnableOverflow(connection.options().source_name);
   if (cache_group) file_system.SetCacheGroup(*cache_group);
   co_await file_system.RestoreState();
   const Status status = co_await connection.Serve(file_system);

@@ -19,6 +19,8 @@ struct ReleaseMountOptions {
   bool allows_other_users = false;
   SelinuxContexts selinux_contexts;
   bool prefetches = true;
+  // Whether near gateways take reads while the site queues.
+  bool uses_gateways = true;
   DiskCacheOptions disk_cache;
   // Divides what a site sends to hosts that read the same files by up to the size of their cache group. It is off
   // because it opens a port. Turn it on for render hosts (journal/cache-groups.md).

@@ -53,7 +53,8 @@ class PrefetchSourcesTest : public testing::Test {
   RpcServer site_{simulator_.AddHost("site").runtime()};
   RpcClient rpc_client_{simulator_.AddHost("host", Role::kClient).runtime()};
   ServerPool pool_{rpc_client_, {.kind = NodeKind::kSite, .servers = {endpoint_}}};
-  PrefetchSources sources_{pool_};
+  ResponseTimeEstimator estimator_;
+  PrefetchSources sources_{pool_, estimator_};
 };
 
 TEST_F(PrefetchSourcesTest, WindowDoublesWithEachRoundTrip) {

@@ -1,0 +1,218 @@
+// Hosts whose site queues read releases through gateways, and survive the failure of either.
+#include <deque>
+
+#include "bench/data_pattern.h"
+#include "client/release_content.h"
+#include "rpc/schema/site.h"
+#include "simulation/simulated_client.h"
+
+namespace rowan {
+namespace {
+
+constexpr char kChannel[] = "assets";
+constexpr uint64_t kFileBytes = 16 * kMiB;
+constexpr uint64_t kTileBytes = 32 * kKiB;
+constexpr size_t kHostCount = 16;
+constexpr HostLink kServerLink{.bits_per_second = 200'000'000};
+
+struct PublishedFile {
+  View view;
+  Attributes attributes;
+  uint64_t write_id = 0;
+};
+
+// The pointers are those of the running process.
+struct RenderHost {
+  ServerPool* sites = nullptr;
+  ReleaseContent* content = nullptr;
+};
+
+struct WaveResult {
+  uint64_t read_bytes = 0;
+  uint64_t overflow_bytes = 0;
+  Duration longest_read_time{};
+
+  double GetGatewayShare() const { return static_cast<double>(overflow_bytes) / static_cast<double>(read_bytes); }
+};
+
+class GatewayOverflowTest : public testing::Test {
+ protected:
+  GatewayOverflowTest() : cluster_({.gateway_count = 3, .site_count = 2}) {
+    cluster_.CreateVolume(kChannel);
+    file_ = PublishFile(kChannel);
+  }
+
+  // Adds a file to the volume `name`, and publishes it to the channel of that name.
+  PublishedFile PublishFile(const std::string& name) {
+    const std::string file_name = fmt::format("file-{}", ++last_write_id_);
+    SimulatedClient writer(cluster_, cluster_.AddClientHost(file_name + "-writer"));
+    EXPECT_THAT(cluster_.Run(writer.OpenVolume(name)), IsOk());
+    const InodeId inode = *cluster_.Run(writer.CreateFile(file_name));
+    for (uint64_t offset = 0; offset < kFileBytes; offset += kMiB) {
+      EXPECT_THAT(cluster_.Run(writer.WritePattern(inode, {offset, kMiB}, last_write_id_)), IsOk());
+    }
+    EXPECT_THAT(cluster_.Run(writer.volume().Mutate(CloseFile{inode})), IsOk());
+    EXPECT_THAT(cluster_.Run(writer.volume().Close()), IsOk());
+    const GetReleaseRequest request{{name, *cluster_.Publish(name)}};
+    const View view = cluster_.Run(cluster_.CallNode("site-0", request))->release.volumes.front().view;
+    ViewReader reader(writer.pool(), view);
+    return {view, *cluster_.Run(reader.ResolvePath(file_name)), last_write_id_};
+  }
+
+  // The host has no disk cache, so each of its reads asks a server.
+  Task<> RunHost(RenderHost* host, std::string site_name, Runtime& runtime) {
+    RpcClient rpc_client(runtime);
+    ServerPool sites(rpc_client, {NodeKind::kSite, cluster_.ListEndpoints(NodeKind::kSite), site_name});
+    EXPECT_THAT(co_await sites.Connect(), IsOk());
+    const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, {.capacity_bytes = 0});
+    ReleaseContent content(sites, *disk_cache);
+    content.EnableOverflow(kChannel);
+    *host = {&sites, &content};
+    co_await runtime.Sleep(24h);
+  }
+
+  void AddHosts(size_t count, const std::string& site_name = "site-0") {
+    for (size_t index = 0; index < count; ++index) {
+      SimulatedHost& machine = cluster_.AddClientHost(fmt::format("host-{}", hosts_.size()));
+      machine.Start(std::bind_front(&GatewayOverflowTest::RunHost, this, &hosts_.emplace_back(), site_name));
+    }
+    cluster_.RunFor(2s);
+  }
+
+  void SetLinks(NodeKind kind, HostLink link) {
+    for (const std::string& name : cluster_.ListNodes(kind)) cluster_.simulator().SetHostLink(name, link);
+  }
+
+  Task<> ReadTiles(RenderHost& host, TimePoint end_time, WaveResult& result) {
+    Runtime& runtime = cluster_.runtime();
+    const ReleasedFile file(std::make_shared<ViewReader>(*host.sites, file_.view), file_.attributes);
+    while (runtime.Now() < end_time) {
+      const ByteRange range{runtime.GetRandomBelow(file.size / tile_bytes_) * tile_bytes_, tile_bytes_};
+      const TimePoint start_time = runtime.Now();
+      const Result<BufferList> data = co_await host.content->Read(file, range);
+      EXPECT_THAT(data, IsOk());
+      if (!data.ok()) co_return;
+      EXPECT_THAT(ParsePattern(data->Flatten().view(), range.offset),
+                  testing::ElementsAre(PatternRun{range.length, file_.write_id}));
+      result.read_bytes += range.length;
+      result.longest_read_time = std::max(result.longest_read_time, runtime.Now() - start_time);
+    }
+  }
+
+  // All hosts read for `duration`. `inject_fault` is called after half a second.
+  WaveResult RunWave(Duration duration, const std::function<void()>& inject_fault = [] {}) {
+    WaveResult result;
+    const uint64_t initial_bytes = cluster_.GetMetric("client_overflow_bytes_total");
+    TaskGroup readers;
+    for (RenderHost& host : hosts_) readers.Spawn(ReadTiles(host, cluster_.runtime().Now() + duration, result));
+    cluster_.RunFor(500ms);
+    inject_fault();
+    EXPECT_TRUE(cluster_.WaitUntil([&] { return readers.size() == 0; }));
+    result.overflow_bytes = cluster_.GetMetric("client_overflow_bytes_total") - initial_bytes;
+    return result;
+  }
+
+  std::deque<RenderHost> hosts_;
+  SimulatedCluster cluster_;
+  uint64_t last_write_id_ = 0;
+  PublishedFile file_;
+  uint64_t tile_bytes_ = kTileBytes;
+};
+
+TEST_F(GatewayOverflowTest, GatewaysTakeReadsOnlyWhileTheSiteQueues) {
+  AddHosts(kHostCount);
+  EXPECT_LT(RunWave(500ms).GetGatewayShare(), 0.01);
+  SetLinks(NodeKind::kSite, kServerLink);
+  SetLinks(NodeKind::kGateway, kServerLink);
+  RunWave(1s);
+  // The site alone sends 50 MB in this time.
+  EXPECT_GT(RunWave(2s).read_bytes, 140'000'000);
+  EXPECT_TRUE(hosts_.front().content->AreSitesBusy());
+
+  SetLinks(NodeKind::kSite, {});
+  RunWave(1s);
+  EXPECT_LT(RunWave(500ms).GetGatewayShare(), 0.01);
+  cluster_.RunFor(3s);
+  EXPECT_FALSE(hosts_.front().content->AreSitesBusy());
+}
+
+TEST_F(GatewayOverflowTest, HostsChooseTheSameGatewayForAPartOfAFile) {
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  RunWave(1s);
+  file_ = PublishFile(kChannel);
+  file_.attributes.size = kMiB;
+  std::map<std::string, uint64_t> read_counts;
+  for (const std::string& name : cluster_.ListNodes(NodeKind::kGateway)) {
+    read_counts[name] = cluster_.GetMetric("gateway_reads_total", name);
+  }
+  RunWave(1s);
+  const auto has_served = [&](const auto& entry) {
+    return cluster_.GetMetric("gateway_reads_total", entry.first) > entry.second;
+  };
+  EXPECT_EQ(std::ranges::count_if(read_counts, has_served), 1);
+}
+
+TEST_F(GatewayOverflowTest, BusierGatewaysGetOnlySamples) {
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  SetLinks(NodeKind::kGateway, {.bits_per_second = 5'000'000});
+  RunWave(3s);
+  EXPECT_LT(RunWave(2s).GetGatewayShare(), 0.1);
+}
+
+TEST_F(GatewayOverflowTest, RemoteHostsDoNotUseGateways) {
+  SetLinks(NodeKind::kGateway, {0, 5ms});
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  EXPECT_EQ(RunWave(2s).overflow_bytes, 0);
+}
+
+TEST_F(GatewayOverflowTest, FailedGatewaysDelayReadsBriefly) {
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  const WaveResult result = RunWave(4s, [&] {
+    cluster_.GetHost("gateway-0").Pause(/*freezes_clock=*/false);
+    cluster_.GetHost("gateway-1").Kill();
+  });
+  EXPECT_LT(result.longest_read_time, 600ms);
+  EXPECT_GT(RunWave(1s).GetGatewayShare(), 0.5);
+}
+
+TEST_F(GatewayOverflowTest, FailedStoresLeaveReadsToTheSite) {
+  AddHosts(kHostCount);
+  SetLinks(NodeKind::kSite, kServerLink);
+  const WaveResult result = RunWave(3s, [&] {
+    for (const std::string& name : cluster_.ListNodes(NodeKind::kStore)) cluster_.GetHost(name).Kill();
+  });
+  EXPECT_LT(result.longest_read_time, 600ms);
+}
+
+TEST_F(GatewayOverflowTest, GatewayServesOnlyReleasesOfAGrantedChannel) {
+  cluster_.CreateVolume("secret");
+  const PublishedFile secret_file = PublishFile("secret");
+  RpcClient client(cluster_.AddClientHost("reader").runtime());
+  const auto read = [&](const std::string& channel, View view) {
+    cluster_.RunFor(2s);
+    const ReadReleaseRequest request{channel, view, file_.attributes.inode, {0, kTileBytes}};
+    return cluster_.Run(client.Call(cluster_.GetNode("gateway-0").address, request, 5s));
+  };
+  ASSERT_THAT(cluster_.Run(cluster_.CallCatalog(RemoveGrantRequest{.client_name = "reader"})), IsOk());
+  EXPECT_THAT(read(kChannel, file_.view), HasCode(ErrorCode::kPermissionDenied));
+
+  ASSERT_THAT(cluster_.Run(cluster_.CallCatalog(SetGrantRequest{.grant = {"reader", GrantScope::kChannel, kChannel}})),
+              IsOk());
+  EXPECT_THAT(read(kChannel, file_.view), IsOk());
+  EXPECT_THAT(read("secret", secret_file.view), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(read(kChannel, secret_file.view), HasCode(ErrorCode::kNotFound));
+  EXPECT_THAT(read(kChannel, {file_.view.volume}), HasCode(ErrorCode::kNotFound));
+  EXPECT_THAT(read(kChannel, PublishFile(kChannel).view), IsOk());
+
+  // Without the catalog, the gateway cannot know whether the release has been retired.
+  for (const std::string& name : cluster_.ListNodes(NodeKind::kMeta)) cluster_.SetLinkCut("gateway-0", name, true);
+  cluster_.RunFor(30s);
+  EXPECT_THAT(read(kChannel, file_.view), HasCode(ErrorCode::kNotFound));
+}
+
+}  // namespace
+}  // namespace rowan
