@@ -287,7 +287,10 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
   result.previous_target_directory_version = target.directory_version;
   if (target.target != nullptr) {
     const Inode& replaced = target.target->value;
-    if (replaced.write_lease.epoch || (!is_exchange && replaced.attributes.link_count > 0)) {
+    // The result is replicated state, which members of 0.2 must compute alike.
+    const bool keeps_link =
+        !is_exchange && replaced.attributes.link_count > 0 && context.feature_version >= kFeatureVersion3;
+    if (replaced.write_lease.epoch || keeps_link) {
       result.replaced_file = replaced.id();
     }
   }
