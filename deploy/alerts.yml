@@ -38,11 +38,11 @@ groups:
           summary: "{{ $value }} placement groups still have a store that is down."
           runbook: docs/runbooks.md#a-store-is-lost
       - alert: RowanCapacityLow
-        expr: rowan_cluster_used_bytes / rowan_cluster_capacity_bytes > 0.8
+        expr: rowan_cluster_findings{kind="stores_full"} > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The stores are {{ $value | humanizePercentage }} full."
+          summary: The stores are at least 80% full.
           runbook: docs/runbooks.md#the-stores-are-full
       - alert: RowanCapacityCritical
         expr: rowan_cluster_used_bytes / rowan_cluster_capacity_bytes > 0.92
@@ -65,12 +65,33 @@ groups:
           summary: "{{ $value }} sites have not staged the current release of {{ $labels.channel }}."
           runbook: docs/runbooks.md#a-release-does-not-finish
       - alert: RowanMirrorLagging
-        expr: rowan_mirror_lag_seconds > 2 * 3600
+        expr: rowan_cluster_findings{kind="mirror_behind"} > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The mirror {{ $labels.volume }} is {{ $value | humanizeDuration }} behind its source."
+          summary: A mirror is behind its source; `rowan status` names it.
           runbook: docs/backup.md#a-mirror-is-behind
+      - alert: RowanPublishBlocked
+        expr: rowan_cluster_findings{kind="publish_blocked"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An unfinished file would block the next publish; `rowan status` names it.
+          runbook: docs/releases.md#unfinished-files
+      - alert: RowanScheduleOverdue
+        expr: rowan_cluster_findings{kind="schedule_overdue"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A scheduled snapshot is missing; `rowan status` names the volume.
+          runbook: docs/monitoring.md#notices
+      - alert: RowanVolumeAtQuota
+        expr: rowan_cluster_findings{kind="volume_at_quota"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A volume uses at least 95% of its quota; `rowan status` names it.
+          runbook: docs/quotas.md
       - alert: RowanNeedsAttention
         expr: rowan_cluster_problems > 0
         for: 30m

@@ -1,6 +1,7 @@
 #include "base/quantities.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
 
 #include <array>
 #include <charconv>
@@ -87,5 +88,7 @@ std::string FormatSize(uint64_t bytes) {
   for (; value >= 1024; value /= 1024) ++unit_index;
   return fmt::format("{:.{}f} {}", value, value == std::floor(value) ? 0 : 1, kUnits[unit_index]);
 }
+
+std::string FormatTime(WallTime time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time / 1s)); }
 
 }  // namespace rowan

@@ -19,5 +19,7 @@ Result<uint64_t> ParseCount(std::string_view text, uint64_t maximum);
 
 // "512 B", "1.5 GiB".
 std::string FormatSize(uint64_t bytes);
+// "2027-01-08T17:00:00Z".
+std::string FormatTime(WallTime time);
 
 }  // namespace rowan

@@ -263,7 +263,7 @@ void AdminHandlers::RegisterHandlers() {
   server.Register(this, &AdminHandlers::HandleSetRedundancy);
   server.Register(this, &AdminHandlers::HandleVolumeMutation<RestoreVolumeRequest>);
   server.Register<GetClusterStatusRequest>([this](const PeerIdentity&, GetClusterStatusRequest request) {
-    return CollectClusterStatus(replica_, monitor_, request.checks_nodes);
+    return CollectClusterStatus(replica_, monitor_, request);
   });
   server.Register(this, &AdminHandlers::HandlePublish<PublishReleaseRequest>);
   server.Register(this, &AdminHandlers::HandlePublish<RollBackReleaseRequest>);

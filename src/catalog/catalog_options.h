@@ -27,6 +27,8 @@ struct CatalogOptions {
   uint32_t max_balancing_moves_per_store = 4;
 
   Duration volume_restore_period = 24h;
+  // `rowan status` reports a mirror that is further behind its source.
+  Duration max_mirror_lag = 2h;
 
   // How long a publish may stop a volume's commits, on its first attempt.
   Duration hold_timeout = 2s;

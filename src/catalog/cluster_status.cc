@@ -5,14 +5,12 @@
 #include "catalog/diagnosis.h"
 #include "catalog/fence_inheritance.h"
 #include "catalog/placement.h"
-#include "rpc/schema/shard.h"
+#include "catalog/volume_diagnosis.h"
 
 namespace rowan {
 namespace {
 
 constexpr Duration kCheckTimeout = kNodeCheckDuration + 1s;
-constexpr size_t kMaxUnfinishedFileCount = 5;
-constexpr size_t kVolumesPerRequest = 16;
 
 // Replaces the entry of `node` in `observations`, which is from its last heartbeat.
 Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo node, Observations& observations) {
@@ -27,65 +25,6 @@ Task<> CheckNode(CatalogReplica& replica, const NodeMonitor& monitor, NodeInfo n
   observations.check_errors[node.id] = check.status();
   // A node that has sent a heartbeat meanwhile is running, so only the link to it has failed.
   if (monitor.GetSilence(node.id) >= replica.runtime().Now() - start_time) observations.checks.erase(node.id);
-}
-
-struct VolumeCheck {
-  VolumeInfo volume;
-  std::vector<std::string> channels;
-};
-
-void ReportUnfinishedFiles(const VolumeCheck& check, const Result<Answer>& answer, Observations& observations) {
-  const auto* page = answer.ok() ? std::get_if<UnfinishedPage>(&*answer) : nullptr;
-  for (size_t index = 0; page != nullptr && index < std::min(page->files.size(), kMaxUnfinishedFileCount); ++index) {
-    observations.volume_problems.push_back(
-        {Severity::kNotice,
-         fmt::format("the next publish of {0} is blocked: in volume {1}, {2}; see `rowan volume unfinished {1}`",
-                     fmt::join(check.channels, ", "), check.volume.name, DescribeUnfinishedFile(page->files[index]))});
-  }
-}
-
-// Sends one batch at a time. An error is ignored: a shard that does not answer is a problem of its own.
-Task<> CheckUnfinishedFiles(CatalogReplica& replica, GroupId shard, std::vector<VolumeCheck> checks,
-                            Observations& observations) {
-  const TimePoint deadline = replica.runtime().Now() + kNodeCheckDuration;
-  for (size_t begin = 0; begin < checks.size() && replica.runtime().Now() < deadline; begin += kVolumesPerRequest) {
-    ValidateRequest request{shard};
-    for (size_t index = begin; index < std::min(checks.size(), begin + kVolumesPerRequest); ++index) {
-      request.queries.push_back(
-          {.view = {checks[index].volume.id}, .query = ListUnfinishedQuery{.omits_open_files = true}});
-    }
-    const Result<ValidateResponse> response =
-        co_await replica.context().cluster.GetGroupClient(shard).Call(request, deadline - replica.runtime().Now());
-    if (!response.ok() || response->answers.size() > request.queries.size()) {
-      co_return;
-    }
-    for (size_t index = 0; index < response->answers.size(); ++index) {
-      ReportUnfinishedFiles(checks[begin + index], response->answers[index].answer, observations);
-    }
-  }
-}
-
-// Checks, once each, the volumes of the channels' newest releases, which the next publishes will probably need.
-void StartVolumeChecks(CatalogReplica& replica, Observations& observations, TaskGroup& tasks) {
-  const CatalogState& state = replica.state();
-  std::map<std::string, std::vector<std::string>> channels_by_volume;
-  for (const auto& [name, channel] : state.channels) {
-    if (channel.releases.empty()) {
-      continue;
-    }
-    for (const ReleasedVolume& released : channel.releases.rbegin()->second.release.volumes) {
-      channels_by_volume[released.name].push_back(name);
-    }
-  }
-  std::map<GroupId, std::vector<VolumeCheck>> checks_by_shard;
-  for (auto& [name, channels] : channels_by_volume) {
-    if (const Result<VolumeInfo> volume = FindActiveVolume(state, name); volume.ok()) {
-      checks_by_shard[volume->group].push_back({*volume, std::move(channels)});
-    }
-  }
-  for (auto& [shard, checks] : checks_by_shard) {
-    tasks.Spawn(CheckUnfinishedFiles(replica, shard, std::move(checks), observations));
-  }
 }
 
 void AddNodes(const Topology& topology, const NodeMonitor& monitor, const Observations& observations,
@@ -143,7 +82,8 @@ void CountPlacementGroupStates(const Topology& topology, const Observations& obs
 
 }  // namespace
 
-Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor, bool checks_nodes) {
+Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,
+                                                 GetClusterStatusRequest request) {
   ROWAN_CO_RETURN_IF_ERROR(co_await replica.ConfirmLeadership());
   Observations observations;
   TaskGroup checks;
@@ -153,11 +93,13 @@ Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMo
     if (heartbeat != nullptr) observations.checks[id] = {heartbeat->report};
     if (heartbeat == nullptr || !heartbeat->topology_version) observations.nodes_without_topology.insert(id);
     // Waiting for a node that is known to be down would only delay the answer.
-    if (checks_nodes && (node.is_live || heartbeat != nullptr)) {
+    if (request.checks_nodes && (node.is_live || heartbeat != nullptr)) {
       checks.Spawn(CheckNode(replica, monitor, node, observations));
     }
   }
-  if (checks_nodes) StartVolumeChecks(replica, observations, checks);
+  if (request.checks_nodes || request.checks_volumes) {
+    checks.Spawn(DiagnoseVolumes(replica, kNodeCheckDuration, observations.volume_problems));
+  }
   co_await checks.Join();
   ROWAN_CO_RETURN_IF_ERROR(replica.CheckLeadership());
 

@@ -6,6 +6,7 @@
 namespace rowan {
 
 // Answers GetClusterStatusRequest on the leader, as a fresh read.
-Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor, bool checks_nodes);
+Task<Result<ClusterStatus>> CollectClusterStatus(CatalogReplica& replica, NodeMonitor& monitor,
+                                                 GetClusterStatusRequest request);
 
 }  // namespace rowan

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/quantities.h"
 #include "catalog/catalog_commands.h"
 #include "catalog/node_monitor.h"
 #include "catalog/placement.h"
@@ -11,6 +12,8 @@ namespace rowan {
 namespace {
 
 constexpr size_t kMaxListedNames = 4;
+// Leaves time to order disks, and room to repair a lost store.
+constexpr uint64_t kCapacityWarningPercent = 80;
 
 std::string JoinNames(std::span<const std::string> names) {
   if (names.size() <= kMaxListedNames) return fmt::to_string(fmt::join(names, ", "));
@@ -38,6 +41,7 @@ class Diagnosis {
     CheckLinks();
     CheckRoundTripTimes();
     CheckUpgrade();
+    CheckCapacity();
     std::ranges::copy(observations_.volume_problems, std::back_inserter(problems_));
     std::vector<Problem> sorted_problems;
     for (const Severity severity : {kDataAtRisk, kUnavailable, kDegraded, kNotice}) {
@@ -103,6 +107,17 @@ class Diagnosis {
     if (!std::ranges::all_of(status_.nodes, is_ahead)) return;
     AddProblem(kNotice,
                "every node has been upgraded; to enable the new features for good, run `rowan cluster upgrade`");
+  }
+
+  void CheckCapacity() {
+    const uint64_t used_percent =
+        status_.capacity_bytes < 100 ? 0 : status_.used_bytes / (status_.capacity_bytes / 100);
+    if (used_percent < kCapacityWarningPercent) return;
+    AddProblem(
+        kNotice,
+        "the stores are {}% full, with room for {} of new data; add stores, or purge deleted volumes and snapshots",
+        std::min<uint64_t>(used_percent, 100), FormatSize(status_.available_bytes));
+    problems_.back().kind = ProblemKind::kStoresFull;
   }
 
   void CheckNode(const NodeStatus& node) {

@@ -1,6 +1,6 @@
 #include "catalog/publisher_rights.h"
 
-#include "cluster/grant_rules.h"
+#include "cluster/grant_table.h"
 
 namespace rowan {
 
@@ -8,8 +8,8 @@ Status CheckMayPublish(const CatalogState& state, const std::string& client_name
   if (channel.empty()) {
     return MakeError(ErrorCode::kPermissionDenied, "pass CHANNEL: only an administrator may list all channels");
   }
-  const Grant* grant = FindGrant(state.topology.grants, client_name, GrantScope::kChannel, channel);
-  if (grant != nullptr && grant->may_publish) {
+  const std::optional<Grant> grant = FindGrant(state.topology.grants, client_name, GrantScope::kChannel, channel);
+  if (grant && grant->may_publish) {
     return {};
   }
   return MakeError(ErrorCode::kPermissionDenied,

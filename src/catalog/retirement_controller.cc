@@ -64,6 +64,7 @@ Status RetirementController::RecordReport(HostReport report) {
   session.report = {.host_name = report.host_name.substr(0, kMaxNameBytes), .known_version = report.known_version};
   for (const auto& [number, record] : channel->second.releases) {
     if (std::ranges::count(report.used_releases, number) > 0) session.report.used_releases.push_back(number);
+    if (std::ranges::count(report.idle_releases, number) > 0) session.report.idle_releases.push_back(number);
   }
   return {};
 }
@@ -92,6 +93,7 @@ void RetirementController::AddHostUsage(ChannelOverview& channel) const {
   for (ReleaseOverview& release : channel.releases) {
     for (const auto& [id, session] : sessions->second) {
       if (std::ranges::count(session.report.used_releases, release.release.number) == 0) continue;
+      if (std::ranges::count(session.report.idle_releases, release.release.number) > 0) continue;
       if (++release.host_count <= kMaxListedHosts) release.host_names.push_back(session.report.host_name);
     }
   }

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cluster/grant_rules.h"
+#include "cluster/grant_table.h"
 #include "cluster/topology_change.h"
 #include "rpc/schema/catalog_admin.h"
 #include "rpc/schema/release_admin.h"
@@ -154,8 +155,8 @@ Status CheckPublishGrant(AdminSession& session, const Grant& grant) {
     if (!channel.current || !CoversTarget(grant, channel.name)) {
       continue;
     }
-    const Grant* other = FindGrant(grants, grant.client_name, GrantScope::kChannel, channel.name);
-    if (other != nullptr && other->target_name != grant.target_name && HasPrecedence(*other, grant)) {
+    const std::optional<Grant> other = FindGrant(grants, grant.client_name, GrantScope::kChannel, channel.name);
+    if (other && other->target_name != grant.target_name && HasPrecedence(*other, grant)) {
       continue;
     }
     for (const ReleasedVolume& volume : channel.releases.back().release.volumes) {

@@ -1,4 +1,3 @@
-#include <pwd.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -6,6 +5,7 @@
 #include "admin/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/user_names.h"
 #include "monitor/dashboard.h"
 #include "monitor/status_json.h"
 
@@ -50,11 +50,8 @@ std::vector<std::string> FormatLoadRow(const std::string& name, const Json& load
 // Adds the login name that this machine has for a numeric user id.
 std::string FormatUser(const std::string& user_id) {
   const Result<uint64_t> id = ParseCount(user_id, UINT32_MAX);
-  passwd entry{};
-  passwd* found = nullptr;
-  std::array<char, 4096> buffer{};
-  if (id.ok()) getpwuid_r(static_cast<uid_t>(*id), &entry, buffer.data(), buffer.size(), &found);
-  return found == nullptr ? user_id : fmt::format("{} ({})", found->pw_name, user_id);
+  const std::string name = id.ok() ? GetUserName(static_cast<uint32_t>(*id)) : user_id;
+  return name == user_id ? user_id : fmt::format("{} ({})", name, user_id);
 }
 
 std::string FormatLoad(const ClusterSample& sample, const Json& load, size_t row_limit) {

@@ -31,10 +31,6 @@ std::string FormatTable(const Table& table) {
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-std::string FormatTime(WallTime time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::duration_cast<std::chrono::seconds>(time).count()));
-}
-
 Status ConfirmAction(std::string_view prompt, bool is_confirmed) {
   if (is_confirmed || isatty(STDIN_FILENO) == 0) return {};
   fmt::print(stderr, "{} [y/N] ", prompt);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/quantities.h"
 #include "cli/command.h"
 
 namespace rowan {
@@ -17,8 +18,6 @@ using Table = std::vector<std::vector<std::string>>;
 void PrintResult(const GlobalOptions& options, const Json& json, std::string_view text);
 // Aligned columns, without a final newline.
 std::string FormatTable(const Table& table);
-// ISO 8601, in UTC.
-std::string FormatTime(WallTime time);
 
 // Asks `prompt` if standard input is a terminal and `is_confirmed` (--yes) is false. Fails unless the answer is yes.
 Status ConfirmAction(std::string_view prompt, bool is_confirmed);

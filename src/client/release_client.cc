@@ -109,6 +109,10 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
     if (tasks_.size() == 0) tasks_.Spawn(RunReports());
   }
 
+  void SetIdleReleaseLister(std::function<std::vector<ReleaseNumber>(std::vector<ReleaseNumber>)> lister) override {
+    idle_lister_ = std::move(lister);
+  }
+
   Task<Status> Close() override {
     tasks_.Cancel();
     co_await leases_.Close();
@@ -210,6 +214,11 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
                       .host_name = options_.host_name,
                       .known_version = state_.version};
     if (lister_) report.used_releases = lister_(state_.retiring_releases);
+    if (idle_lister_) {
+      std::vector<ReleaseNumber> older_releases = report.used_releases;
+      std::erase_if(older_releases, [&](ReleaseNumber number) { return number >= state_.current; });
+      report.idle_releases = idle_lister_(std::move(older_releases));
+    }
     report.is_closing = is_closing && report.used_releases.empty();
     used_releases_ = report.used_releases;
     ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await pool_.Call(ReportHostRequest{std::move(report)}));
@@ -250,6 +259,7 @@ class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
   ChannelState state_;                        // The newest seen.
   std::vector<ReleaseNumber> used_releases_;  // As of the last report.
   std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>&)> lister_;
+  std::function<std::vector<ReleaseNumber>(std::vector<ReleaseNumber>)> idle_lister_;
   ChannelObserver observer_;
   bool is_report_due_ = false;
   WaitQueue report_due_;

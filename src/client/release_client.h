@@ -41,6 +41,9 @@ class ReleaseClient {
   // report, with the releases that are waiting to be retired, so that the host can drop its idle references to them.
   virtual void SetUsedReleaseLister(
       std::function<std::vector<ReleaseNumber>(const std::vector<ReleaseNumber>& retiring_releases)> lister) = 0;
+  // `lister` is called for each report with the used releases below the current one, and returns those that are idle,
+  // as in HostReport.
+  virtual void SetIdleReleaseLister(std::function<std::vector<ReleaseNumber>(std::vector<ReleaseNumber>)> lister) = 0;
   // `observer` is called whenever a site has described the channel, so at least once for each report. `releases` is as
   // the result of ListReleases.
   using ChannelObserver = std::function<void(ReleaseNumber current, const std::vector<ReleaseNumber>& releases)>;

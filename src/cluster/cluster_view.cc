@@ -437,9 +437,9 @@ bool ClusterView::IsRootSquashed(const PeerIdentity& peer, const std::string& vo
   return grant == nullptr || grant->squashes_root;
 }
 
-bool ClusterView::HasMirrorGrant(const PeerIdentity& peer, const std::string& volume_name) const {
+bool ClusterView::HasVolumeRight(const PeerIdentity& peer, const std::string& volume_name, bool Grant::* right) const {
   const Grant* grant = state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name);
-  return grant != nullptr && grant->may_mirror;
+  return grant != nullptr && grant->*right;
 }
 
 void ClusterView::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {

@@ -98,7 +98,7 @@ class ClusterView {
   // with the catalog a missing grant is kUnavailable, so that the client tries another server.
   Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
   bool IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const;
-  bool HasMirrorGrant(const PeerIdentity& peer, const std::string& volume_name) const;
+  bool HasVolumeRight(const PeerIdentity& peer, const std::string& volume_name, bool Grant::* right) const;
 
   // Raises the witness record, which is flushed within 100 ms.
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);

@@ -31,18 +31,6 @@ bool HasPrecedence(const Grant& grant, const Grant& other) {
   return make_sort_key(grant) < make_sort_key(other);
 }
 
-const Grant* FindGrant(const std::vector<Grant>& grants, const std::string& client_name, GrantScope scope,
-                       const std::string& target_name) {
-  const Grant* found = nullptr;
-  for (const Grant& grant : grants) {
-    if (grant.client_name == client_name && grant.scope == scope && CoversTarget(grant, target_name) &&
-        (found == nullptr || HasPrecedence(grant, *found))) {
-      found = &grant;
-    }
-  }
-  return found;
-}
-
 Status ValidateGrant(const Grant& grant) {
   std::string example_name = grant.target_name;
   std::ranges::replace(example_name, '*', 'x');
@@ -71,16 +59,6 @@ Status ValidateGrant(const Grant& grant) {
                      grant.target_name);
   }
   return {};
-}
-
-Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
-                             const std::string& volume_name) {
-  const Grant* grant = FindGrant(grants, client_name, GrantScope::kVolume, volume_name);
-  if (grant != nullptr && !grant->squashes_root) {
-    return {};
-  }
-  return MakeError(ErrorCode::kPermissionDenied, "to publish volume {:?}, client {:?} needs a grant on it{}",
-                   volume_name, client_name, grant != nullptr ? " without --root-squash" : "");
 }
 
 std::string GetScopeName(GrantScope scope) { return scope == GrantScope::kVolume ? "volume" : "channel"; }

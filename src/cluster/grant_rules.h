@@ -3,7 +3,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "rpc/schema/topology.h"
 
@@ -13,15 +12,9 @@ bool HasPattern(const Grant& grant);
 bool CoversTarget(const Grant& grant, const std::string& target_name);
 // A name precedes a pattern, and a pattern one with fewer literal characters. In a tie, the more restrictive precedes.
 bool HasPrecedence(const Grant& grant, const Grant& other);
-// The grant that applies, or null. It takes linear time; GrantTable is for the I/O path.
-const Grant* FindGrant(const std::vector<Grant>& grants, const std::string& client_name, GrantScope scope,
-                       const std::string& target_name);
 
 // kInvalidArgument if `grant` has an invalid target, or a right that does not exist for its scope.
 Status ValidateGrant(const Grant& grant);
-// A release shows every file to root on the channel's hosts, so its publisher must be able to read them all.
-Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
-                             const std::string& volume_name);
 
 std::string GetScopeName(GrantScope scope);
 // Such as: write, root squashed, snapshot.

@@ -31,4 +31,24 @@ const Grant* GrantTable::FindGrant(const std::string& client_name, GrantScope sc
   return found == targets.patterns.end() ? nullptr : &*found;
 }
 
+std::optional<Grant> FindGrant(const std::vector<Grant>& grants, const std::string& client_name, GrantScope scope,
+                               const std::string& target_name) {
+  std::vector<Grant> client_grants;
+  std::ranges::copy_if(grants, std::back_inserter(client_grants),
+                       [&](const Grant& grant) { return grant.client_name == client_name; });
+  const GrantTable table(client_grants);
+  const Grant* grant = table.FindGrant(client_name, scope, target_name);
+  return grant != nullptr ? std::optional(*grant) : std::nullopt;
+}
+
+Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
+                             const std::string& volume_name) {
+  const std::optional<Grant> grant = FindGrant(grants, client_name, GrantScope::kVolume, volume_name);
+  if (grant && !grant->squashes_root) {
+    return {};
+  }
+  return MakeError(ErrorCode::kPermissionDenied, "to publish volume {:?}, client {:?} needs a grant on it{}",
+                   volume_name, client_name, grant ? " without --root-squash" : "");
+}
+
 }  // namespace rowan

@@ -1,8 +1,9 @@
-// The topology's grants, indexed for a lookup on every request.
+// Finds the grant that applies to a client and a target.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@
 
 namespace rowan {
 
+// Indexed for a lookup on every request.
 class GrantTable {
  public:
   GrantTable() = default;
@@ -30,5 +32,12 @@ class GrantTable {
 
   absl::flat_hash_map<std::string, ClientGrants> clients_;
 };
+
+// For a single lookup: it takes linear time.
+std::optional<Grant> FindGrant(const std::vector<Grant>& grants, const std::string& client_name, GrantScope scope,
+                               const std::string& target_name);
+// A release shows every file to root on the channel's hosts, so its publisher must be able to read them all.
+Status CheckMayPublishVolume(const std::vector<Grant>& grants, const std::string& client_name,
+                             const std::string& volume_name);
 
 }  // namespace rowan

@@ -1,6 +1,7 @@
 #include "cluster/recovery_commands.h"
 
 #include "cluster/grant_rules.h"
+#include "cluster/grant_table.h"
 
 namespace rowan {
 namespace {
@@ -47,8 +48,8 @@ void AddPublisherVolumeGrants(const std::vector<Grant>& grants, const Release& r
       continue;
     }
     for (const ReleasedVolume& volume : release.volumes) {
-      const Grant* grant = FindGrant(grants, publisher.client_name, GrantScope::kVolume, volume.name);
-      if (grant != nullptr) {
+      const std::optional<Grant> grant = FindGrant(grants, publisher.client_name, GrantScope::kVolume, volume.name);
+      if (grant) {
         AddGrantWithOverrides(grants, *grant, commands);
       }
     }

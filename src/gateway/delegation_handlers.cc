@@ -1,6 +1,5 @@
 #include "gateway/delegation_handlers.h"
 
-#include "cluster/grant_rules.h"
 #include "cluster/name_rules.h"
 #include "cluster/recovery_commands.h"
 #include "rpc/schema/backup.h"
@@ -29,8 +28,7 @@ Status CheckRequestId(Runtime& runtime, RequestId id) {
 Status CheckVolumeRight(ClusterView& cluster, const PeerIdentity& peer, const std::string& volume_name,
                         bool Grant::* right) {
   ROWAN_RETURN_IF_ERROR(cluster.CheckAccess(peer, GrantScope::kVolume, volume_name, Access::kRead));
-  const Grant* grant = FindGrant(cluster.topology().grants, peer.name, GrantScope::kVolume, volume_name);
-  if (grant != nullptr && grant->*right) return {};
+  if (cluster.HasVolumeRight(peer, volume_name, right)) return {};
   return MakeError(cluster.HasCatalogContact() ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
                    "client {:?} has no {} grant for volume {:?}; ask an administrator", peer.name,
                    right == &Grant::may_mirror ? "mirror" : "snapshot", volume_name);

@@ -21,7 +21,7 @@ PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeC
 bool IsMirrorClientWrite(ClusterView& cluster, const PeerIdentity& peer, const Mutation& mutation) {
   if (peer.role != Role::kClient || !std::holds_alternative<WriteData>(mutation.operation)) return false;
   const VolumeInfo* volume = cluster.FindCachedVolume(mutation.volume);
-  return volume != nullptr && cluster.HasMirrorGrant(peer, volume->name);
+  return volume != nullptr && cluster.HasVolumeRight(peer, volume->name, &Grant::may_mirror);
 }
 
 Access GetRequiredAccess(const Mutation& mutation) {

@@ -52,9 +52,23 @@ void AddSpaceMetrics(const ClusterSample& sample, MetricSet& metrics) {
     metrics.AddValue("volume_snapshot_bytes", labels, static_cast<double>(space->snapshot_bytes));
     metrics.AddValue("volume_inodes", labels, static_cast<double>(space->inode_count));
     metrics.AddValue("volume_snapshots", labels, static_cast<double>(space->snapshot_count));
+    metrics.AddValue("volume_deleted_snapshots", labels, static_cast<double>(space->deleted_snapshot_count));
     if (space->block_size_bytes > 0) {
       metrics.AddValue("volume_size_bytes", labels, static_cast<double>(space->block_size_bytes));
     }
+  }
+  uint64_t deleted_bytes = 0;
+  for (const DeletedVolume& volume : sample.deleted_volumes) {
+    if (volume.space) deleted_bytes += volume.space->used_bytes + volume.space->snapshot_bytes;
+  }
+  metrics.AddValue("cluster_deleted_volume_bytes", {}, static_cast<double>(deleted_bytes));
+}
+
+void AddFindingMetrics(const ClusterStatus& status, MetricSet& metrics) {
+  for (const std::string_view kind : kProblemKindNames) {
+    const auto count = std::ranges::count(status.findings, kind,
+                                          [](const Problem& problem) { return GetProblemKindName(problem.kind); });
+    metrics.AddValue("cluster_findings", {{"kind", std::string(kind)}}, static_cast<double>(count));
   }
 }
 
@@ -113,6 +127,7 @@ HttpResponse CreateMetricsResponse(const ClusterSample& sample) {
     metrics.AddValue("cluster_group_has_leader", {{"group", GetGroupName(group.info.id)}},
                      static_cast<bool>(group.status.leader));
   }
+  AddFindingMetrics(status, metrics);
   AddReleaseMetrics(sample, metrics);
   AddVolumeTrafficMetrics(sample, metrics);
   for (const auto& [name, mirror] : sample.mirrors) {
@@ -170,6 +185,7 @@ HttpResponse Dashboard::CreateStateResponse() const {
   Json json{{"time", ConvertToSeconds(sample.time)},
             {"version", ROWAN_VERSION},
             {"catalog_error", sample.catalog_error.ok() ? Json() : Json(sample.catalog_error.ToString())},
+            {"electing", sample.is_electing},
             {"status", ConvertToJson(sample.status)},
             {"load", ConvertLoadToJson(sample, kRowLimit)},
             {"volumes_by_bytes", ConvertLoadToJson(sample, kRowLimit, LoadOrder::kBytes)["volumes"]},
@@ -179,6 +195,12 @@ HttpResponse Dashboard::CreateStateResponse() const {
   for (const ChannelOverview& channel : sample.channels) json["channels"].push_back(ConvertToJson(channel));
   for (const auto& [name, space] : sample.volume_spaces) {
     json["volumes"].emplace_back(ConvertSpaceToJson(space))["name"] = name;
+  }
+  for (const DeletedVolume& volume : sample.deleted_volumes) {
+    json["volumes"]
+        .emplace_back(ConvertSpaceToJson(volume.space))
+        .update(
+            {{"name", volume.overview.info.name}, {"deletion_time", ConvertToSeconds(volume.overview.deletion_time)}});
   }
   for (const HistoryPoint& point : history_) {
     json["history"].emplace_back(point.load ? ConvertToJson(*point.load) : Json())["time"] =

@@ -12,7 +12,8 @@ nlohmann::ordered_json ConvertSpaceToJson(const std::optional<VolumeSpace>& spac
           {"snapshot_bytes", get_field(&VolumeSpace::snapshot_bytes)},
           {"size_bytes", space && space->block_size_bytes > 0 ? Json(space->block_size_bytes) : Json()},
           {"inode_count", get_field(&VolumeSpace::inode_count)},
-          {"snapshot_count", get_field(&VolumeSpace::snapshot_count)}};
+          {"snapshot_count", get_field(&VolumeSpace::snapshot_count)},
+          {"deleted_snapshot_count", get_field(&VolumeSpace::deleted_snapshot_count)}};
 }
 
 }  // namespace rowan

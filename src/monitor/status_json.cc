@@ -109,7 +109,9 @@ Json ConvertToJson(const ClusterStatus& status) {
             {"nodes", Json::array()},
             {"groups", Json::array()}};
   for (const Problem& problem : status.findings) {
-    json["findings"].push_back({{"severity", GetSeverityName(problem.severity)}, {"description", problem.description}});
+    json["findings"].push_back({{"severity", GetSeverityName(problem.severity)},
+                                {"kind", GetProblemKindName(problem.kind)},
+                                {"description", problem.description}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(ConvertToJson(node));
   for (const GroupOverview& group : status.groups) json["groups"].push_back(ConvertToJson(group, status));

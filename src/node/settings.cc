@@ -83,6 +83,7 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
   });
   table.Read("polling", config.is_polling_enabled);
   table.Read("http_address", config.http_address);
+  table.Read("meta.max_mirror_lag", node.meta.catalog.max_mirror_lag);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);
   table.Read("meta.store_replacement_timeout", node.meta.catalog.store_replacement_timeout);
   table.Read("meta.straggler_timeout", node.meta.catalog.straggler_timeout);

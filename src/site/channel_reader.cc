@@ -27,6 +27,7 @@ Task<Result<ChannelState>> ChannelReader::ReadChannel(std::string channel, std::
     co_return MakeError(ErrorCode::kTooLarge, "{} used releases exceed {}", report->used_releases.size(),
                         kMaxUsedReleaseCount);
   }
+  if (report && report->idle_releases.size() > report->used_releases.size()) report->idle_releases.clear();
   if (report) report->host_name.resize(std::min(report->host_name.size(), kMaxNameBytes));
   ROWAN_CO_ASSIGN_OR_RETURN(ChannelState state, co_await batcher_.Submit({std::move(channel), std::move(report)}));
   state.lease = leases_.DelegateLease(claim, leases_.Accept(state.lease));

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kMinInterval = 1s;
 constexpr uint32_t kMaxKeepCount = 4096;
 
+// A mirror leaves the usual names to the copies of its source's snapshots.
+std::string MakeScheduledName(bool is_mirror, WallTime time) {
+  return fmt::format("{}-{:%Y-%m-%dT%H%M%SZ}", is_mirror ? "standby" : "auto", fmt::gmtime(time / 1s));
+}
+
 }  // namespace
 
 Status SetSnapshotSchedule(const OperationContext& context, Duration interval, uint32_t keep_count) {
@@ -43,9 +48,7 @@ Status TakeScheduledSnapshot(const OperationContext& context) {
     return {};
   }
   schedule->last_time = context.time;
-  // A mirror leaves the usual names to the copies of its source's snapshots.
-  std::string name = fmt::format("{}-{:%Y-%m-%dT%H%M%SZ}", volume.header.backup.IsMirror() ? "standby" : "auto",
-                                 fmt::gmtime(context.time / 1s));
+  std::string name = MakeScheduledName(volume.header.backup.IsMirror(), context.time);
   // No client may suppress it by taking its name or by filling the snapshot limit. kMaxKeepCount bounds the excess.
   if (context.feature_version >= kFeatureVersion3) {
     name = MakeFreeSnapshotName(volume, std::move(name));
@@ -60,6 +63,19 @@ Status TakeScheduledSnapshot(const OperationContext& context) {
     ROWAN_RETURN_IF_ERROR(DeleteNamedSnapshot(volume, {.name = snapshots[index].name}));
   }
   return {};
+}
+
+std::optional<ScheduleProgress> GetScheduleProgress(LiveVolume& volume) {
+  const std::optional<SnapshotSchedule>& schedule = volume.header.backup.schedule;
+  if (!schedule || !schedule->last_time) return std::nullopt;
+  ScheduleProgress progress{.next_time = (*schedule->last_time / schedule->interval + 1) * schedule->interval};
+  // The volume may have been promoted or resynchronized since.
+  for (const bool is_mirror : {false, true}) {
+    progress.has_last_snapshot |= std::ranges::any_of(
+        LoadNamedSnapshots(volume, /*lists_deleted=*/false, MakeScheduledName(is_mirror, *schedule->last_time)),
+        &NamedSnapshot::is_scheduled);
+  }
+  return progress;
 }
 
 }  // namespace rowan::volume

@@ -2,6 +2,7 @@
 // deletes no other, whatever its name.
 #pragma once
 
+#include "rpc/schema/volume_space.h"
 #include "volume/operations.h"
 
 namespace rowan::volume {
@@ -10,5 +11,7 @@ namespace rowan::volume {
 Status SetSnapshotSchedule(const OperationContext& context, Duration interval, uint32_t keep_count);
 // Has no effect unless a snapshot is due at `context.time`. If it cannot be taken, none expires either.
 Status TakeScheduledSnapshot(const OperationContext& context);
+// As VolumeSpace::schedule.
+std::optional<ScheduleProgress> GetScheduleProgress(LiveVolume& volume);
 
 }  // namespace rowan::volume

@@ -198,13 +198,16 @@ Status PurgeDeletedSnapshot(LiveVolume& volume, const std::string& name) {
   return {};
 }
 
-std::vector<NamedSnapshot> LoadNamedSnapshots(LiveVolume& volume, bool lists_deleted) {
+std::vector<NamedSnapshot> LoadNamedSnapshots(LiveVolume& volume, bool lists_deleted, std::string_view name_prefix) {
   std::vector<NamedSnapshot> snapshots;
-  ScanPrefix(volume.store(), volume.MakeKey(GetSnapshotTable(lists_deleted)),
-             [&](std::string_view, std::string_view value) {
-               snapshots.push_back(DecodeStored<NamedSnapshot>(volume.store(), value));
-               return true;
-             });
+  const std::string key_prefix = MakeSnapshotKey(volume, name_prefix, lists_deleted);
+  const std::string end = name_prefix.empty()
+                              ? std::string(volume.MakeKey(GetSnapshotTable(lists_deleted)).GetPrefixEnd().view())
+                              : key_prefix + '\xff';
+  volume.store().Scan(key_prefix, end, [&](std::string_view, std::string_view value) {
+    snapshots.push_back(DecodeStored<NamedSnapshot>(volume.store(), value));
+    return true;
+  });
   std::ranges::sort(snapshots, {},
                     [](const NamedSnapshot& snapshot) { return std::tie(snapshot.version, snapshot.name); });
   return snapshots;

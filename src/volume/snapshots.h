@@ -40,7 +40,9 @@ Status SetSnapshotDeleted(LiveVolume& volume, const SetSnapshotDeletedCommand& c
 void PurgeSnapshots(LiveVolume& volume, WallTime time, Duration min_age);
 Status PurgeDeletedSnapshot(LiveVolume& volume, const std::string& name);
 // These two list the oldest first.
-std::vector<NamedSnapshot> LoadNamedSnapshots(LiveVolume& volume, bool lists_deleted);
+// The names with `name_prefix` must continue in ASCII.
+std::vector<NamedSnapshot> LoadNamedSnapshots(LiveVolume& volume, bool lists_deleted,
+                                              std::string_view name_prefix = {});
 std::vector<SnapshotInfo> ListNamedSnapshots(LiveVolume& volume, bool lists_deleted);
 
 Status BeginHold(LiveVolume& volume, const HoldVolumeCommand& command);

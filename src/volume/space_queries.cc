@@ -1,7 +1,10 @@
 // The queries about space and quotas.
+#include "rpc/schema/snapshot_names.h"
 #include "volume/live_shard.h"
 #include "volume/quotas.h"
 #include "volume/shard_queries.h"
+#include "volume/snapshot_schedule.h"
+#include "volume/snapshots.h"
 #include "volume/user_quotas.h"
 
 namespace rowan::volume {
@@ -20,9 +23,21 @@ uint64_t EstimateSnapshotBytes(const VolumeHeader& header) {
   return total_bytes - std::min(total_bytes, header.usage.used_bytes + header.uncharged_bytes);
 }
 
+void AddBackupTimes(LiveVolume& volume, VolumeSpace& space) {
+  const BackupState& backup = volume.header.backup;
+  space.schedule = GetScheduleProgress(volume);
+  if (backup.IsMirror()) space.mirrored_time = backup.mirror->source_time;
+  if (volume.header.snapshot_name_count == 0) return;
+  for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, /*lists_deleted=*/false, kMirrorSnapshotPrefix)) {
+    if (snapshot.name == kPromotionSnapshotName) continue;
+    space.oldest_mirror_snapshot_time =
+        std::min(snapshot.creation_time, space.oldest_mirror_snapshot_time.value_or(WallTime::max()));
+  }
+}
+
 }  // namespace
 
-Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVolumeSpaceRequest& /*request*/) {
+Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVolumeSpaceRequest& request) {
   shard_.cache.Trim();
   std::map<VolumeId, VolumeSpace> spaces;
   for (auto& [id, volume] : shard_.volumes) {
@@ -33,7 +48,9 @@ Result<std::map<VolumeId, VolumeSpace>> ShardQueries::MeasureSpace(const ListVol
                   .snapshot_bytes = EstimateSnapshotBytes(header),
                   .block_size_bytes = header.is_block ? volume.map.Load<Inode>(kRootInode)->attributes.size : 0,
                   .inode_count = usage.inode_count,
-                  .snapshot_count = header.snapshot_name_count};
+                  .snapshot_count = header.snapshot_name_count,
+                  .deleted_snapshot_count = header.deleted_snapshot_count};
+    if (request.includes_backups) AddBackupTimes(volume, spaces[id]);
   }
   return spaces;
 }

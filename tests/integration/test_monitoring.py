@@ -1,6 +1,7 @@
 """Metrics, health endpoints, JSON logs, `rowan top`, and the status page in a browser."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -18,6 +19,7 @@ from selenium.webdriver.chrome.service import Service
 
 from harness import wait_until
 from harness.processes import ROWAN_BINARY
+from mount_support import start_python
 
 ALERTS_PATH = Path(__file__).resolve().parents[2] / "deploy/alerts.yml"
 MIB = 1 << 20
@@ -296,3 +298,162 @@ def test_page_separates_numbers_at_1024_pixels(dashboard, browser):
         return [boxes.slice(1).map((box, index) => box.left - boxes[index].right),
                 legends.filter((legend) => legend.scrollWidth > legend.clientWidth).length];""", state)
     assert min(gaps) >= 5 and overflow_count == 0
+
+
+def wait_for_notice(cluster, dashboard, browser, kind, expected_text):
+    """Waits until the page, `rowan status` and the metrics agree on a notice, for which an alert exists."""
+    browser.get(dashboard.url)
+    wait_until(lambda: expected_text in get_text(browser, "problems"), f"the page shows {expected_text!r}")
+    assert get_text(browser, "verdict") != "Healthy"
+    findings = cluster.run_json("status")["findings"]
+    assert any(entry["kind"] == kind and expected_text in entry["description"] for entry in findings)
+    series = f'rowan_cluster_findings{{kind="{kind}"}}'
+    assert fetch_metrics(dashboard.url)[series] > 0 and series in ALERTS_PATH.read_text()
+
+
+def wait_for_healthy_page(dashboard, browser):
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+    assert {value for series, value in fetch_metrics(dashboard.url).items() if "cluster_findings" in series} == {0}
+
+
+def record_verdicts(browser):
+    """Appends each verdict that the page shows from now on to its variable `verdicts`."""
+    browser.execute_script("""
+        const element = document.getElementById("verdict");
+        window.verdicts = [];
+        new MutationObserver(() => verdicts.push(element.textContent)).observe(element, {childList: true});""")
+
+
+def test_page_shows_a_blocked_publish(cluster, dashboard, browser, fuse):
+    cluster.run("release", "publish", "nightly", "assets")
+    script = "import sys; file = open(sys.argv[1], 'wb', 0); file.write(b'half'); print(flush=True); input()"
+    writer = start_python(script, cluster.mount("assets").path / "texture")
+    writer.stdout.readline()
+    wait_for_healthy_page(dashboard, browser)
+    writer.kill()
+    writer.wait()
+    wait_for_notice(cluster, dashboard, browser, "publish_blocked", "the next publish of nightly is blocked")
+    # The dashboard asks the shards on only some of its polls.
+    record_verdicts(browser)
+    wait_until(lambda: browser.execute_script("return verdicts.length") >= 8)
+    assert "Healthy" not in browser.execute_script("return verdicts")
+    cluster.run("volume", "unfinished", "assets", "--accept", "texture")
+    wait_for_healthy_page(dashboard, browser)
+
+
+def test_pages_of_both_clusters_show_a_dead_mirror(create_cluster, browser):
+    options = ("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "meta.max_mirror_lag=10s")
+    source, standby = create_cluster(*options), create_cluster(*options)
+    source.run("volume", "create", "shots")
+    source.run("mirror", "shots", "--to", standby.config)
+    with start_dashboard(source) as source_dashboard, start_dashboard(standby) as standby_dashboard:
+        wait_for_notice(source, source_dashboard, browser, "mirror_behind", "a mirror of volume shots lacks")
+        wait_for_notice(standby, standby_dashboard, browser, "mirror_behind", "the mirror shots still shows")
+        source.spawn("mirror", "shots", "--to", standby.config, "--every", "1s")
+        for dashboard in (source_dashboard, standby_dashboard):
+            wait_for_healthy_page(dashboard, browser)
+
+
+def test_page_shows_a_missing_scheduled_snapshot(cluster, dashboard, browser):
+    cluster.run("snapshot", "schedule", "assets", "--every", "3650d", "--keep", 2)
+    snapshot_name = wait_until(lambda: cluster.run_json("snapshot", "list", "assets"))[0]["name"]
+    assert "schedule_overdue" not in cluster.run("--json", "status").stdout
+    cluster.run("snapshot", "delete", "assets", snapshot_name)
+    wait_for_notice(cluster, dashboard, browser, "schedule_overdue", "scheduled snapshot of volume assets")
+    cluster.run("snapshot", "restore", "assets", snapshot_name)
+    wait_for_healthy_page(dashboard, browser)
+
+
+def test_page_shows_a_volume_at_its_quota(cluster, dashboard, browser):
+    cluster.run("volume", "resize", "assets", "--quota", "3M")
+    cluster.run("import", cluster.root / "texture", "assets")
+    wait_for_notice(cluster, dashboard, browser, "volume_at_quota", "volume assets uses 3 MiB of its quota")
+    assert get_text(browser, "verdict") == "Needs attention"
+    cluster.run("volume", "resize", "assets", "--quota", "4M")
+    wait_for_healthy_page(dashboard, browser)
+
+
+def test_page_shows_nearly_full_stores(create_cluster, browser):
+    cluster = create_cluster("--stores", 3, "--gateways", 1, "--sites", 0, "--set", "store.capacity=256M")
+    cluster.run("volume", "create", "shots")
+
+    def import_frames(name, size):
+        (cluster.root / name).write_bytes(os.urandom(size))
+        cluster.run("import", cluster.root / name, "shots")
+
+    with start_dashboard(cluster) as dashboard:
+        import_frames("first", 128 * MIB)
+        wait_for_healthy_page(dashboard, browser)
+        for index in itertools.count():
+            if (status := cluster.run_json("status"))["used_bytes"] > 0.85 * status["capacity_bytes"]:
+                break
+            import_frames(f"frames-{index}", 8 * MIB)
+        wait_for_notice(cluster, dashboard, browser, "stores_full", "% full, with room for")
+        assert get_text(browser, "verdict") == "Needs attention"
+        assert browser.execute_script("return document.querySelector('#capacity .red')") is not None
+        cluster.run("volume", "delete", "shots", "--purge", "--force")
+        wait_for_healthy_page(dashboard, browser)
+
+
+def test_page_shows_the_space_of_deleted_volumes_and_snapshots(cluster, dashboard, browser):
+    cluster.run("volume", "create", "shots")
+    for volume in ("assets", "shots"):
+        cluster.run("import", cluster.root / "texture", volume)
+    cluster.run("snapshot", "create", "assets", "old")
+    (cluster.root / "texture").write_bytes(os.urandom(3 * MIB))
+    cluster.run("import", "--ignore-times", cluster.root / "texture", "assets")
+    cluster.run("snapshot", "delete", "assets", "old")
+    cluster.run("volume", "delete", "shots")
+    browser.get(dashboard.url)
+    for expected_pattern in (r"assets\s+3 MiB\s+3 MiB \(1 deleted\)", r"shots \(deleted\)\s+3 MiB"):
+        wait_until(lambda: re.search(expected_pattern, get_text(browser, "volume-space")), expected_pattern)
+    metrics = fetch_metrics(dashboard.url)
+    assert metrics["rowan_cluster_deleted_volume_bytes"] == 3 * MIB
+    assert metrics['rowan_volume_deleted_snapshots{volume="assets"}'] == 1
+
+
+@pytest.mark.parametrize("fault", ["kill_nodes", "pause_node"])
+def test_loss_of_the_catalog_leader_is_no_outage_on_the_page(cluster, dashboard, browser, fault):
+    browser.get(dashboard.url)
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+    record_verdicts(browser)
+    leader = cluster.get_leader()
+    getattr(cluster, fault)(leader)
+    states = []
+
+    def poll_state():
+        states.append(json.loads(fetch(dashboard.url + "state.json")[1]))
+        return f"{leader} has been silent" in get_text(browser, "problems")
+
+    wait_until(poll_state)
+    assert set(browser.execute_script("return verdicts")) <= {"Healthy", "Electing a leader", "Degraded"}
+    for state in states:
+        assert state["catalog_error"] is None and state["status"]["capacity_bytes"] > 0
+        assert all(leader in problem for problem in state["status"]["problems"])
+
+
+@pytest.mark.parametrize("script", [
+    "exec 3<{texture}", "cd {release}", "{rowan} release exec {root} -- sh -c '{wait}'; exit",
+], ids=["open file", "working directory", "pin"])
+def test_older_release_is_still_used_only_by_a_program(cluster, dashboard, browser, fuse, script):
+    cluster.run("import", cluster.root / "texture", "assets")
+    cluster.run("release", "publish", "assets")
+    roots = [cluster.mount_release("assets").path for _ in range(2)]
+    for root in roots:
+        assert len((root / "current/assets/texture").read_bytes()) == 3 * MIB
+    wait_script = "echo started; read line; exit"
+    script = script.format(rowan=ROWAN_BINARY, root=roots[0], release=roots[0] / "current",
+                           texture=roots[0] / "current/assets/texture", wait=wait_script)
+
+    def get_older_text():
+        return "".join(re.findall(r"#1\s+older\s+still used by (.*)", get_text(browser, "releases")))
+
+    browser.get(dashboard.url)
+    with subprocess.Popen(["sh", "-c", f"{script}; {wait_script}"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as program:
+        program.stdout.readline()
+        wait_until(lambda: "used by 2 hosts" in get_text(browser, "releases"))
+        cluster.run("release", "publish", "assets")
+        wait_until(lambda: get_older_text() == socket.gethostname(), "only one of the mounts uses release 1")
+    wait_until(lambda: get_older_text() == "", "no mount uses release 1")

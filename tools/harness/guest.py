@@ -9,11 +9,13 @@ import shlex
 import shutil
 import subprocess
 import tempfile
+import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 KERNEL_CACHE_DIRECTORY = Path(__file__).resolve().parents[2] / "build/kernels"
-MODULE_NAMES = ["virtio_pci", "virtio_blk", "9pnet_virtio", "9p", "crc32c_generic", "ext4", "fuse", "ptp_kvm"]
+MODULE_NAMES = ["virtio_pci", "virtio_blk", "9pnet_virtio", "9p", "crc32c_generic", "ext4", "fuse", "ptp_kvm",
+                "loop", "ecb", "xts", "aesni-intel", "dm-crypt", "algif_skcipher"]
 KVM_BOOT_TIMEOUT = 10
 DISK_BYTES = 16 << 30
 EXIT_PREFIX = "guest command exited with "
@@ -79,7 +81,7 @@ def list_modules(package_directory: Path) -> list[Path]:
 def prepare_kernel(package_name: str) -> Path:
     """Returns a directory with the package's `kernel`, and an `initramfs` directory that lacks only the command."""
     package_name = resolve_kernel_package(package_name)
-    directory = KERNEL_CACHE_DIRECTORY / package_name
+    directory = KERNEL_CACHE_DIRECTORY / f"{package_name}-{zlib.crc32(str(MODULE_NAMES).encode()):08x}"
     KERNEL_CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with open(KERNEL_CACHE_DIRECTORY / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)

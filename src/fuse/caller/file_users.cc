@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <memory>
 
 #include "fuse/caller/process_status.h"
@@ -12,16 +11,6 @@
 
 namespace rowan {
 namespace {
-
-// The numeric entries of a directory below /proc, which may vanish at any time.
-std::vector<int> ListIds(const std::string& path) {
-  std::vector<int> ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
-    for (const uint64_t id : ParseNumbers(entry->path().filename().native(), 10)) ids.push_back(static_cast<int>(id));
-  }
-  return ids;
-}
 
 bool MayHaveInodeOpen(pid_t thread_id, InodeId inode) {
   const std::string path = fmt::format("/proc/{}/fdinfo", thread_id);
@@ -32,7 +21,7 @@ bool MayHaveInodeOpen(pid_t thread_id, InodeId inode) {
            ParseStatusField(text, "UserFiles", 10) > std::vector<uint64_t>{0};
   };
   // The list may be another user's, or may have vanished with its thread during the search.
-  return std::ranges::any_of(ListIds(path), is_of_inode) || access(path.c_str(), R_OK) != 0;
+  return std::ranges::any_of(ListNumericEntries(path), is_of_inode) || access(path.c_str(), R_OK) != 0;
 }
 
 // The size of that directory is the number of descriptors from Linux 6.2 on.
@@ -43,8 +32,8 @@ bool HasFewerDescriptors(pid_t thread_id, size_t count) {
 
 std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
   std::vector<ThreadProgress> users;
-  for (const pid_t process_id : ListIds("/proc")) {
-    const std::vector<pid_t> thread_ids = ListIds(fmt::format("/proc/{}/task", process_id));
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    const std::vector<pid_t> thread_ids = ListNumericEntries(fmt::format("/proc/{}/task", process_id));
     if (thread_ids.empty() || process_id == getpid()) continue;
     // Each thread and each descriptor costs a read, so the shorter list is searched first.
     const bool checks_descriptors_first = HasFewerDescriptors(thread_ids.back(), thread_ids.size());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
 #include <fstream>
 #include <string>
 
@@ -20,6 +21,15 @@ std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
   return text;
+}
+
+std::vector<int> ListNumericEntries(const std::string& path) {
+  std::vector<int> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    for (const uint64_t id : ParseNumbers(entry->path().filename().native(), 10)) ids.push_back(static_cast<int>(id));
+  }
+  return ids;
 }
 
 std::vector<uint64_t> ParseNumbers(std::string_view text, int base) {

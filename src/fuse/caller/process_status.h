@@ -20,6 +20,8 @@ struct ProcessStatus {
 
 // The text of /proc/THREAD_ID/NAME; empty if it cannot be read.
 std::string ReadProcessFile(pid_t thread_id, std::string_view name);
+// The numeric entries of a directory below /proc, which may vanish at any time.
+std::vector<int> ListNumericEntries(const std::string& path);
 // The leading numbers of `text`, which whitespace separates.
 std::vector<uint64_t> ParseNumbers(std::string_view text, int base);
 // The numbers in the line `name` of the text of /proc/PID/status.

@@ -35,11 +35,13 @@ ReleaseFileSystem::ReleaseFileSystem(FuseConnection& connection, ReleaseClient& 
       content_(sites, disk_cache),
       mount_time_(runtime().GetWallTime()),
       pins_(runtime(), &connection.retained_memory()),
-      job_tag_(ComputeJobTag(connection.options().mount_point)) {}
+      job_tag_(ComputeJobTag(connection.options().mount_point)),
+      open_releases_(connection.runtime(), connection.options().mount_point) {}
 
 // Pinned jobs outlive the mount, and continue on its successor.
 ReleaseFileSystem::~ReleaseFileSystem() {
   client_.SetChannelObserver(nullptr);
+  client_.SetIdleReleaseLister(nullptr);
   client_.SetUsedReleaseLister([pinned_releases = pins_.ListPinnedReleases()](const auto&) { return pinned_releases; });
 }
 
@@ -54,6 +56,7 @@ Task<> ReleaseFileSystem::RestoreState() {
   co_await pins_.Load();
   for (const ReleaseNumber number : pins_.ListPinnedReleases()) releases_.try_emplace(number);
   client_.SetUsedReleaseLister([this](const auto& retiring_releases) { return ListUsedReleases(retiring_releases); });
+  client_.SetIdleReleaseLister(std::bind_front(&ReleaseFileSystem::SelectIdleReleases, this));
   client_.SetChannelObserver(std::bind_front(&ReleaseFileSystem::UpdateDirectoryTimes, this));
 }
 
@@ -267,6 +270,11 @@ std::vector<ReleaseNumber> ReleaseFileSystem::ListUsedReleases(const std::vector
     invalidations_.Spawn(DropIdleEntries(number));
   }
   return used_releases;
+}
+
+std::vector<ReleaseNumber> ReleaseFileSystem::SelectIdleReleases(std::vector<ReleaseNumber> releases) {
+  for (const ReleaseNumber pinned_release : pins_.ListPinnedReleases()) std::erase(releases, pinned_release);
+  return open_releases_.SelectIdleReleases(std::move(releases));
 }
 
 Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {

@@ -11,6 +11,7 @@
 #include "client/release_prefetcher.h"
 #include "fuse/immutable/current_links.h"
 #include "fuse/immutable/immutable_file_system.h"
+#include "fuse/immutable/open_releases.h"
 #include "fuse/immutable/process_pins.h"
 
 namespace rowan {
@@ -62,6 +63,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   Task<Status> PinRelease(fuse_req_t request, fuse_ino_t node, unsigned command);
 
   std::vector<ReleaseNumber> ListUsedReleases(const std::vector<ReleaseNumber>& retiring_releases);
+  std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
   void UpdateDirectoryTimes(ReleaseNumber current, const std::vector<ReleaseNumber>& releases);
   bool IsKnownToKernel(ReleaseNumber number) const;
   Task<> DropIdleEntries(ReleaseNumber number);
@@ -75,6 +77,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   std::map<ReleaseNumber, ReleaseUse> releases_;
   ProcessPins pins_;
   const uint32_t job_tag_;
+  OpenReleaseFinder open_releases_;
   CurrentLinks current_links_;
   TaskGroup invalidations_;
 };

@@ -172,9 +172,11 @@ function renderReleases(channels) {
 
 function renderVolumeSpace(volumes) {
   const rows = [...volumes].sort((left, right) => right.used_bytes - left.used_bytes).map((volume) => {
-    if (volume.used_bytes === null) return [volume.name, "unknown", "unknown", "unknown"];
+    const name = volume.deletion_time ? `${volume.name} (deleted)` : volume.name;
+    if (volume.used_bytes === null) return [name, "unknown", "unknown", "unknown"];
     const limit = volume.quota_bytes || volume.size_bytes;
-    return [volume.name, formatBytes(volume.used_bytes), formatBytes(volume.snapshot_bytes),
+    const deletedSnapshots = volume.deleted_snapshot_count ? ` (${volume.deleted_snapshot_count} deleted)` : "";
+    return [name, formatBytes(volume.used_bytes), formatBytes(volume.snapshot_bytes) + deletedSnapshots,
             limit ? formatBytes(limit) : "none"];
   });
   replaceContent("volume-space",
@@ -183,7 +185,8 @@ function renderVolumeSpace(volumes) {
 
 function renderStorage(status) {
   const usedFraction = status.used_bytes / status.capacity_bytes;
-  replaceContent("capacity", createBar([usedFraction > 0.85 ? "red" : "blue", usedFraction]), createElement("p", "",
+  const isFull = status.findings.some((finding) => finding.kind === "stores_full");
+  replaceContent("capacity", createBar([isFull ? "red" : "blue", usedFraction]), createElement("p", "",
       `${formatBytes(status.used_bytes)} of ${formatBytes(status.capacity_bytes)} used, with all copies. `,
       `There is room for ${formatBytes(status.available_bytes)} of new data.`));
   const total = status.placement_group_count;
@@ -264,9 +267,14 @@ function renderState(state) {
       description: `the catalog does not answer (${state.catalog_error}); \`rowan status\` names the meta servers to start`,
     }]);
     for (const id of ["releases", "capacity", "repair", "volume-space"]) replaceContent(id, createNote("Unknown."));
+  } else if (state.electing) {
+    renderVerdict("Electing a leader", "gray",
+                  [{description: "the catalog or a shard has lost its leader, and normally has a new one within seconds"}]);
   } else {
     const healthyVerdict = findings.length ? ["Needs attention", "blue"] : ["Healthy", "green"];
     renderVerdict(...isHealthy ? healthyVerdict : SEVERITIES[findings[0].severity], findings);
+  }
+  if (!state.catalog_error) {
     renderReleases(state.channels);
     renderStorage(state.status);
     renderVolumeSpace(state.volumes);

@@ -55,6 +55,8 @@ struct GetClusterStatusRequest {
   static constexpr size_t kBaseFieldCount = 0;
   // Asks every node now (CheckNodeRequest), which takes up to 3 s. Otherwise the answer rests on the last heartbeats.
   bool checks_nodes = false;
+  // Asks the shards for the findings with Problem::IsAboutVolume, which takes up to 2 s. `checks_nodes` implies it.
+  bool checks_volumes = false;
 };
 
 // Adds nodes, and returns them with their ids; `id` and `state` are ignored in the request. A store receives its share

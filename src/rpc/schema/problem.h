@@ -24,11 +24,33 @@ constexpr std::string_view GetSeverityName(Severity severity) {
   return kNames[std::min(static_cast<size_t>(severity), kNames.size() - 1)];
 }
 
+// The findings that have a metric and an alert of their own.
+enum class ProblemKind : uint8_t {
+  kOther,
+  kStoresFull,
+  kPublishBlocked,
+  kMirrorBehind,
+  kScheduleOverdue,
+  kVolumeAtQuota
+};
+
+inline constexpr std::array<std::string_view, 6> kProblemKindNames{
+    "other", "stores_full", "publish_blocked", "mirror_behind", "schedule_overdue", "volume_at_quota"};
+
+constexpr std::string_view GetProblemKindName(ProblemKind kind) {
+  const auto index = static_cast<size_t>(kind);
+  return kProblemKindNames[index < kProblemKindNames.size() ? index : 0];
+}
+
 struct Problem {
   Severity severity = Severity::kDegraded;
   // One line: what is wrong, then after a semicolon what to do. The catalog prefixes a node's with the node's name.
   std::string description;
 
+  static constexpr size_t kBaseFieldCount = 2;
+  ProblemKind kind = ProblemKind::kOther;
+
+  bool IsAboutVolume() const { return kind >= ProblemKind::kPublishBlocked; }
   bool operator==(const Problem&) const = default;
 };
 

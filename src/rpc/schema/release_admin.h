@@ -81,7 +81,7 @@ struct ReleaseOverview {
   std::string publisher;
   ReleaseNumber rollback_source;  // Set if this release repeats that one.
   std::vector<std::string> holds;
-  uint32_t host_count = 0;              // Host sessions that report it as used.
+  uint32_t host_count = 0;              // Host sessions that report it as used, and not as idle.
   std::vector<std::string> host_names;  // The first 8 of them.
   std::vector<SiteReleaseStatus> sites;
 };

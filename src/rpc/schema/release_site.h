@@ -73,6 +73,10 @@ struct HostReport {
   LogIndex known_version;
   std::vector<ReleaseNumber> used_releases;
   bool is_closing = false;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  // Those of `used_releases` with only cached names: no open file and no pin. It is only displayed.
+  std::vector<ReleaseNumber> idle_releases;
 };
 
 struct ChannelState {

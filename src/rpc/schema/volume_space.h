@@ -2,11 +2,18 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "rpc/method.h"
 
 namespace rowan {
+
+struct ScheduleProgress {
+  WallTime next_time{};            // When the next snapshot is or was due.
+  bool has_last_snapshot = false;  // Whether the snapshot of the interval before that exists.
+};
 
 // All sizes are logical, without copies or parity.
 struct VolumeSpace {
@@ -17,14 +24,25 @@ struct VolumeSpace {
   uint64_t block_size_bytes = 0;  // 0 for a file volume.
   uint64_t inode_count = 0;
   uint64_t snapshot_count = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  uint64_t deleted_snapshot_count = 0;  // They can be restored, and so count in `snapshot_bytes`.
+  // The rest needs ListVolumeSpaceRequest::includes_backups.
+  std::optional<ScheduleProgress> schedule;  // Absent until the schedule's first attempt.
+  std::optional<WallTime> mirrored_time;     // Of a mirror: MirrorStatus::source_time.
+  // Of the source of mirrors: the time of the oldest version that it keeps for one of them.
+  std::optional<WallTime> oldest_mirror_snapshot_time;
 };
 
 // Reads one record per block volume, and otherwise only memory.
 struct ListVolumeSpaceRequest {
-  static constexpr Method kMethod{390, "ListVolumeSpace", Role::kAdmin};
+  static constexpr Method kMethod{390, "ListVolumeSpace", Role::kServer};
   using Response = std::map<VolumeId, VolumeSpace>;
 
   GroupId group;
+
+  static constexpr size_t kBaseFieldCount = 1;
+  bool includes_backups = false;  // Also reads a few snapshot records per volume.
 };
 
 struct UserUsage {

@@ -1,0 +1,97 @@
+#include "fuse/immutable/open_releases.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <sstream>
+
+#include "fuse/caller/process_status.h"
+
+namespace rowan {
+namespace {
+
+// The pause after a search, as a multiple of its CPU time.
+constexpr int kPauseFactor = 500;
+constexpr Duration kMaxPause = 30s;
+
+// The device of `path` as /proc/PID/maps shows it, without a request to any file system. Empty on an error.
+std::string FormatDevice(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return "";
+  return fmt::format(" {:02x}:{:02x} ", status.stx_dev_major, status.stx_dev_minor);
+}
+
+// Each N of the components releases/N in `path`. In a container, the mount may be at any path.
+std::vector<ReleaseNumber> ParseReleaseNumbers(std::string_view path) {
+  constexpr std::string_view kMarker = "/releases/";
+  std::vector<ReleaseNumber> numbers;
+  for (size_t index = path.find(kMarker); index != std::string_view::npos; index = path.find(kMarker, index + 1)) {
+    for (const uint64_t number : ParseNumbers(path.substr(index + kMarker.size()), 10)) numbers.emplace_back(number);
+  }
+  return numbers;
+}
+
+void AddOpenReleases(pid_t process_id, const std::string& device, std::set<ReleaseNumber>& releases) {
+  std::vector<std::string> links{fmt::format("/proc/{}/cwd", process_id)};
+  for (const int descriptor : ListNumericEntries(fmt::format("/proc/{}/fd", process_id))) {
+    links.push_back(fmt::format("/proc/{}/fd/{}", process_id, descriptor));
+  }
+  for (const std::string& link : links) {
+    std::error_code error;
+    const auto numbers = ParseReleaseNumbers(std::filesystem::read_symlink(link, error).native());
+    if (!numbers.empty() && FormatDevice(link) == device) releases.insert(numbers.begin(), numbers.end());
+  }
+  std::istringstream mappings(ReadProcessFile(process_id, "maps"));
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find(device) == std::string::npos) continue;
+    for (const ReleaseNumber number : ParseReleaseNumbers(line)) releases.insert(number);
+  }
+}
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+struct SearchResult {
+  std::optional<std::set<ReleaseNumber>> open_releases;  // Absent if the mount's device is unknown.
+  Duration cpu_time{};
+};
+
+SearchResult FindOpenReleases(const std::string& mount_point) {
+  const Duration start_time = GetThreadCpuTime();
+  const std::string device = FormatDevice(mount_point);
+  if (device.empty()) return {};
+  std::set<ReleaseNumber> releases;
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    if (process_id != getpid()) AddOpenReleases(process_id, device, releases);
+  }
+  return {std::move(releases), GetThreadCpuTime() - start_time};
+}
+
+}  // namespace
+
+std::vector<ReleaseNumber> OpenReleaseFinder::SelectIdleReleases(std::vector<ReleaseNumber> releases) {
+  if (!releases.empty() && runtime_.Now() >= next_search_time_) {
+    next_search_time_ = TimePoint::max();
+    tasks_.Spawn(SearchProcesses(releases));
+  }
+  std::erase_if(idle_releases_, [&](ReleaseNumber number) { return std::ranges::count(releases, number) == 0; });
+  return {idle_releases_.begin(), idle_releases_.end()};
+}
+
+Task<> OpenReleaseFinder::SearchProcesses(std::vector<ReleaseNumber> releases) {
+  const auto result = std::make_shared<SearchResult>();
+  co_await runtime_.RunBlocking([result, mount_point = mount_point_] { *result = FindOpenReleases(mount_point); });
+  idle_releases_.clear();
+  for (const ReleaseNumber number : releases) {
+    if (result->open_releases && !result->open_releases->contains(number)) idle_releases_.insert(number);
+  }
+  next_search_time_ = runtime_.Now() + std::min(kPauseFactor * result->cpu_time, kMaxPause);
+}
+
+}  // namespace rowan

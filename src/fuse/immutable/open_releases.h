@@ -1,0 +1,33 @@
+// Tells the releases that programs use from those of which the kernel merely caches names. A release mount gets no
+// OPEN requests, and invalidating the names would drop the cached pages that the next release shares, so this searches
+// /proc. The result is only displayed: retirement does not depend on it (journal/monitoring.md).
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/ids.h"
+#include "runtime/posix_runtime.h"
+
+namespace rowan {
+
+class OpenReleaseFinder {
+ public:
+  OpenReleaseFinder(PosixRuntime& runtime, std::string mount_point)
+      : runtime_(runtime), mount_point_(std::move(mount_point)) {}
+
+  // Those of `releases` in which the last search found no open file, mapping or working directory. It starts the next
+  // search in the background, unless `releases` is empty or the searches would exceed their share of the CPU.
+  std::vector<ReleaseNumber> SelectIdleReleases(std::vector<ReleaseNumber> releases);
+
+ private:
+  Task<> SearchProcesses(std::vector<ReleaseNumber> releases);
+
+  PosixRuntime& runtime_;
+  const std::string mount_point_;
+  std::set<ReleaseNumber> idle_releases_;
+  TimePoint next_search_time_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rowan
