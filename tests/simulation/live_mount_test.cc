@@ -1,6 +1,7 @@
 // A live mount's answers to the kernel's request sequences (I19), for each kind of caller.
 #include <sys/stat.h>
 
+#include "runtime/shared_memory.h"
 #include "simulation/scenario.h"
 #include "simulation/simulated_kernel.h"
 
@@ -18,21 +19,34 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
   void SetUp() override {
     StartCluster();
     const auto [visibility, uses_write_back] = GetParam();
-    kernel_ = std::make_unique<SimulatedKernel>(MountVolume({.uses_write_back = uses_write_back}));
     other_ = &MountVolume({.uses_write_back = uses_write_back});
-    thread_ = &kernel_->AddThread({.id = visibility == Visibility::kOtherNamespace ? 0 : 7,
-                                   .is_inspectable = visibility == Visibility::kInspectable,
-                                   .credentials = {1001, {kGroupId}}});
+    MutateOnOtherHost(SetAttributes{.inode = kRootInode, .mode = 0777});
+    SimulatedClient& host = MountVolume();
+    kernel_ = std::make_unique<SimulatedKernel>(host.runtime(), memory_);
+    const VolumeClientOptions options{.volume_name = kVolumeName,
+                                      .host_name = host.host().name(),
+                                      .uses_write_back = uses_write_back,
+                                      .chooses_gateway = false};
+    ASSERT_THAT(Run(kernel_->Mount(host.pool(), options)), IsOk());
+    thread_ = &kernel_->inspector().AddThread({.id = visibility == Visibility::kOtherNamespace ? 0 : 7,
+                                               .is_inspectable = visibility == Visibility::kInspectable,
+                                               .credentials = {1001, {kGroupId}}});
   }
 
   InodeId CreateFile(std::string name) {
-    return Run(other_->volume().Mutate(CreateInode{kRootInode, std::move(name), S_IFREG | 0644}))->attributes->inode;
+    return Run(other_->volume().Mutate(CreateInode{kRootInode, std::move(name), S_IFREG | 0666}))->attributes->inode;
   }
   void MutateOnOtherHost(Operation operation) {
     ASSERT_THAT(Run(other_->volume().Mutate(std::move(operation))), IsOk());
   }
-  Task<> AppendContinuously(InodeId file) {
-    while (true) EXPECT_THAT(co_await kernel_->AppendByte(file), IsOk());
+  Result<std::string> ReadOnOtherHost(InodeId file, ByteRange range) {
+    ROWAN_ASSIGN_OR_RETURN(const BufferList data, Run(other_->reader().Read(file, range)));
+    return std::string(data.Flatten().view());
+  }
+  Task<> AppendContinuously(InodeId inode) {
+    SimulatedThread& root = kernel_->inspector().AddThread({8, /*is_inspectable=*/true, {.capabilities = UINT64_MAX}});
+    const auto file = co_await kernel_->OpenUnchecked(root, inode.value(), O_WRONLY | O_APPEND);
+    while (true) EXPECT_THAT(co_await kernel_->Write(root, *file, 0, "x", 1), IsOk());
   }
   Task<Status> RenameOnOtherHost(std::string source, std::string target) {
     co_await other_->runtime().Sleep(other_->runtime().GetRandomDuration(15ms));
@@ -40,6 +54,8 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
     co_return (co_await other_->volume().Mutate(rename)).status();
   }
 
+  const FileDescriptor memory_file_ = *SharedMemory::CreateFile("records");
+  RetainedMemory memory_{memory_file_.get()};
   std::unique_ptr<SimulatedKernel> kernel_;
   SimulatedKernel::Thread* thread_ = nullptr;
   SimulatedClient* other_ = nullptr;
@@ -64,22 +80,65 @@ TEST_P(LiveMountTest, NoAnswerComesFromAnEarlierCall) {
   for (size_t round = 0; round < kRoundCount; ++round) {
     const InodeId file = CreateFile("new");
     MutateOnOtherHost(RenameEntry{kRootInode, "new", kRootInode, "file"});
-    ASSERT_EQ(Run(kernel_->Stat(*thread_, "file"))->inode, file);
+    ASSERT_EQ(Run(kernel_->Stat(*thread_, "file"))->ino, file.value());
     MutateOnOtherHost(SetAttributes{.inode = file, .size = 1});
-    ASSERT_EQ(Run(kernel_->OpenUnchecked(*thread_, file))->size, 1);
+    ASSERT_THAT(Run(kernel_->OpenUnchecked(*thread_, file.value())), IsOk());
+    ASSERT_EQ(kernel_->GetCachedSize(file.value()), 1);
     MutateOnOtherHost(SetAttributes{.inode = file, .size = 2});
-    ASSERT_EQ(Run(kernel_->Open(*thread_, "file"))->size, 2);
+    ASSERT_THAT(Run(kernel_->Open(*thread_, "file")), IsOk());
+    ASSERT_EQ(kernel_->GetCachedSize(file.value()), 2);
     if (round % 3 == 0) {
       MutateOnOtherHost(RemoveEntry{kRootInode, "file"});
       ASSERT_EQ(Run(kernel_->Stat(*thread_, "file")).code(), ErrorCode::kNotFound);
     }
-    const Version expected_version = Run(other_->reader().RunQuery(GetAttributesQuery{kRootInode}))->content_version;
-    ASSERT_EQ(Run(kernel_->Stat(*thread_, ""))->content_version, expected_version);
+    const WallTime expected_time = Run(other_->reader().RunQuery(GetAttributesQuery{kRootInode}))->modification_time;
+    const fuse_attr root = *Run(kernel_->Stat(*thread_, ""));
+    ASSERT_EQ(WallTime(std::chrono::seconds(root.mtime) + Duration(root.mtimensec)), expected_time);
   }
 }
 
-TEST_P(LiveMountTest, OnlyOneOfTwoEqualRenamesSucceeds) {
-  if (thread_->id == 0) GTEST_SKIP() << "the two lookups of a rename cannot be paired without a thread id";
+TEST_P(LiveMountTest, WritesAreVisibleAtOnceAndShortOnesReadNoMemoryOfTheCaller) {
+  const InodeId inode = CreateFile("frame");
+  const auto file = *Run(kernel_->Open(*thread_, "frame", O_WRONLY));
+  std::string expected;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    const std::string data(4096, static_cast<char>('A' + round));
+    ASSERT_THAT(Run(kernel_->Write(*thread_, file, expected.size(), data, data.size() / 2)), IsOk());
+    expected += data;
+    if (round % 8 == 3) ASSERT_EQ(Run(kernel_->Stat(*thread_, "frame"))->size, expected.size());
+    if (round % 16 == 15) ASSERT_THAT(ReadOnOtherHost(inode, {0, kMiB}), IsOkAndHolds(expected));
+  }
+  ASSERT_THAT(Run(kernel_->Close(*thread_, file)), IsOk());
+  EXPECT_EQ(kernel_->inspector().memory_read_count(), 0);
+  kernel_.reset();  // As in a crash, whatever is still buffered is lost.
+  EXPECT_THAT(ReadOnOtherHost(inode, {0, kMiB}), IsOkAndHolds(expected));
+}
+
+TEST_P(LiveMountTest, SplitWriteIsCompleteAndForAnInspectableCallerAtomic) {
+  constexpr size_t kBufferBytes = 100;
+  constexpr size_t kCallBytes = 600 * kBufferBytes;
+  const InodeId inode = CreateFile("frame");
+  const auto file = *Run(kernel_->Open(*thread_, "frame", O_WRONLY));
+  size_t torn_count = 0;
+  std::string previous;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    const std::string data(kCallBytes, static_cast<char>('A' + round));
+    const Future<Status> write = Start(kernel_->Write(*thread_, file, 0, data, kBufferBytes));
+    while (!write.is_set()) {
+      const std::string seen = *ReadOnOtherHost(inode, {0, kCallBytes});
+      torn_count += seen != data && seen != previous;
+      cluster_->RunFor(1ms);
+    }
+    ASSERT_THAT(Run(write.Get()), IsOk());
+    ASSERT_THAT(ReadOnOtherHost(inode, {0, kMiB}), IsOkAndHolds(data));
+    previous = data;
+  }
+  EXPECT_EQ(torn_count == 0, thread_->is_inspectable) << torn_count << " reads were torn";
+}
+
+// The two lookups of a rename cannot be paired without a thread id.
+class ThreadIdTest : public LiveMountTest {};
+TEST_P(ThreadIdTest, OnlyOneOfTwoEqualRenamesSucceeds) {
   for (size_t round = 0; round < kRoundCount; ++round) {
     CreateFile("queued");
     const Future<Status> other_rename = Start(RenameOnOtherHost("queued", "claimed"));
@@ -88,10 +147,29 @@ TEST_P(LiveMountTest, OnlyOneOfTwoEqualRenamesSucceeds) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Callers, LiveMountTest,
-                         testing::Combine(testing::Values(Visibility::kInspectable, Visibility::kNotInspectable,
-                                                          Visibility::kOtherNamespace),
-                                          testing::Bool()));
+class InspectableCallerTest : public LiveMountTest {};
+TEST_P(InspectableCallerTest, KernelSizeIsLoweredAlthoughShortReadsAreIgnored) {
+  const InodeId inode = CreateFile("cache");
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    MutateOnOtherHost(SetAttributes{.inode = inode, .size = 64 * kKiB});
+    const auto file = *Run(kernel_->Open(*thread_, "cache"));
+    const uint64_t size = 1000 * round;
+    MutateOnOtherHost(SetAttributes{.inode = inode, .size = size});
+    ASSERT_THAT(Run(kernel_->ReadPages(*thread_, file, {0, 64 * kKiB})), IsOkAndHolds(std::string(size, 0)));
+    ASSERT_EQ(kernel_->GetCachedSize(file.node), size);
+    ASSERT_THAT(Run(kernel_->Close(*thread_, file)), IsOk());
+  }
+}
+
+template <typename... Visibilities>
+auto CombineWithWriteBack(Visibilities... visibilities) {
+  return testing::Combine(testing::Values(visibilities...), testing::Bool());
+}
+
+using enum Visibility;
+INSTANTIATE_TEST_SUITE_P(Callers, LiveMountTest, CombineWithWriteBack(kInspectable, kNotInspectable, kOtherNamespace));
+INSTANTIATE_TEST_SUITE_P(Callers, ThreadIdTest, CombineWithWriteBack(kInspectable, kNotInspectable));
+INSTANTIATE_TEST_SUITE_P(Callers, InspectableCallerTest, CombineWithWriteBack(kInspectable));
 
 }  // namespace
 }  // namespace rowan

@@ -2,128 +2,195 @@
 
 #include <sys/stat.h>
 
+#include <cstring>
+
 namespace rowan {
+namespace {
 
-SimulatedKernel::SimulatedKernel(SimulatedClient& client)
-    : client_(client),
-      kernel_permissions_(client.runtime(), client.volume(), std::bind_front(&SimulatedKernel::RefreshInode, this)),
-      permissions_(client.reader(), &kernel_permissions_, [](InodeId) { return true; }),
-      resolver_(client.runtime(), client.reader(), *this, permissions_, /*uses_kernel_cache=*/false) {}
-
-Task<RequestOrigin> SimulatedKernel::FindRequestOrigin(pid_t thread_id) {
-  co_return threads_.at(thread_id).is_inspectable ? threads_.at(thread_id).origin : RequestOrigin::kUnknown;
+template <typename T>
+std::string EncodeStruct(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
 
-Task<CallKind> SimulatedKernel::FindCallKind(pid_t thread_id, bool /*is_in_path_walk*/) {
-  co_await PreemptThread();
-  co_return threads_.at(thread_id).is_inspectable ? threads_.at(thread_id).call : CallKind::kUnknown;
+template <typename T>
+T DecodeTrailingStruct(std::string_view bytes) {
+  T value{};
+  std::memcpy(&value, bytes.substr(bytes.size() - sizeof(T)).data(), sizeof(T));
+  return value;
 }
 
-std::optional<Credentials> SimulatedKernel::FindCredentials(pid_t thread_id) {
-  return threads_.at(thread_id).is_inspectable ? std::optional(threads_.at(thread_id).credentials) : std::nullopt;
-}
-
-Caller SimulatedKernel::MakeCaller(const Thread& thread) {
-  return {{.uid = thread.credentials.user_id, .gid = kNobodyId, .pid = thread.id}, *this, /*squashes_root=*/false};
-}
-
-Task<> SimulatedKernel::PreemptThread() { co_await client_.runtime().Sleep(client_.runtime().GetRandomDuration(3ms)); }
-
-Task<Result<Attributes>> SimulatedKernel::SendRequest(Task<Result<Attributes>> handler, bool is_update) {
-  const uint64_t request_version = attribute_version_;
-  co_await PreemptThread();
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes reply, co_await handler);
-  if (!is_update) co_await kernel_permissions_.PrepareReply(reply, /*is_open=*/S_ISREG(reply.mode));
-  co_await PreemptThread();
-  if (Inode& inode = inodes_[reply.inode]; inode.version <= request_version) {
-    inode = {reply, ++attribute_version_};
-  } else {
-    ++discarded_reply_count_;
+Status ConvertErrno(int error_number) {
+  for (const ErrorCode code :
+       {ErrorCode::kNotFound, ErrorCode::kPermissionDenied, ErrorCode::kStale, ErrorCode::kInterrupted}) {
+    if (ConvertToErrno(code) == error_number) return MakeError(code);
   }
+  return MakeError(ErrorCode::kIoError, "errno {}", error_number);
+}
+
+}  // namespace
+
+Task<Status> SimulatedKernel::Mount(ServerPool& pool, VolumeClientOptions options) {
+  file_system_.emplace(*this, pool, LiveMountOptions(), std::move(options));
+  ROWAN_CO_RETURN_IF_ERROR(co_await file_system_->volumes().Start());
+  ROWAN_CO_RETURN_IF_ERROR(Attach(*file_system_, open("/dev/null", O_WRONLY | O_CLOEXEC)));
+  const fuse_init_in init{.major = FUSE_KERNEL_VERSION, .minor = FUSE_KERNEL_MINOR_VERSION, .flags = FUSE_MAX_PAGES};
+  ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(refresh_thread_, FUSE_INIT, 0, EncodeStruct(init)));
+  file_system_->volumes().JoinSplitCalls(kRequestPageCount);
+  file_system_->SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
+  co_return Status{};
+}
+
+Task<Result<std::string>> SimulatedKernel::SendRequest(Thread& thread, uint32_t opcode, uint64_t node,
+                                                       std::string arguments) {
+  co_await PreemptThread();
+  const fuse_in_header header{.len = static_cast<uint32_t>(sizeof(header) + arguments.size()),
+                              .opcode = opcode,
+                              .unique = last_request_id_ += 2,
+                              .nodeid = node,
+                              .uid = thread.credentials.user_id,
+                              .gid = kNobodyId,
+                              .pid = static_cast<uint32_t>(thread.id)};
+  const Request request = requests_[header.unique] = {std::make_shared<WatchedReply>(thread.id)};
+  std::string message = EncodeStruct(header) + arguments;
+  Dispatch(message);
+  Result<std::string> reply = co_await request.reply.Get();
+  thread.is_preempted = true;
+  co_await PreemptThread();
+  thread.is_preempted = false;
   co_return reply;
 }
 
-Task<Result<Attributes>> SimulatedKernel::HandleGetAttributes(Thread& thread, InodeId inode, RequestOrigin origin) {
-  thread.origin = origin;
-  const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread.id, inode);
-  co_return co_await resolver_.AnswerGetAttributes(thread.id, inode, is_directory_check);
+void SimulatedKernel::SendReply(std::span<const iovec> parts, BufferList /*data*/, bool /*is_immediate*/) {
+  const auto& header = *static_cast<const fuse_out_header*>(parts.front().iov_base);
+  std::string bytes;
+  for (const iovec& part : parts.subspan(1)) bytes.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  const Request request = requests_.extract(header.unique).mapped();
+  MutationJournal& journal = *file_system_->FindMutationJournal(FUSE_ROOT_ID);
+  if (journal.HasEntries(header.unique)) journal.FinishRequest(header.unique);
+  request.watched_reply->is_written = true;
+  request.reply.Set(header.error == 0 ? Result<std::string>(bytes) : ConvertErrno(-header.error));
 }
 
-Task<std::optional<InodePermissions>> SimulatedKernel::RefreshInode(InodeId inode) {
-  if (!inodes_.contains(inode)) co_return std::nullopt;
-  std::ignore = co_await SendRequest(kernel_permissions_.AnswerUpdate(inode), /*is_update=*/true);
-  const Attributes& copy = inodes_.at(inode).attributes;
-  co_return InodePermissions{copy.mode, copy.user_id, copy.group_id, copy.link_count};
+void SimulatedKernel::InvalidateAttributes(uint64_t node) {
+  if (inodes_.contains(node)) inodes_[node].version = ++attribute_version_;
+}
+
+Task<> SimulatedKernel::InvalidateContent(uint64_t node, ByteRange /*range*/) {
+  co_await PreemptThread();
+  InvalidateAttributes(node);
+}
+
+Task<> SimulatedKernel::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
+  if (may_have_pages) co_await PreemptThread();
+  if (inodes_.contains(node)) inodes_[node].attributes.size = std::max(GetCachedSize(node), size);
+  InvalidateAttributes(node);
+}
+
+std::optional<InodeStatus> SimulatedKernel::ReadInode(uint64_t node, const std::string& /*link*/) {
+  const fuse_attr& copy = inodes_.at(node).attributes;
+  return InodeStatus{copy.mode, copy.uid, copy.gid, copy.nlink, copy.size};
+}
+
+Task<std::optional<InodeStatus>> SimulatedKernel::RefreshInode(uint64_t node, std::string link) {
+  if (!inodes_.contains(node)) co_return std::nullopt;
+  std::ignore = co_await GetAttributes(refresh_thread_, node);
+  co_return ReadInode(node, link);
+}
+
+Task<Result<fuse_attr>> SimulatedKernel::FetchAttributes(Thread& thread, uint32_t opcode, uint64_t node,
+                                                         std::string arguments) {
+  const uint64_t request_version = attribute_version_;
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply, co_await SendRequest(thread, opcode, node, std::move(arguments)));
+  const auto attributes = DecodeTrailingStruct<fuse_attr>(reply);
+  if (Inode& inode = inodes_[attributes.ino]; inode.version <= request_version) {
+    inode = {attributes, ++attribute_version_};
+  } else {
+    ++discarded_reply_count_;
+  }
+  co_return attributes;
+}
+
+Task<Result<fuse_attr>> SimulatedKernel::GetAttributes(Thread& thread, uint64_t node, RequestOrigin origin) {
+  thread.origin = origin;
+  return FetchAttributes(thread, FUSE_GETATTR, node, EncodeStruct(fuse_getattr_in{}));
 }
 
 // No thread owns a file.
-Task<Status> SimulatedKernel::CheckPermission(Thread& thread, InodeId inode, uint32_t bits) {
-  ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(HandleGetAttributes(thread, inode, RequestOrigin::kPermissionCheck)));
-  const Attributes& copy = inodes_.at(inode).attributes;
-  const int shift = std::ranges::count(thread.credentials.group_ids, copy.group_id) > 0 ? 3 : 0;
+Task<Status> SimulatedKernel::CheckPermission(Thread& thread, uint64_t node, uint32_t bits) {
+  ROWAN_CO_RETURN_IF_ERROR(co_await GetAttributes(thread, node, {.is_known = true, .is_permission_check = true}));
+  const fuse_attr& copy = inodes_.at(node).attributes;
+  const int shift = std::ranges::count(thread.credentials.group_ids, copy.gid) > 0 ? 3 : 0;
   co_return (copy.mode >> shift & bits) == bits ? Status{} : MakeError(ErrorCode::kPermissionDenied);
 }
 
-Task<Result<InodeId>> SimulatedKernel::LookUpName(Thread& thread, std::string name) {
-  Caller caller = MakeCaller(thread);
-  const LookupQuery query = MakePathLookup(kRootInode, name);
-  if (const InodeId cached_inode = entries_[name]) {
-    thread.origin = RequestOrigin::kRevalidation;
-    const Result<Attributes> reply = co_await SendRequest(resolver_.AnswerLookup(caller, query));
-    if (reply.ok() && reply->inode == cached_inode) co_return cached_inode;
+Task<Result<uint64_t>> SimulatedKernel::LookUpName(Thread& thread, std::string name) {
+  if (const uint64_t cached_node = entries_[name]) {
+    thread.origin = {.is_known = true, .is_revalidation = true};
+    const Result<fuse_attr> reply = co_await FetchAttributes(thread, FUSE_LOOKUP, FUSE_ROOT_ID, name + '\0');
+    if (reply.ok() && reply->ino == cached_node) co_return cached_node;
     entries_.erase(name);
   }
-  thread.origin = RequestOrigin::kUnknown;
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes reply, co_await SendRequest(resolver_.AnswerLookup(caller, query)));
-  co_return entries_[name] = reply.inode;
+  thread.origin = {.is_known = true, .is_first_lookup = true};
+  ROWAN_CO_ASSIGN_OR_RETURN(const fuse_attr reply,
+                            co_await FetchAttributes(thread, FUSE_LOOKUP, FUSE_ROOT_ID, name + '\0'));
+  co_return entries_[name] = reply.ino;
 }
 
-Task<Result<InodeId>> SimulatedKernel::WalkPath(Thread& thread, CallKind call, std::string name) {
-  thread.call = call;
+Task<Result<uint64_t>> SimulatedKernel::WalkPath(Thread& thread, CallKind call, std::string name) {
+  thread.call = {call};
   for (bool is_repeated = false;; is_repeated = true) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermission(thread, kRootInode, S_IXOTH));
-    if (name.empty()) co_return kRootInode;
-    const Result<InodeId> inode = co_await LookUpName(thread, name);
-    if (is_repeated || inode.code() != ErrorCode::kStale) co_return inode;
+    ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermission(thread, FUSE_ROOT_ID, S_IXOTH));
+    if (name.empty()) co_return uint64_t{FUSE_ROOT_ID};
+    const Result<uint64_t> node = co_await LookUpName(thread, name);
+    if (is_repeated || node.code() != ErrorCode::kStale) co_return node;
   }
 }
 
-Task<Result<Attributes>> SimulatedKernel::Stat(Thread& thread, std::string name) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId inode, co_await WalkPath(thread, CallKind::kOtherPathCall, std::move(name)));
-  co_return co_await SendRequest(HandleGetAttributes(thread, inode, RequestOrigin::kUnknown));
+Task<Result<fuse_attr>> SimulatedKernel::Stat(Thread& thread, std::string name) {
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t node, co_await WalkPath(thread, CallKind::kOtherPathCall, std::move(name)));
+  co_return co_await GetAttributes(thread, node);
 }
 
 Task<Status> SimulatedKernel::CheckReadAccess(Thread& thread, std::string name) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId inode, co_await WalkPath(thread, CallKind::kOtherPathCall, std::move(name)));
-  co_return co_await CheckPermission(thread, inode, S_IROTH);
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t node, co_await WalkPath(thread, CallKind::kOtherPathCall, std::move(name)));
+  co_return co_await CheckPermission(thread, node, S_IROTH);
 }
 
-Task<Result<Attributes>> SimulatedKernel::Open(Thread& thread, std::string name) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId inode, co_await WalkPath(thread, CallKind::kOpen, std::move(name)));
-  ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermission(thread, inode, S_IROTH));
-  Caller caller = MakeCaller(thread);
-  co_return co_await resolver_.AnswerOpen(caller, inode, O_RDONLY);
+auto SimulatedKernel::SendOpen(Thread& thread, uint64_t node, uint32_t flags) -> Task<Result<File>> {
+  ROWAN_CO_ASSIGN_OR_RETURN(const std::string reply,
+                            co_await SendRequest(thread, FUSE_OPEN, node, EncodeStruct(fuse_open_in{flags})));
+  co_return File{node, DecodeTrailingStruct<fuse_open_out>(reply).fh, flags};
 }
 
-Task<Result<Attributes>> SimulatedKernel::OpenUnchecked(Thread& thread, InodeId inode) {
-  thread.call = CallKind::kRead;
-  Caller caller = MakeCaller(thread);
-  co_return co_await resolver_.AnswerOpen(caller, inode, O_RDONLY);
+auto SimulatedKernel::Open(Thread& thread, std::string name, uint32_t flags) -> Task<Result<File>> {
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t node, co_await WalkPath(thread, CallKind::kOpen, std::move(name)));
+  ROWAN_CO_RETURN_IF_ERROR(co_await CheckPermission(thread, node, GetRequiredBits(static_cast<int>(flags))));
+  co_return co_await SendOpen(thread, node, flags);
+}
+
+auto SimulatedKernel::OpenUnchecked(Thread& thread, uint64_t node, uint32_t flags) -> Task<Result<File>> {
+  thread.call = {CallKind::kRead};
+  return SendOpen(thread, node, flags);
+}
+
+Task<Status> SimulatedKernel::Close(Thread& thread, File file) {
+  thread.call = {};
+  const auto flush = co_await SendRequest(thread, FUSE_FLUSH, file.node, EncodeStruct(fuse_flush_in{file.handle}));
+  std::ignore = co_await SendRequest(thread, FUSE_RELEASE, file.node, EncodeStruct(fuse_release_in{file.handle}));
+  co_return flush.status();
 }
 
 Task<Status> SimulatedKernel::TryRename(Thread& thread, std::string source, std::string target) {
   ROWAN_CO_RETURN_IF_ERROR(co_await WalkPath(thread, CallKind::kRename, ""));
-  ROWAN_CO_ASSIGN_OR_RETURN(const InodeId inode, co_await LookUpName(thread, source));
-  const Result<InodeId> target_inode = co_await LookUpName(thread, target);
-  if (target_inode.ok() ? *target_inode == inode : target_inode.code() != ErrorCode::kNotFound) {
-    co_return target_inode.status();
+  ROWAN_CO_ASSIGN_OR_RETURN(const uint64_t node, co_await LookUpName(thread, source));
+  const Result<uint64_t> target_node = co_await LookUpName(thread, target);
+  if (target_node.ok() ? *target_node == node : target_node.code() != ErrorCode::kNotFound) {
+    co_return target_node.status();
   }
-  const Operation rename = RenameEntry{kRootInode, source, kRootInode, target};
-  resolver_.ForgetThread(thread.id);
-  ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, co_await client_.volume().Mutate(rename));
-  resolver_.RecordMutation(rename, result);
+  const std::string arguments = EncodeStruct(fuse_rename_in{FUSE_ROOT_ID}) + source + '\0' + target + '\0';
+  ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(thread, FUSE_RENAME, FUSE_ROOT_ID, arguments));
   entries_.erase(source);
-  entries_[target] = inode;
+  entries_[target] = node;
   co_return Status{};
 }
 
@@ -133,13 +200,26 @@ Task<Status> SimulatedKernel::Rename(Thread& thread, std::string source, std::st
   co_return co_await TryRename(thread, std::move(source), std::move(target));
 }
 
-Task<Status> SimulatedKernel::AppendByte(InodeId inode) {
-  co_await kernel_permissions_.WaitForUpdate(inode);
-  const WriteData write{.inode = inode, .is_append = true};
-  ROWAN_CO_RETURN_IF_ERROR(co_await client_.volume().WriteBuffered(write, Buffer::Copy("x")));
-  co_await PreemptThread();
-  inodes_.at(inode).version = ++attribute_version_;
+Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes) {
+  if ((file.flags & O_APPEND) != 0) offset = GetCachedSize(file.node);
+  thread.call = {.kind = CallKind::kWrite, .is_vectored = true, .count = data.size() / buffer_bytes, .offset = offset};
+  for (thread.later_bytes = std::move(data); !thread.later_bytes.empty();) {
+    const std::string part = thread.later_bytes.substr(0, kRequestPageCount * buffer_bytes);
+    thread.later_bytes.erase(0, part.size());
+    const fuse_write_in write{file.handle, offset, static_cast<uint32_t>(part.size()), 0, 0, file.flags};
+    ROWAN_CO_RETURN_IF_ERROR(co_await SendRequest(thread, FUSE_WRITE, file.node, EncodeStruct(write) + part));
+    offset += part.size();
+  }
+  co_await RaiseCachedSize(file.node, offset, /*may_have_pages=*/false);
   co_return Status{};
+}
+
+Task<Result<std::string>> SimulatedKernel::ReadPages(Thread& thread, File file, ByteRange range) {
+  thread.call = {CallKind::kSplice};
+  const std::string read = EncodeStruct(fuse_read_in{file.handle, range.offset, static_cast<uint32_t>(range.length)});
+  const Result<std::string> reply = co_await SendRequest(thread, FUSE_READ, file.node, read);
+  if (reply.code() != ErrorCode::kInterrupted) co_return reply;
+  co_return co_await SendRequest(thread, FUSE_READ, file.node, read);
 }
 
 }  // namespace rowan

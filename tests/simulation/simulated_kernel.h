@@ -1,70 +1,103 @@
-// The requests that Linux sends for calls on names in the root directory of a live mount, and what it keeps of the
-// replies. It drives the production AttributeResolver, PermissionChecker and KernelPermissions.
+// The FUSE messages that Linux sends for calls on names in the root directory of a live mount, and what it keeps of the
+// replies. It drives the production handlers, from libfuse's decoding on. It caches no pages.
 //
 // As in Linux, a thread may be preempted before each request and after each reply, permissions are checked against the
 // kernel's own copy, and a reply is discarded if that copy has been touched since the request.
 #pragma once
 
-#include "fuse/live/attribute_resolver.h"
-#include "simulation/simulated_client.h"
+#include <linux/fuse.h>
+
+#include "fuse/live/routing_file_system.h"
+#include "simulation/simulated_callers.h"
 
 namespace rowan {
 
-class SimulatedKernel final : private CallerInspector {
+class SimulatedKernel final : public FuseConnection {
  public:
-  struct Thread {
-    pid_t id = 0;  // 0 outside the mount's PID namespace.
-    bool is_inspectable = false;
-    Credentials credentials;
-    CallKind call = CallKind::kUnknown;
-    RequestOrigin origin = RequestOrigin::kUnknown;
+  static constexpr size_t kRequestPageCount = 256;
+  using Thread = SimulatedThread;
+  struct File {
+    uint64_t node = 0;
+    uint64_t handle = 0;
+    uint32_t flags = 0;
   };
 
-  explicit SimulatedKernel(SimulatedClient& client);
+  SimulatedKernel(Runtime& runtime, RetainedMemory& memory) : FuseConnection(memory, {}), runtime_(runtime) {}
+  ~SimulatedKernel() override { handlers().Cancel(); }
 
-  Thread& AddThread(Thread thread) { return threads_[thread.id] = thread; }
+  Task<Status> Mount(ServerPool& pool, VolumeClientOptions options);
+
   // An empty `name` is the root directory.
-  Task<Result<Attributes>> Stat(Thread& thread, std::string name);
+  Task<Result<fuse_attr>> Stat(Thread& thread, std::string name);
   Task<Status> CheckReadAccess(Thread& thread, std::string name);
-  Task<Result<Attributes>> Open(Thread& thread, std::string name);
+  Task<Result<File>> Open(Thread& thread, std::string name, uint32_t flags = O_RDONLY);
   // As fanotify does, without a lookup or a check.
-  Task<Result<Attributes>> OpenUnchecked(Thread& thread, InodeId inode);
+  Task<Result<File>> OpenUnchecked(Thread& thread, uint64_t node, uint32_t flags = O_RDONLY);
+  Task<Status> Close(Thread& thread, File file);
   Task<Status> Rename(Thread& thread, std::string source, std::string target);
-  Task<Status> AppendByte(InodeId inode);
+  // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each.
+  Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes);
+  // As a splice does. The kernel ignores a short reply, as it does beside another call on the file.
+  Task<Result<std::string>> ReadPages(Thread& thread, File file, ByteRange range);
 
+  uint64_t GetCachedSize(uint64_t node) const { return inodes_.at(node).attributes.size; }
   size_t discarded_reply_count() const { return discarded_reply_count_; }
+  Runtime& runtime() const override { return runtime_; }
+  SimulatedCallers& inspector() override { return callers_; }
 
  private:
+  static constexpr pid_t kRefreshThreadId = 1;
   struct Inode {
-    Attributes attributes;
+    fuse_attr attributes{};
     uint64_t version = 0;  // Of `attribute_version_`, when it was last touched.
   };
+  struct Request {
+    std::shared_ptr<WatchedReply> watched_reply;
+    Future<Result<std::string>> reply;
+  };
 
-  Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
-  Task<CallKind> FindCallKind(pid_t thread_id, bool is_in_path_walk) override;
-  std::optional<Credentials> FindCredentials(pid_t thread_id) override;
-  bool AreIdsMapped(pid_t, uid_t, gid_t) override { return true; }
+  bool is_resuming() const override { return false; }
+  bool fails_inherited_requests() const override { return false; }
+  // These three are for mounts of several volumes, and for release mounts.
+  void DispatchAgain(fuse_req_t) override { ROWAN_CHECK(false); }
+  std::vector<uint64_t> ListNodesOfRequests() const override { return {}; }
+  Task<> InvalidateEntry(uint64_t, std::string) override { co_return; }
 
-  Caller MakeCaller(const Thread& thread);
-  Task<> PreemptThread();
-  Task<Result<Attributes>> SendRequest(Task<Result<Attributes>> handler, bool is_update = false);
-  Task<Result<Attributes>> HandleGetAttributes(Thread& thread, InodeId inode, RequestOrigin origin);
-  Task<Status> CheckPermission(Thread& thread, InodeId inode, uint32_t bits);
-  Task<Result<InodeId>> LookUpName(Thread& thread, std::string name);
+  void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate) override;
+  std::shared_ptr<const WatchedReply> WatchCurrentReply() override {
+    return requests_.at(current_task_context).watched_reply;
+  }
+  void InvalidateAttributes(uint64_t node) override;
+  Task<> InvalidateContent(uint64_t node, ByteRange range) override;
+  Task<> RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) override;
+  Task<size_t> CountCachedBytes(uint64_t, ByteRange) override { co_return 0; }
+  Task<std::string> FindInodeLink(uint64_t, pid_t id) override { co_return callers_.Find(id) ? "link" : ""; }
+  std::optional<InodeStatus> ReadInode(uint64_t node, const std::string& link) override;
+  Task<std::optional<InodeStatus>> RefreshInode(uint64_t node, std::string link) override;
+  bool IsRefreshThread(pid_t thread_id) const override { return thread_id == kRefreshThreadId; }
+
+  Task<> PreemptThread() { co_await runtime_.Sleep(runtime_.GetRandomDuration(3ms)); }
+  Task<Result<std::string>> SendRequest(Thread& thread, uint32_t opcode, uint64_t node, std::string arguments);
+  // For LOOKUP and GETATTR, whose replies end with the attributes.
+  Task<Result<fuse_attr>> FetchAttributes(Thread& thread, uint32_t opcode, uint64_t node, std::string arguments);
+  Task<Result<fuse_attr>> GetAttributes(Thread& thread, uint64_t node, RequestOrigin origin = {.is_known = true});
+  Task<Status> CheckPermission(Thread& thread, uint64_t node, uint32_t bits);
+  Task<Result<uint64_t>> LookUpName(Thread& thread, std::string name);
   // Starts `call`. It repeats the walk once after ESTALE.
-  Task<Result<InodeId>> WalkPath(Thread& thread, CallKind call, std::string name);
+  Task<Result<uint64_t>> WalkPath(Thread& thread, CallKind call, std::string name);
+  Task<Result<File>> SendOpen(Thread& thread, uint64_t node, uint32_t flags);
   Task<Status> TryRename(Thread& thread, std::string source, std::string target);
-  Task<std::optional<InodePermissions>> RefreshInode(InodeId inode);
 
-  SimulatedClient& client_;
-  std::map<pid_t, Thread> threads_;
-  std::map<InodeId, Inode> inodes_;
-  std::map<std::string, InodeId> entries_;
+  Runtime& runtime_;
+  SimulatedCallers callers_;
+  Thread& refresh_thread_ = callers_.AddThread({.id = kRefreshThreadId, .is_inspectable = true});
+  std::map<uint64_t, Request> requests_;
+  uint64_t last_request_id_ = 0;
+  std::map<uint64_t, Inode> inodes_;
+  std::map<std::string, uint64_t> entries_;
   uint64_t attribute_version_ = 0;
   size_t discarded_reply_count_ = 0;
-  KernelPermissions kernel_permissions_;
-  PermissionChecker permissions_;
-  AttributeResolver resolver_;
+  std::optional<RoutingFileSystem> file_system_;
 };
 
 }  // namespace rowan

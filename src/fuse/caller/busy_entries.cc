@@ -1,5 +1,4 @@
-#include "fuse/caller/busy_entries.h"
-
+// Searches all processes for the names that the kernel must not forget: see LiveFileSystem::ReplyLookupError.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
@@ -11,23 +10,21 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "fuse/caller/kernel_stack.h"
-#include "fuse/caller/process_status.h"
-#include "fuse/caller/system_call.h"
+#include "fuse/caller/proc_inspector.h"
 
 namespace rowan {
 namespace {
 
-using Entries = std::vector<BusyEntries::Entry>;
+using Entries = std::vector<EntryName>;
 using Outcomes = std::vector<Result<bool>>;
 
 // Neither call sends a FUSE request.
-BusyEntries::Entry ReadWorkingDirectory(const std::filesystem::path& process, const Entries& entries) {
+EntryName ReadWorkingDirectory(const std::filesystem::path& process, const Entries& entries) {
   std::error_code error;
   struct statx status{};
   const std::filesystem::path link = process / "cwd";
   std::string name = std::filesystem::read_symlink(link, error).filename();
-  if (std::ranges::count(entries, name, &BusyEntries::Entry::name) == 0 ||
+  if (std::ranges::count(entries, name, &EntryName::name) == 0 ||
       statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
     return {};
   }
@@ -54,10 +51,6 @@ Outcomes SearchProcesses(const Entries& entries) {
         std::ranges::any_of(mount_tables, [&](const auto& table) { return LeadsToMountPoint(table.second, name); }));
   }
   return outcomes;
-}
-
-Task<Result<Outcomes>> RunScan(PosixRuntime& runtime, Entries entries, Duration timeout) {
-  co_return co_await InspectCaller(runtime, std::bind_front(SearchProcesses, std::move(entries)), timeout);
 }
 
 }  // namespace
@@ -89,15 +82,12 @@ bool LeadsToMountPoint(std::string_view mount_table, std::string_view name) {
   });
 }
 
-BusyEntries::BusyEntries(PosixRuntime& runtime)
-    : runtime_(runtime),
-      scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
-             std::bind_front(RunScan, std::ref(runtime))) {}
+Task<Result<Outcomes>> ProcInspector::ScanForEntries(PosixRuntime& runtime, Entries entries, Duration timeout) {
+  co_return co_await InspectCaller(runtime, std::bind_front(SearchProcesses, std::move(entries)), timeout);
+}
 
-Task<bool> BusyEntries::IsBusy(pid_t thread_id, Entry entry) {
-  // The lookup of a cached name runs below fuse_dentry_revalidate instead.
-  if ((co_await FindStackOfDirectoryRequest(runtime_, thread_id)).Contains("fuse_lookup")) co_return false;
-  const Result<bool> is_busy = co_await scans_.Submit(std::move(entry));
+Task<bool> ProcInspector::IsEntryBusy(EntryName entry) {
+  const Result<bool> is_busy = co_await entry_scans_.Submit(std::move(entry));
   co_return is_busy.ok() && *is_busy;
 }
 

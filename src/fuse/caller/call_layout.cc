@@ -1,5 +1,6 @@
 #include "fuse/caller/call_layout.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -38,6 +39,11 @@ std::vector<size_t> ComputePartLengths(std::span<const iovec> buffers, size_t re
   return lengths;
 }
 
+// Each buffer touches at most two pages that it does not fill.
+bool MayFillRequest(const SystemCall& call, uint64_t request_bytes, size_t request_page_count, size_t page_bytes) {
+  return request_bytes / page_bytes + 2 * (call.is_vectored ? call.count : 1) >= request_page_count;
+}
+
 bool CallPart::IsOfExecutedProgram() const { return GetRequiredBits(open_flags) == S_IXOTH; }
 
 CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_count) {
@@ -49,6 +55,26 @@ CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_co
     layout.part_lengths = ComputePartLengths(layout.buffers, request_page_count, getpagesize());
   }
   return layout;
+}
+
+std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuation, size_t request_page_count) {
+  CallLayout layout = ReadCallLayout(part.thread_id, CallKind::kWrite, request_page_count);
+  const std::vector<size_t> indexes = layout.ListPossibleIndexes(part.range);
+  if (indexes.empty() || (may_be_continuation ? indexes.back() : indexes.front()) > 0) return std::nullopt;
+  if (layout.length == part.range.length) return Buffer();
+  rlimit limit{};
+  // The kernel shortens a call that would pass the caller's limit on file sizes.
+  if (prlimit(part.thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
+      limit.rlim_cur < part.range.offset + layout.length) {
+    return std::nullopt;
+  }
+  size_t skipped_bytes = 0;
+  for (iovec& buffer : layout.buffers) {
+    const size_t length = std::min(buffer.iov_len, part.range.length - skipped_bytes);
+    buffer = {static_cast<char*>(buffer.iov_base) + length, buffer.iov_len - length};
+    skipped_bytes += length;
+  }
+  return ReadCallerMemory(part.thread_id, layout.buffers);
 }
 
 }  // namespace rowan

@@ -35,7 +35,11 @@ struct CallLayout {
 };
 
 std::vector<size_t> ComputePartLengths(std::span<const iovec> buffers, size_t request_page_count, size_t page_bytes);
+// False if a request of `call` with `request_bytes` is certain to have room for more pages, and so is the call's last.
+bool MayFillRequest(const SystemCall& call, uint64_t request_bytes, size_t request_page_count, size_t page_bytes);
 // The thread's current call, with parts only if it is of `kind`. It blocks as ReadSystemCall does.
 CallLayout ReadCallLayout(pid_t thread_id, CallKind kind, size_t request_page_count);
+// The bytes that follow the write `part` in its call. Empty unless `part` is certain to be the call's first.
+std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuation, size_t request_page_count);
 
 }  // namespace rowan

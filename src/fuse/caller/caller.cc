@@ -15,10 +15,10 @@ Caller::Caller(const fuse_ctx& context, CallerInspector& inspector, bool squashe
       is_squashed_(squashes_root && user_id_ == 0) {
   if (!is_squashed_) return;
   user_id_ = group_id_ = kNobodyId;
-  credentials_ = Credentials{kNobodyId};
+  credentials_ = CallerCredentials{kNobodyId};
 }
 
-const Credentials* Caller::FindCredentials() {
+const CallerCredentials* Caller::FindCredentials() {
   if (!std::exchange(is_inspected_, true)) credentials_ = inspector_.FindCredentials(thread_id_);
   // overlayfs, nfsd and io_uring can act with other credentials than the thread's.
   return credentials_ && credentials_->user_id == user_id_ ? &*credentials_ : nullptr;
@@ -29,7 +29,7 @@ bool Caller::IsInGroup(gid_t group_id) {
 }
 
 bool Caller::HasCapability(int capability, const Attributes& inode) {
-  const Credentials* const credentials = FindCredentials();
+  const CallerCredentials* const credentials = FindCredentials();
   if (credentials == nullptr) return user_id_ == 0;
   return (credentials->capabilities >> capability & 1) != 0 &&
          inspector_.AreIdsMapped(thread_id_, inode.user_id, inode.group_id);

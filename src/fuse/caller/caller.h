@@ -19,6 +19,7 @@ class Caller {
   // With `squashes_root`, root is nobody, without further groups or capabilities.
   Caller(const fuse_ctx& context, CallerInspector& inspector, bool squashes_root);
 
+  CallerInspector& inspector() const { return inspector_; }
   uid_t user_id() const { return user_id_; }
   gid_t group_id() const { return group_id_; }
   // 0 for a thread outside this process's PID namespace.
@@ -36,7 +37,7 @@ class Caller {
 
  private:
   // Null if they are unknown.
-  const Credentials* FindCredentials();
+  const CallerCredentials* FindCredentials();
 
   CallerInspector& inspector_;
   uid_t user_id_;
@@ -44,7 +45,7 @@ class Caller {
   pid_t thread_id_;
   bool is_squashed_;
   bool is_inspected_ = is_squashed_;
-  std::optional<Credentials> credentials_;
+  std::optional<CallerCredentials> credentials_;
 };
 
 // The setuid and setgid bits that `file` loses when `caller` changes its owner, or its data without CAP_FSETID.

@@ -2,33 +2,78 @@
 // behavior without it. ProcInspector reads them from /proc, and the simulator has its own.
 #pragma once
 
-#include "fuse/caller/system_call.h"
+#include <set>
+
+#include "fuse/caller/call_layout.h"
+#include "runtime/runtime.h"
 
 namespace rowan {
 
-// Why the kernel has sent a LOOKUP, or the GETATTR of a directory.
-enum class RequestOrigin : uint8_t {
-  kUnknown,
-  kPermissionCheck,
-  kRevalidation,  // Of a name that the kernel has cached.
+// Why the kernel has sent a LOOKUP, or the GETATTR of a directory. All fields are false if that is unknown.
+struct RequestOrigin {
+  bool is_known = false;
+  bool is_permission_check = false;
+  bool is_revalidation = false;      // The kernel has the name cached.
+  bool is_first_lookup = false;      // It does not.
+  bool is_of_renamed_entry = false;  // Of a rename's source or target, and not of a directory on their paths.
 };
 
-struct Credentials {
+// The request for which a thread waits. It decides which kernel locks the thread can hold.
+enum class WaitingRequest : uint8_t { kPathWalk, kWrite, kOther };
+
+struct CallerCredentials {
   uid_t user_id = 0;  // For file systems.
   std::vector<uint64_t> group_ids;
   uint64_t capabilities = 0;
+};
+
+struct EntryName {
+  std::string name;
+  InodeId directory_inode;  // Set if the name may be that of a working directory.
 };
 
 class CallerInspector {
  public:
   virtual ~CallerInspector() = default;
 
+  // The call in progress.
   virtual Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) = 0;
-  // With `is_in_path_walk`, it does not wait for an execve that blocks the inspection.
-  virtual Task<CallKind> FindCallKind(pid_t thread_id, bool is_in_path_walk) = 0;
-  virtual std::optional<Credentials> FindCredentials(pid_t thread_id) = 0;
+  virtual Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) = 0;
+  // As ReadCallLayout and ReadLaterParts.
+  virtual Task<CallLayout> FindReadLayout(pid_t thread_id, size_t request_page_count) = 0;
+  virtual Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool may_be_continuation,
+                                                     size_t request_page_count) = 0;
+
+  // Its rights.
+  virtual std::optional<CallerCredentials> FindCredentials(pid_t thread_id) = 0;
   // Whether the thread's user namespace has both ids.
   virtual bool AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) = 0;
+  // The setting fs.protected_SUBJECT, or its strictest level if that is unknown.
+  virtual int GetProtectionLevel(std::string_view subject) = 0;
+
+  // The state of a thread. FindRunTime returns its CPU time, or Duration::max() if it sleeps or has exited.
+  virtual std::optional<Duration> FindRunTime(pid_t thread_id) = 0;
+  // Whether it sleeps until a page is unlocked or written.
+  virtual bool IsWaitingForPage(pid_t thread_id) = 0;
+  // Those that are pending and not blocked. Bit N - 1 is signal N.
+  virtual uint64_t FindSignals(pid_t thread_id) = 0;
+  virtual bool IsBeingKilled(pid_t thread_id) = 0;
+  virtual bool HasExited(pid_t thread_id) = 0;
+
+  // Its process, whose id is 0 if it is unknown.
+  virtual pid_t FindProcess(pid_t thread_id) = 0;
+  virtual bool IsUnmountCommand(pid_t thread_id) = 0;
+  // The inode numbers of the TCP sockets of an smbd. Empty for another program.
+  virtual std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) = 0;
+  // False only if the smbd is certain to close a file for its client's CLOSE.
+  virtual bool MayBeSambaCleanup(pid_t process_id) = 0;
+  // The kernel tells a FUSE server nothing about mmap. True also if the thread's mappings are unknown.
+  virtual Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) = 0;
+
+  // Searches of all processes. This one returns once each runnable thread with `node` open has run or slept.
+  virtual Task<> WaitForPreemptedFileUsers(uint64_t node) = 0;
+  // Whether the name leads to a mount point within a Rowan mount, or is that of a working directory.
+  virtual Task<bool> IsEntryBusy(EntryName entry) = 0;
 };
 
 }  // namespace rowan

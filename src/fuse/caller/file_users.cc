@@ -1,12 +1,14 @@
-#include "fuse/caller/file_users.h"
-
+// Waits for threads that may use a page of a file after the kernel has dropped it. A splice finds its page and then
+// reads the file size, with no lock and no sleep in between, so no request or notification waits for a thread that is
+// preempted there (journal/page-cache.md). The search covers all processes, because one that has received its
+// descriptor through a socket can splice a cached page without any request.
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <memory>
 
-#include "fuse/caller/process_status.h"
+#include "fuse/caller/proc_inspector.h"
 #include "fuse/caller/thread_progress.h"
 
 namespace rowan {
@@ -40,7 +42,8 @@ std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
     if (checks_descriptors_first && !MayHaveInodeOpen(thread_ids.back(), inode)) continue;
     std::vector<ThreadProgress> threads;
     for (const pid_t thread_id : thread_ids) {
-      if (ThreadProgress thread(thread_id); thread.HasAdvanced() == false) threads.push_back(thread);
+      if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadRunTime(thread_id)) == false)
+        threads.push_back(thread);
     }
     if (!threads.empty() && (checks_descriptors_first || MayHaveInodeOpen(thread_ids.back(), inode))) {
       users.insert(users.end(), threads.begin(), threads.end());
@@ -51,13 +54,15 @@ std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
 
 }  // namespace
 
-Task<> WaitForPreemptedFileUsers(PosixRuntime& runtime, InodeId inode) {
+Task<> ProcInspector::WaitForPreemptedFileUsers(uint64_t node) {
   const auto users = std::make_shared<std::vector<ThreadProgress>>();
-  co_await runtime.RunBlocking([=] { *users = ListRunnableUsers(inode); });
+  co_await runtime_.RunBlocking([=] { *users = ListRunnableUsers(InodeId(node)); });
   while (true) {
-    std::erase_if(*users, [](ThreadProgress& thread) { return thread.HasAdvanced().value_or(true); });
+    std::erase_if(*users, [](ThreadProgress& thread) {
+      return thread.HasAdvanced(ReadRunTime(thread.thread_id())).value_or(true);
+    });
     if (users->empty()) co_return;
-    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+    co_await runtime_.Sleep(ThreadProgress::kPollInterval);
   }
 }
 

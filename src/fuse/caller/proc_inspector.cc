@@ -1,12 +1,16 @@
 #include "fuse/caller/proc_inspector.h"
 
-#include <unistd.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <sys/wait.h>
 
-#include "fuse/caller/kernel_stack.h"
-#include "fuse/caller/process_status.h"
+#include <csignal>
+#include <fstream>
 
 namespace rowan {
 namespace {
+
+constexpr size_t kMaxCallFileCount = 64;
 
 // Each line of the map has the first id inside the namespace, the first id in the reader's, and a count.
 bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
@@ -17,31 +21,94 @@ bool IsIdMapped(pid_t thread_id, std::string_view map_name, uint64_t id) {
   return false;
 }
 
+// Parses the text of /proc/PID/maps. It ignores the device, so another file system's inode may match.
+bool ListsSharedWritableMapping(std::string_view maps_text, uint64_t node) {
+  constexpr size_t kPermissionsIndex = 1;
+  constexpr size_t kInodeIndex = 4;
+  const std::string inode_text = std::to_string(node);
+  for (const absl::string_view line : absl::StrSplit(absl::string_view(maps_text.data(), maps_text.size()), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', kInodeIndex + 1));
+    if (fields.size() <= kInodeIndex || fields[kInodeIndex] != inode_text) continue;
+    const std::string& permissions = fields[kPermissionsIndex];
+    if (permissions.ends_with('s') && permissions.find('w') != std::string::npos) return true;
+  }
+  return false;
+}
+
+Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) {
+  co_await runtime.RunBlocking(std::move(function));
+  co_return Status{};
+}
+
 }  // namespace
 
-Task<RequestOrigin> ProcInspector::FindRequestOrigin(pid_t thread_id) {
-  static const bool kCanReadStacks = !ReadKernelStack(gettid()).empty();
-  if (!kCanReadStacks) co_return RequestOrigin::kUnknown;
-  const KernelStack stack = co_await FindStackOfDirectoryRequest(runtime_, thread_id);
-  if (stack.Contains("fuse_do_getattr") && stack.Contains("fuse_permission")) co_return RequestOrigin::kPermissionCheck;
-  co_return stack.Contains("fuse_dentry_revalidate") ? RequestOrigin::kRevalidation : RequestOrigin::kUnknown;
+Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout) {
+  co_return (co_await RunWithTimeout(runtime, timeout, RunOnWorker(runtime, std::move(function)))).ok();
 }
 
-Task<CallKind> ProcInspector::FindCallKind(pid_t thread_id, bool is_in_path_walk) {
-  const auto find_call = is_in_path_walk ? FindCallOfDirectoryRequest : FindSystemCall;
-  co_return (co_await find_call(runtime_, thread_id)).kind;
-}
+ProcInspector::ProcInspector(PosixRuntime& runtime)
+    : runtime_(runtime),
+      entry_scans_(runtime, {.max_in_flight = 1, .timeout = 2 * kInspectionTimeout},
+                   std::bind_front(ScanForEntries, std::ref(runtime))),
+      call_files_(kMaxCallFileCount) {}
 
-std::optional<Credentials> ProcInspector::FindCredentials(pid_t thread_id) {
+std::optional<CallerCredentials> ProcInspector::FindCredentials(pid_t thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");
   const std::vector<uint64_t> user_ids = ParseStatusField(status, "Uid", 10);  // Real, effective, saved, file system.
   const std::vector<uint64_t> effective = ParseStatusField(status, "CapEff", 16);
   if (user_ids.empty() || effective.empty()) return std::nullopt;
-  return Credentials{static_cast<uid_t>(user_ids.back()), ParseStatusField(status, "Groups", 10), effective.front()};
+  return CallerCredentials{static_cast<uid_t>(user_ids.back()), ParseStatusField(status, "Groups", 10),
+                           effective.front()};
 }
 
 bool ProcInspector::AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) {
   return IsIdMapped(thread_id, "uid_map", user_id) && IsIdMapped(thread_id, "gid_map", group_id);
+}
+
+int ProcInspector::GetProtectionLevel(std::string_view subject) {
+  int level = 0;
+  return std::ifstream(fmt::format("/proc/sys/fs/protected_{}", subject)) >> level ? level : 2;
+}
+
+bool ProcInspector::IsWaitingForPage(pid_t thread_id) {
+  const std::string function_name = ReadProcessFile(thread_id, "wchan");
+  const auto contains = [&](std::string_view text) { return function_name.find(text) != std::string::npos; };
+  // The last two are the names before Linux 5.16.
+  return contains("folio_") || contains("lock_page") || contains("wait_on_page");
+}
+
+uint64_t ProcInspector::FindSignals(pid_t thread_id) {
+  return ReadProcessStatus(thread_id).value_or(ProcessStatus{}).deliverable_signals;
+}
+
+// do_exit sets the exit code, then drops the address space, and then closes the files.
+bool ProcInspector::IsBeingKilled(pid_t thread_id) {
+  // Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
+  // exiting, so its process is not in that part of execve.
+  if (!ReadProcessFile(thread_id, "statm").starts_with("0 ")) return false;
+  const std::string stat = ReadProcessFile(thread_id, "stat");
+  // The exit code is field 52. Field 2 is the name, in parentheses, which may contain any character.
+  constexpr size_t kExitCodeIndex = 50;
+  const std::vector<std::string> fields = absl::StrSplit(stat.substr(std::min(stat.rfind(')'), stat.size())), ' ');
+  int exit_code = 0;
+  return fields.size() > kExitCodeIndex && absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code) &&
+         WIFSIGNALED(exit_code);
+}
+
+// Signal 0 only tests whether the thread is the first of its process, which spares most callers a read of /proc.
+pid_t ProcInspector::FindProcess(pid_t thread_id) {
+  if (tgkill(thread_id, thread_id, 0) == 0) return thread_id;
+  return ReadProcessStatus(thread_id).value_or(ProcessStatus{}).process_id;
+}
+
+bool ProcInspector::IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(thread_id, "comm") == "umount\n"; }
+
+Task<bool> ProcInspector::MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) {
+  const bool is_unmapped = co_await InspectCaller(runtime_, [thread_id, node] {
+    const std::string text = ReadProcessFile(thread_id, "maps");
+    return !text.empty() && !ListsSharedWritableMapping(text, node);
+  });
+  co_return !is_unmapped;
 }
 
 }  // namespace rowan

@@ -1,21 +1,66 @@
-// The CallerInspector of a real mount.
+// The CallerInspector of a real mount. The longer methods have their own source files in this directory.
 #pragma once
 
+#include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/process_status.h"
+#include "runtime/batcher.h"
+#include "runtime/posix_runtime.h"
 
 namespace rowan {
 
+inline constexpr Duration kInspectionTimeout = 1s;
+
+// Runs `function` on a worker thread. Returns false after `timeout`, while it may still be running.
+Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout);
+
+// For a read of /proc that takes a kernel lock which the caller's process may hold until it gets a reply. Returns the
+// result of `inspect`, which owns what it uses, or T() after `timeout`.
+template <typename Function, typename T = std::invoke_result_t<Function>>
+Task<T> InspectCaller(PosixRuntime& runtime, Function inspect, Duration timeout = kInspectionTimeout) {
+  const auto result = std::make_shared<T>();
+  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); }, timeout);
+  co_return is_complete ? std::move(*result) : T();
+}
+
+// Parses the text of /proc/PID/mountinfo: whether `name` is on the path from the root of any Rowan mount to a mount
+// point within it.
+bool LeadsToMountPoint(std::string_view mount_table, std::string_view name);
+
 class ProcInspector final : public CallerInspector {
  public:
-  explicit ProcInspector(PosixRuntime& runtime) : runtime_(runtime) {}
+  explicit ProcInspector(PosixRuntime& runtime);
 
   Task<RequestOrigin> FindRequestOrigin(pid_t thread_id) override;
-  Task<CallKind> FindCallKind(pid_t thread_id, bool is_in_path_walk) override;
-  std::optional<Credentials> FindCredentials(pid_t thread_id) override;
+  Task<SystemCall> FindSystemCall(pid_t thread_id, WaitingRequest request) override;
+  Task<CallLayout> FindReadLayout(pid_t thread_id, size_t request_page_count) override;
+  Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool may_be_continuation,
+                                             size_t request_page_count) override;
+  std::optional<CallerCredentials> FindCredentials(pid_t thread_id) override;
   bool AreIdsMapped(pid_t thread_id, uid_t user_id, gid_t group_id) override;
+  int GetProtectionLevel(std::string_view subject) override;
+  std::optional<Duration> FindRunTime(pid_t thread_id) override { return ReadRunTime(thread_id); }
+  bool IsWaitingForPage(pid_t thread_id) override;
+  uint64_t FindSignals(pid_t thread_id) override;
+  bool IsBeingKilled(pid_t thread_id) override;
+  bool HasExited(pid_t thread_id) override { return HasThreadExited(thread_id); }
+  pid_t FindProcess(pid_t thread_id) override;
+  bool IsUnmountCommand(pid_t thread_id) override;
+  std::optional<std::set<uint64_t>> ListSambaSockets(pid_t process_id) override;
+  bool MayBeSambaCleanup(pid_t process_id) override;
+  Task<bool> MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) override;
+  Task<> WaitForPreemptedFileUsers(uint64_t node) override;
+  Task<bool> IsEntryBusy(EntryName entry) override;
 
  private:
+  static Task<Result<std::vector<Result<bool>>>> ScanForEntries(PosixRuntime& runtime, std::vector<EntryName> entries,
+                                                                Duration timeout);
+  // Empty unless a short poll finds the thread asleep.
+  std::optional<SystemCall> TryReadCallOfWriter(pid_t thread_id);
+
   PosixRuntime& runtime_;
+  Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
+  LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent writers.
 };
 
 }  // namespace rowan

@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <elf.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -14,7 +13,6 @@
 #include <thread>
 
 #include "fuse/caller/process_status.h"
-#include "runtime/file_descriptor.h"
 
 namespace rowan {
 namespace {
@@ -36,10 +34,6 @@ std::vector<Element> ReadArray(const FileDescriptor& file, uint64_t offset, uint
   const ssize_t read_bytes = pread(file.get(), elements.data(), byte_count, static_cast<off_t>(offset));
   if (read_bytes != static_cast<ssize_t>(byte_count)) return {};
   return elements;
-}
-
-FileDescriptor OpenProcessFile(pid_t process_id, std::string_view name) {
-  return FileDescriptor(open(fmt::format("/proc/{}/{}", process_id, name).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 // Returns the range of the first line of `maps`, the text of /proc/PID/maps, that contains `name`; or an empty range.

@@ -1,8 +1,11 @@
 #include "fuse/caller/process_status.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <charconv>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -16,6 +19,10 @@ std::optional<uint64_t> ParseField(std::string_view text, std::string_view name,
 }
 
 }  // namespace
+
+FileDescriptor OpenProcessFile(pid_t thread_id, std::string_view name) {
+  return FileDescriptor(open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
+}
 
 std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
   std::string text;
@@ -66,6 +73,18 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
 
 std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id) {
   return ParseProcessStatus(ReadProcessFile(thread_id, "status"));
+}
+
+bool HasThreadExited(pid_t thread_id) { return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH; }
+
+std::optional<Duration> ReadRunTime(pid_t thread_id) {
+  const std::string status = ReadProcessFile(thread_id, "status");
+  if (status.empty() && !HasThreadExited(thread_id)) return std::nullopt;
+  if (status.find("\nState:\tR") == std::string::npos) return Duration::max();
+  const std::vector<uint64_t> fields = ParseNumbers(ReadProcessFile(thread_id, "schedstat"), 10);
+  // A kernel whose scheduler statistics are off always reports 0.
+  if (fields.empty() || fields.front() == 0) return std::nullopt;
+  return std::chrono::nanoseconds(fields.front());
 }
 
 }  // namespace rowan

@@ -9,6 +9,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
+#include "runtime/file_descriptor.h"
+
 namespace rowan {
 
 struct ProcessStatus {
@@ -18,6 +21,7 @@ struct ProcessStatus {
   uint64_t deliverable_signals = 0;
 };
 
+FileDescriptor OpenProcessFile(pid_t thread_id, std::string_view name);
 // The text of /proc/THREAD_ID/NAME; empty if it cannot be read.
 std::string ReadProcessFile(pid_t thread_id, std::string_view name);
 // The numeric entries of a directory below /proc, which may vanish at any time.
@@ -31,5 +35,8 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text);
 // Empty if the thread has exited or is not visible. Unlike /proc/PID/stat, this takes no lock that a thread can hold
 // while it waits for a FUSE reply.
 std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id);
+// As CallerInspector::HasExited and FindRunTime, on any thread.
+bool HasThreadExited(pid_t thread_id);
+std::optional<Duration> ReadRunTime(pid_t thread_id);
 
 }  // namespace rowan

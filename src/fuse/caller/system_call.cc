@@ -1,6 +1,5 @@
 #include "fuse/caller/system_call.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -11,15 +10,15 @@
 #include <cstring>
 #include <thread>
 
+#include "base/units.h"
 #include "fuse/caller/process_status.h"
-#include "runtime/file_descriptor.h"
-#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
 
 // The kernel shows the registers only of a sleeping thread, and the caller may have been preempted before it slept.
 constexpr Duration kFirstRetryDelay = std::chrono::microseconds(10);
+constexpr Duration kMaxRetryDelay = 500ms;
 
 using Arguments = std::array<uint64_t, 6>;
 
@@ -91,11 +90,6 @@ SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
   }
 }
 
-Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) {
-  co_await runtime.RunBlocking(std::move(function));
-  co_return Status{};
-}
-
 }  // namespace
 
 // The text is the decimal number, then the arguments, the stack pointer and the instruction pointer as " 0x...".
@@ -118,13 +112,16 @@ SystemCall ParseSystemCall(std::string_view text) {
   return stack_pointer != 0 ? DescribeCall(number, arguments) : SystemCall{};
 }
 
+std::optional<SystemCall> TryReadSystemCall(const FileDescriptor& file) {
+  std::array<char, 256> bytes{};
+  const std::string_view text(bytes.data(), std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
+  return text.starts_with("running") ? std::nullopt : std::optional(ParseSystemCall(text));
+}
+
 SystemCall ReadSystemCall(pid_t thread_id) {
-  const FileDescriptor file(open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  for (Duration delay = kFirstRetryDelay; delay < kInspectionTimeout / 2; delay *= 2) {
-    std::array<char, 256> bytes{};
-    const ssize_t size = pread(file.get(), bytes.data(), bytes.size(), 0);
-    const std::string_view text(bytes.data(), std::max<ssize_t>(size, 0));
-    if (!text.starts_with("running")) return ParseSystemCall(text);
+  const FileDescriptor file = OpenProcessFile(thread_id, "syscall");
+  for (Duration delay = kFirstRetryDelay; delay < kMaxRetryDelay; delay *= 2) {
+    if (const std::optional<SystemCall> call = TryReadSystemCall(file)) return *call;
     std::this_thread::sleep_for(delay);
   }
   return {};
@@ -150,14 +147,6 @@ std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>
     return std::nullopt;
   }
   return data;
-}
-
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout) {
-  co_return (co_await RunWithTimeout(runtime, timeout, RunOnWorker(runtime, std::move(function)))).ok();
-}
-
-Task<SystemCall> FindSystemCall(PosixRuntime& runtime, pid_t thread_id) {
-  return InspectCaller(runtime, [thread_id] { return ReadSystemCall(thread_id); });
 }
 
 }  // namespace rowan

@@ -8,15 +8,12 @@
 #include <sys/types.h>
 #include <sys/uio.h>
 
-#include <functional>
-#include <memory>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
-#include "runtime/posix_runtime.h"
+#include "runtime/file_descriptor.h"
 
 namespace rowan {
 
@@ -45,25 +42,12 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These three take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// `file` is a /proc/TID/syscall. Empty while the thread is running.
+std::optional<SystemCall> TryReadSystemCall(const FileDescriptor& file);
 SystemCall ReadSystemCall(pid_t thread_id);
 // The buffers of a kRead or kWrite, as addresses of the thread. Empty if they cannot be read.
 std::vector<iovec> ReadCallBuffers(pid_t thread_id, const SystemCall& call);
 std::optional<Buffer> ReadCallerMemory(pid_t thread_id, const std::vector<iovec>& buffers);
-
-inline constexpr Duration kInspectionTimeout = 1s;
-
-// Runs `function` on a worker thread. Returns false after `timeout`, while it may still be running.
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout);
-
-// Returns the result of `inspect`, which owns what it uses, or T() after `timeout`.
-template <typename Function, typename T = std::invoke_result_t<Function>>
-Task<T> InspectCaller(PosixRuntime& runtime, Function inspect, Duration timeout = kInspectionTimeout) {
-  const auto result = std::make_shared<T>();
-  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); }, timeout);
-  co_return is_complete ? std::move(*result) : T();
-}
-
-Task<SystemCall> FindSystemCall(PosixRuntime& runtime, pid_t thread_id);
 
 }  // namespace rowan

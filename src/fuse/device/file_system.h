@@ -93,6 +93,7 @@ class FileSystem {
 
   FuseConnection& connection() const { return connection_; }
   DirectoryOffsets& directory_offsets() { return connection_.directory_offsets(); }
+  CallerInspector& inspector() const { return connection_.inspector(); }
   Runtime& runtime() const { return connection_.runtime(); }
 
  private:

@@ -42,30 +42,41 @@ long OpenByHandle(const std::string& mount_point, dev_t device_number, uint64_t 
   return descriptor;
 }
 
-long OpenThroughProcess(dev_t device_number, uint64_t node) {
-  glob_t paths{};
-  glob("/proc/[0-9]*/fd/*", GLOB_NOSORT, nullptr, &paths);
-  long descriptor = -1;
-  for (size_t index = 0; descriptor < 0 && index < paths.gl_pathc; ++index) {
-    const auto status = ReadCachedStatus(AT_FDCWD, paths.gl_pathv[index], device_number);
-    if (status && status->stx_ino == node) descriptor = syscall(SYS_openat, AT_FDCWD, paths.gl_pathv[index], O_PATH);
-  }
-  globfree(&paths);
-  return descriptor;
+std::optional<InodeStatus> ReadNodeStatus(int directory, const char* path, const InodeProbe& probe) {
+  const auto status = ReadCachedStatus(directory, path, probe.device_number);
+  if (!status || status->stx_ino != probe.node) return std::nullopt;
+  return InodeStatus{status->stx_mode, status->stx_uid, status->stx_gid, status->stx_nlink, status->stx_size};
 }
 
 }  // namespace
 
-std::optional<InodePermissions> ProbeInode(const std::string& mount_point, dev_t device_number, uint64_t node) {
-  int descriptor = static_cast<int>(OpenByHandle(mount_point, device_number, node));
-  if (descriptor < 0 && errno != ESTALE) descriptor = static_cast<int>(OpenThroughProcess(device_number, node));
+std::string InodeProbe::FindLink(const std::string& process) const {
+  glob_t paths{};
+  glob(("/proc/" + process + "/fd/*").c_str(), GLOB_NOSORT, nullptr, &paths);
+  std::string link;
+  for (size_t index = 0; link.empty() && index < paths.gl_pathc; ++index) {
+    if (ReadStatus(paths.gl_pathv[index])) link = paths.gl_pathv[index];
+  }
+  globfree(&paths);
+  return link;
+}
+
+std::optional<InodeStatus> InodeProbe::ReadStatus(const std::string& link) const {
+  return ReadNodeStatus(AT_FDCWD, link.c_str(), *this);
+}
+
+std::optional<InodeStatus> InodeProbe::Refresh(std::string link) const {
+  int descriptor = link.empty() ? static_cast<int>(OpenByHandle(mount_point, device_number, node)) : -1;
+  if (link.empty() && descriptor < 0 && errno != ESTALE) link = FindLink("[0-9]*");
+  if (!link.empty()) descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, link.c_str(), O_PATH));
   if (descriptor < 0) return std::nullopt;
-  struct statx reply{};
-  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply);
-  const auto status = ReadCachedStatus(descriptor, "", device_number);
+  // The link may lead to another file by now.
+  if (struct statx reply{}; ReadNodeStatus(descriptor, "", *this)) {
+    statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply);
+  }
+  const std::optional<InodeStatus> status = ReadNodeStatus(descriptor, "", *this);
   syscall(SYS_close, descriptor);
-  if (!status || status->stx_ino != node) return std::nullopt;
-  return InodePermissions{status->stx_mode, status->stx_uid, status->stx_gid, status->stx_nlink};
+  return status;
 }
 
 }  // namespace rowan

@@ -21,15 +21,14 @@ bool ExpectsReply(uint32_t opcode) {
 
 }  // namespace
 
-RequestDispatcher::RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, fuse_session& library,
-                                     FileSystem& file_system)
+RequestDispatcher::RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, FuseConnection& connection)
     : supervisor_(supervisor),
-      library_(library),
-      file_system_(file_system),
+      connection_(connection),
+      file_system_(connection.file_system()),
       device_(supervisor.mount().device.get()),
       request_count_(runtime.metrics().GetValue("fuse_requests_total")),
       init_record_(&supervisor.retained_memory(), RecordKind::kFuseConnection),
-      slots_(supervisor.request_file(), file_system.ReceivesWrites()),
+      slots_(supervisor.request_file(), file_system_.ReceivesWrites()),
       threads_(runtime, device_, slots_, *this) {}
 
 RequestDispatcher::~RequestDispatcher() { file_system_.SetRequestFilter(nullptr); }
@@ -92,7 +91,6 @@ bool RequestDispatcher::TryAnswerConcurrently(RequestSlot& request) {
 
 void RequestDispatcher::HandleRequest(RequestSlot& request) {
   ++request_count_;
-  TranslateRequest(request.GetMessage());
   const fuse_in_header header = request.header;  // A reply frees the slot.
   if (ExpectsReply(header.opcode)) requests_.emplace(header.unique, &request);
   if (header.opcode == FUSE_INIT) {
@@ -102,26 +100,14 @@ void RequestDispatcher::HandleRequest(RequestSlot& request) {
   } else if (header.opcode == FUSE_INTERRUPT) {
     HandleInterrupt(header.unique, reinterpret_cast<const fuse_interrupt_in*>(request.arguments)->unique);
   } else {
-    const uint64_t previous_context = std::exchange(current_task_context, header.unique);
-    // The kernel's own requests, such as the write-back of mapped pages, have neither a process nor a user.
-    const uint32_t user_id = header.pid == 0 && header.uid == 0 ? kUnknownUserId : header.uid;
-    const uint32_t previous_user_id = std::exchange(current_task_user_id, user_id);
-    if (header.opcode == FUSE_SETXATTR) {
-      std::string message = TranslateSetXattr({request.GetMessage().data(), header.len});
-      ProcessMessage(message);
-    } else {
-      ProcessMessage(request.GetMessage());
-    }
-    current_task_context = previous_context;
-    current_task_user_id = previous_user_id;
+    connection_.Dispatch(request.GetMessage());
   }
   if (!ExpectsReply(header.opcode)) slots_.Free(request);
 }
 
 void RequestDispatcher::HandleInit(std::string message) {
   protocol_minor_version_ = reinterpret_cast<const fuse_init_in*>(&message[sizeof(fuse_in_header)])->minor;
-  kernel_features_ = KernelFeatures(message);
-  ProcessMessage(message);
+  connection_.Dispatch(message);
   on_ready_();
 }
 
@@ -137,12 +123,7 @@ void RequestDispatcher::HandleInterrupt(uint64_t interrupt_id, uint64_t request_
     fuse_in_header header;
     fuse_interrupt_in interrupt;
   } message{{.len = sizeof(message), .opcode = FUSE_INTERRUPT, .unique = interrupt_id}, {request_id}};
-  ProcessMessage({reinterpret_cast<char*>(&message), sizeof(message)});
-}
-
-void RequestDispatcher::ProcessMessage(std::span<char> message) {
-  const fuse_buf buffer{.size = message.size(), .mem = message.data()};
-  fuse_session_process_buf(&library_, &buffer);
+  connection_.Dispatch({reinterpret_cast<char*>(&message), sizeof(message)});
 }
 
 std::vector<uint64_t> RequestDispatcher::ListNodesOfRequests() const {
@@ -176,7 +157,8 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
 
 std::shared_ptr<const WatchedReply> RequestDispatcher::WatchCurrentReply() {
   std::shared_ptr<WatchedReply>& reply = watched_replies_[current_task_context];
-  if (!reply) reply = std::make_shared<WatchedReply>(static_cast<pid_t>(GetCurrentRequest().pid));
+  if (!reply)
+    reply = std::make_shared<WatchedReply>(static_cast<pid_t>(requests_.at(current_task_context)->header.pid));
   return reply;
 }
 

@@ -1,27 +1,18 @@
-// Passes the kernel's requests to libfuse, and tracks each until its reply. In a successor, it first repeats INIT and
-// the requests that its predecessor has left unanswered. A handler's `current_task_context` is its request's id.
+// Passes the kernel's requests to a FuseConnection, and tracks each until its reply. In a successor, it first repeats
+// INIT and the requests that its predecessor has left unanswered.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <fuse_lowlevel.h>
 
 #include "fuse/device/device_threads.h"
-#include "fuse/device/kernel_features.h"
+#include "fuse/device/fuse_connection.h"
 #include "fuse/supervisor/supervisor_link.h"
-#include "runtime/synchronization.h"
 
 namespace rowan {
 
-class FileSystem;
-
-struct WatchedReply {
-  pid_t thread_id = 0;      // Of the request.
-  bool is_written = false;  // Whether the kernel has the reply.
-};
-
 class RequestDispatcher final : private DeviceThreads::Handler {
  public:
-  RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, fuse_session& library, FileSystem& file_system);
+  RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, FuseConnection& connection);
   ~RequestDispatcher() override;
 
   // Calls `on_ready` after INIT, and before any other request.
@@ -33,14 +24,12 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
 
-  // Makes the reply to the current request immediate, and reports it in the result.
+  // As in Kernel.
   std::shared_ptr<const WatchedReply> WatchCurrentReply();
 
   // libfuse must have released the request.
   void DispatchCurrentRequestAgain() { DispatchAgain(*requests_.at(current_task_context)); }
   std::vector<uint64_t> ListNodesOfRequests() const;
-  const fuse_in_header& GetCurrentRequest() const { return requests_.at(current_task_context)->header; }
-  const KernelFeatures& kernel_features() const { return kernel_features_; }
 
  private:
   bool TryAnswerConcurrently(RequestSlot& request) override;
@@ -49,7 +38,6 @@ class RequestDispatcher final : private DeviceThreads::Handler {
 
   void HandleInit(std::string message);
   void HandleInterrupt(uint64_t interrupt_id, uint64_t request_id);
-  void ProcessMessage(std::span<char> message);
   void RepeatRequest(RequestSlot& request);
   void DispatchAgain(RequestSlot& request);
   bool IsUnanswered(const RequestSlot& request) const;
@@ -57,14 +45,13 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   bool WriteError(uint64_t id, int error_number) const;
 
   SupervisorLink& supervisor_;
-  fuse_session& library_;
+  FuseConnection& connection_;
   FileSystem& file_system_;
   const int device_;
   uint64_t& request_count_;
   std::function<void()> on_ready_;
   RetainedRecord init_record_;
   uint32_t protocol_minor_version_ = 0;
-  KernelFeatures kernel_features_;
   Future<Status> disconnection_;
   absl::flat_hash_map<uint64_t, RequestSlot*> requests_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<WatchedReply>> watched_replies_;  // Of some of `requests_`.

@@ -27,9 +27,10 @@ std::string FormatLinkTarget(ReleaseNumber number) { return fmt::format("{}/{}",
 
 }  // namespace
 
-ReleaseFileSystem::ReleaseFileSystem(FuseConnection& connection, ReleaseClient& client, ServerPool& sites,
+ReleaseFileSystem::ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites,
                                      DiskCache& disk_cache)
     : ImmutableFileSystem(connection),
+      device_(connection),
       client_(client),
       sites_(sites),
       content_(sites, disk_cache),
@@ -204,7 +205,7 @@ Task<Status> ReleaseFileSystem::ListReleases(fuse_ino_t directory, DirectoryRepl
   }
   // The kernel caches every listing of this mount, and starts to use one at the empty reply that ends it. This is the
   // one directory that changes, so its cached pages are dropped first.
-  if (reply.empty()) co_await connection().InvalidateContent(directory);
+  if (reply.empty()) co_await connection().InvalidateContent(directory, {});
   co_return reply.Send();
 }
 
@@ -282,7 +283,7 @@ Task<> ReleaseFileSystem::DropIdleEntries(ReleaseNumber number) {
   co_await runtime().Sleep(kForgetDelay);
   if (!IsKnownToKernel(number)) co_return;
   // It is in use. Until it is looked up again, getcwd takes it for deleted and the next invalidation cannot find it.
-  co_await connection().LookUpPath(FormatLinkTarget(number));
+  co_await device_.LookUpPath(FormatLinkTarget(number));
 }
 
 }  // namespace rowan

@@ -9,6 +9,7 @@
 
 #include "client/release_client.h"
 #include "client/release_prefetcher.h"
+#include "fuse/device/device_connection.h"
 #include "fuse/immutable/current_links.h"
 #include "fuse/immutable/immutable_file_system.h"
 #include "fuse/immutable/open_releases.h"
@@ -18,7 +19,7 @@ namespace rowan {
 
 class ReleaseFileSystem final : public ImmutableFileSystem {
  public:
-  ReleaseFileSystem(FuseConnection& connection, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
+  ReleaseFileSystem(DeviceConnection& connection, ReleaseClient& client, ServerPool& sites, DiskCache& disk_cache);
   ~ReleaseFileSystem() override;
 
   // Takes over the pinned jobs of the previous mount, and all state of a predecessor. Call it before serving.
@@ -68,6 +69,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   bool IsKnownToKernel(ReleaseNumber number) const;
   Task<> DropIdleEntries(ReleaseNumber number);
 
+  DeviceConnection& device_;
   ReleaseClient& client_;
   ServerPool& sites_;
   ReleaseContent content_;

@@ -29,13 +29,9 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
       LogWarning("{}", error);
     }
   }
-  FuseConnection connection(runtime, supervisor,
-                            {.mount_point = std::move(options.mount_point),
-                             .source_name = std::move(options.source_name),
-                             .allows_other_users = options.allows_other_users,
-                             .selinux_contexts = options.selinux_contexts,
-                             .is_read_only = true,
-                             .capabilities = ReleaseFileSystem::kCapabilities});
+  const MountOptions mount{std::move(options.mount_point), std::move(options.source_name), options.allows_other_users,
+                           /*is_read_only=*/true, options.selinux_contexts};
+  DeviceConnection connection(runtime, supervisor, {mount, ReleaseFileSystem::kCapabilities});
   ReleaseFileSystem file_system(connection, client, sites, *disk_cache);
   if (options.prefetches) file_system.EnablePrefetching(connection.options().source_name);
   if (options.uses_gateways) file_system.EnableOverflow(connection.options().source_name);

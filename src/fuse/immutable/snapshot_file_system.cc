@@ -5,7 +5,6 @@
 #include <cerrno>
 
 #include "base/checksum.h"
-#include "fuse/caller/kernel_stack.h"
 #include "fuse/immutable/virtual_directory.h"
 #include "fuse/live/permissions.h"
 #include "rpc/schema/snapshot_names.h"
@@ -93,7 +92,7 @@ auto SnapshotFileSystem::FindListKey(fuse_ino_t id) const -> std::optional<NodeK
 
 Task<Status> SnapshotFileSystem::CheckAccess(fuse_req_t request, fuse_ino_t id, uint32_t bits) {
   const Node* node = FindNode(id);
-  Caller caller(*fuse_req_ctx(request), connection().inspector(), node != nullptr && (node->key[0] & kSquashFlag) != 0);
+  Caller caller(*fuse_req_ctx(request), inspector(), node != nullptr && (node->key[0] & kSquashFlag) != 0);
   if (!caller.is_squashed() || FindListKey(id)) {
     co_return Status{};
   }
@@ -142,8 +141,7 @@ Task<Status> SnapshotFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t id
     co_return co_await ImmutableFileSystem::GetAttributes(request, id, file);
   }
   // A path walk needs no times, which saves it the list of all snapshots.
-  if (!(co_await FindStackOfDirectoryRequest(connection().runtime(), fuse_req_ctx(request)->pid))
-           .Contains("fuse_permission")) {
+  if (!(co_await inspector().FindRequestOrigin(fuse_req_ctx(request)->pid)).is_permission_check) {
     ROWAN_CO_ASSIGN_OR_RETURN(const auto snapshots, co_await FetchSnapshots(pool_, *list_key, {}));
     std::string listing;
     for (const SnapshotInfo& snapshot : snapshots) {

@@ -84,7 +84,7 @@ Task<Result<Attributes>> AttributeResolver::RunLookup(pid_t thread_id, LookupQue
   if (!max_inode || thread_id == 0 || uses_kernel_cache_) co_return answer;
   // So that the later lookups of an absent name cost no inspection.
   if (!answer.ok()) max_inodes_.Erase(name);
-  will_repeat = co_await inspector_.FindRequestOrigin(thread_id) == RequestOrigin::kRevalidation;
+  will_repeat = (co_await inspector_.FindRequestOrigin(thread_id)).is_revalidation;
   co_return answer;
 }
 
@@ -94,7 +94,7 @@ Task<bool> AttributeResolver::IsRenameRace(pid_t thread_id) {
   const auto [name, answer] = GetThread(thread_id).previous_lookup;
   const bool has_two_links = HasSameInode(answer, co_await reader_.RunQuery(std::apply(MakePathLookup, name)));
   if (has_two_links) co_return false;
-  const CallKind kind = co_await inspector_.FindCallKind(thread_id, /*is_in_path_walk=*/true);
+  const CallKind kind = (co_await inspector_.FindSystemCall(thread_id, WaitingRequest::kPathWalk)).kind;
   if (kind != CallKind::kRename && kind != CallKind::kUnknown) co_return false;
   Thread& thread = GetThread(thread_id);
   thread.is_last_refused = thread.refusal_count++ < kMaxRefusalCount;
@@ -106,7 +106,7 @@ Task<bool> AttributeResolver::IsDirectoryCheck(pid_t thread_id, InodeId inode) {
       reader_.FindLeasedAttributes(GetAttributesQuery{inode})) {
     co_return false;
   }
-  co_return co_await inspector_.FindRequestOrigin(thread_id) == RequestOrigin::kPermissionCheck;
+  co_return (co_await inspector_.FindRequestOrigin(thread_id)).is_permission_check;
 }
 
 Task<Result<Attributes>> AttributeResolver::AnswerGetAttributes(pid_t thread_id, InodeId inode,
@@ -134,7 +134,7 @@ Task<Result<Attributes>> AttributeResolver::AnswerOpen(Caller& caller, InodeId i
   const bool should_inspect = file.inode == inode && !file.write_lease_holder && GetRequiredBits(flags) != S_IXOTH &&
                               !reader_.FindLeasedAttributes(query);
   if (!should_inspect ||
-      co_await inspector_.FindCallKind(caller.thread_id(), /*is_in_path_walk=*/false) != CallKind::kOpen) {
+      (co_await inspector_.FindSystemCall(caller.thread_id(), WaitingRequest::kOther)).kind != CallKind::kOpen) {
     ROWAN_CO_ASSIGN_OR_RETURN(file, co_await reader_.RunQuery(query));
   }
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckOpen(caller, file, flags));

@@ -1,5 +1,4 @@
-// Chooses the answer to each LOOKUP, GETATTR and OPEN of a live mount. It is the only code that reuses an answer, and
-// knows its callers only through CallerInspector, so it runs in the simulator.
+// Chooses the answer to each LOOKUP, GETATTR and OPEN of a live mount. It is the only code that reuses an answer.
 //
 // I19: a request is answered from a lease, or from a validation that began after its system call did. ViewReader gives
 // that for every query. Requests do not name their call, so saving a query needs a proof:

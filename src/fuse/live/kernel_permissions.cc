@@ -18,7 +18,7 @@ constexpr Duration kMaxUpdateRetryDelay = 50ms;
 constexpr Duration kOwnerWatchDelay = 100ms;
 constexpr Duration kMaxOwnerPollInterval = 1s;
 
-bool HasPermissions(const Attributes& attributes, const InodePermissions& permissions) {
+bool HasPermissions(const Attributes& attributes, const InodeStatus& permissions) {
   return ((attributes.mode ^ permissions.mode) & (ACCESSPERMS | S_ISVTX)) == 0 &&
          attributes.user_id == permissions.user_id && attributes.group_id == permissions.group_id;
 }
@@ -41,12 +41,8 @@ void UpdateEntry(KernelPermissions::Entry& entry, const Attributes& current) {
 
 }  // namespace
 
-KernelPermissions::KernelPermissions(Runtime& runtime, VolumeClient& client, InodeRefresher refresh_inode)
-    : runtime_(runtime),
-      client_(client),
-      refresh_inode_(std::move(refresh_inode)),
-      entries_(kMaxInodeCount),
-      update_slots_(kMaxUpdateCount) {}
+KernelPermissions::KernelPermissions(Kernel& kernel, NodeMap nodes, VolumeClient& client)
+    : kernel_(kernel), nodes_(nodes), client_(client), entries_(kMaxInodeCount), update_slots_(kMaxUpdateCount) {}
 
 Task<> KernelPermissions::WaitForUpdate(InodeId inode) {
   if (const auto found = updates_.find(inode); found != updates_.end()) co_await found->second.finished.Get();
@@ -59,8 +55,8 @@ Task<> KernelPermissions::PrepareReply(Attributes attributes, bool is_open) {
   if (!updates_.contains(inode)) {
     RecordReply(attributes, is_open);
     Entry& entry = *entries_.Find(inode);
-    if (!entry.needs_update && entry.removals.empty()) co_return;
-    std::erase_if(entry.removals, [](const auto& is_applied) { return is_applied(); });
+    if (!entry.needs_update && (!entry.removals || entry.removals->empty())) co_return;
+    if (entry.removals) entry.removals->RemoveAppliedReplies();
     updates_.try_emplace(inode);
     update_tasks_.Spawn(RunUpdate(inode));
   }
@@ -71,7 +67,7 @@ Task<> KernelPermissions::RunUpdate(InodeId inode) {
   const Semaphore::Permit permit = co_await update_slots_.Acquire();
   Backoff backoff(runtime_, kMinRetryDelay, kMaxUpdateRetryDelay);
   for (int attempt = 0; attempt < kMaxUpdateAttemptCount; ++attempt) {
-    const std::optional<InodePermissions> permissions = co_await refresh_inode_(inode);
+    const std::optional<InodeStatus> permissions = co_await kernel_.RefreshInode(nodes_.GetNode(inode), /*link=*/"");
     Entry* const entry = entries_.Find(inode);
     if (entry == nullptr) break;
     entry->needs_update = false;
@@ -95,10 +91,9 @@ Task<Result<Attributes>> KernelPermissions::AnswerUpdate(InodeId inode) {
     if (answer && entry != nullptr && HasSamePermissions(*answer, entry->attributes)) co_return *answer;
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await client_.reader().RunQuery(GetAttributesQuery{inode}));
-  if (const auto update = updates_.find(inode); update != updates_.end()) {
-    update->second.last_answer = attributes;
-    RecordUnsentAttributes(attributes);
-  }
+  const auto update = updates_.find(inode);
+  if (update != updates_.end()) update->second.last_answer = attributes;
+  if (update != updates_.end() || entries_.Find(inode) != nullptr) RecordUnsentAttributes(attributes);
   co_return attributes;
 }
 
@@ -150,6 +145,11 @@ void KernelPermissions::RecordReply(const Attributes& attributes, bool is_open) 
 }
 
 void KernelPermissions::RecordMutation(const Operation& operation, const MutationResult& result) {
+  const bool keeps_link =
+      std::holds_alternative<RemoveEntry>(operation) && result.attributes && result.attributes->link_count > 0;
+  if (Entry* const unlinked = entries_.Find(keeps_link ? result.attributes->inode : result.replaced_file)) {
+    (unlinked->removals ? *unlinked->removals : unlinked->removals.emplace(kernel_)).AddCurrentReply({});
+  }
   if (!result.attributes) return;
   const Attributes& attributes = *result.attributes;
   Entry* const entry = entries_.Find(attributes.inode);
@@ -161,10 +161,6 @@ void KernelPermissions::RecordMutation(const Operation& operation, const Mutatio
   } else {
     UpdateEntry(*entry, attributes);
   }
-}
-
-void KernelPermissions::RecordRemoval(InodeId inode, std::function<bool()> is_applied) {
-  if (Entry* const entry = entries_.Find(inode)) entry->removals.push_back(std::move(is_applied));
 }
 
 void KernelPermissions::RecordUnsentAttributes(const Attributes& attributes) {

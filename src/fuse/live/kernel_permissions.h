@@ -11,11 +11,11 @@
 
 #include <map>
 #include <set>
-#include <vector>
 
 #include "base/lru_cache.h"
 #include "client/volume_client.h"
-#include "fuse/device/inode_probe.h"
+#include "fuse/live/node_map.h"
+#include "fuse/page_cache/pending_replies.h"
 
 namespace rowan {
 
@@ -32,28 +32,24 @@ class KernelPermissions {
     // The owner before another host's last chown, until the inode is closed. The kernel may have checked a call of that
     // user just before an update.
     std::optional<uint32_t> former_owner_id;
-    // Of RecordRemoval, until an update has begun after the kernel has applied them.
-    std::vector<std::function<bool()>> removals;
+    // The replies to this host's removals of a name of a file that has another, until an update has begun after them.
+    // The kernel decrements its own link count, which may be outdated or include the removal already.
+    std::optional<PendingReplies> removals;
   };
-  // As FuseConnection::RefreshInode.
-  using InodeRefresher = std::function<Task<std::optional<InodePermissions>>(InodeId)>;
 
-  KernelPermissions(Runtime& runtime, VolumeClient& client, InodeRefresher refresh_inode);
+  KernelPermissions(Kernel& kernel, NodeMap nodes, VolumeClient& client);
 
   // Call it before the reply to a LOOKUP or GETATTR. `is_open` says whether this host has a handle of the file.
   Task<> PrepareReply(Attributes attributes, bool is_open);
   // Call it first in every other request whose reply makes the kernel discard the attributes of `inode`.
   Task<> WaitForUpdate(InodeId inode);
-  // The attributes for a GETATTR that an update has sent.
+  // The attributes for a GETATTR of Kernel::RefreshInode.
   Task<Result<Attributes>> AnswerUpdate(InodeId inode);
 
   // As PrepareReply, for a reply by which the kernel checks nothing.
   void RecordReply(const Attributes& attributes, bool is_open);
-  // For this host's own change. The kernel never discards the reply to a SETATTR or a creation.
+  // Call it before the reply to this host's own change. The kernel never discards the reply to a SETATTR or a creation.
   void RecordMutation(const Operation& operation, const MutationResult& result);
-  // For this host's removal of a name of a file that has another. The kernel decrements its own link count, which may
-  // be outdated or include the removal already, and refuses `link` at 0. `is_applied` says whether it has done so.
-  void RecordRemoval(InodeId inode, std::function<bool()> is_applied);
   // For current attributes that the kernel has not requested.
   void RecordUnsentAttributes(const Attributes& attributes);
   // Null if nothing is known. The pointer is valid until the next call that records attributes.
@@ -78,9 +74,10 @@ class KernelPermissions {
   Task<> RunUpdate(InodeId inode);
   Task<> WatchOwner(InodeId inode, WaitQueue& revoked);
 
-  Runtime& runtime_;
+  Kernel& kernel_;
+  Runtime& runtime_ = kernel_.runtime();
+  const NodeMap nodes_;
   VolumeClient& client_;
-  InodeRefresher refresh_inode_;
   LruCache<InodeId, Entry> entries_;
   std::map<InodeId, Update> updates_;
   Semaphore update_slots_;

@@ -2,7 +2,6 @@
 #include <linux/falloc.h>
 
 #include "base/log.h"
-#include "fuse/caller/shared_mappings.h"
 #include "fuse/device/replies.h"
 #include "fuse/live/live_file_system.h"
 #include "fuse/page_cache/masked_write.h"
@@ -20,13 +19,13 @@ constexpr int kNoAppendFlag = 0x20;
 
 void LiveFileSystem::JoinSplitCalls(size_t request_page_count) {
   split_reads_.emplace(
-      connection().runtime(), client_.reader(), request_page_count,
+      runtime(), inspector(), client_.reader(), request_page_count,
       [this](InodeId inode, ByteRange range) {
         return ReadFully(inode.value(), range.length, static_cast<off_t>(range.offset));
       },
       std::bind_front(&LiveFileSystem::FetchAttributes, this));
   if (connection().is_resuming()) split_reads_->ExpectUnknownFirstParts();
-  split_writes_.emplace(connection().runtime(), *client_.retained_memory(), request_page_count);
+  split_writes_.emplace(inspector(), *client_.retained_memory(), request_page_count);
 }
 
 Task<> LiveFileSystem::RecordExtension(fuse_ino_t node) {
@@ -91,7 +90,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
     open_file->RecordPageFault(thread_id, handle);
     open_file->MarkPageCached();
     if (open_file->needs_mapping_lock() &&
-        co_await MayHaveSharedWritableMapping(connection().runtime(), thread_id, InodeId(nodes_.GetNode(inode)))) {
+        co_await inspector().MayHaveSharedWritableMapping(thread_id, nodes_.GetNode(inode))) {
       ROWAN_CO_RETURN_IF_ERROR(co_await open_file->AcquireMappingLock());
     }
     if (open_file->has_writable_handles()) {
@@ -111,7 +110,7 @@ Task<Status> LiveFileSystem::ReadPages(fuse_req_t request, CallPart part) {
 
 Task<Status> LiveFileSystem::Seek(fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info file) {
   // The invalidation writes the dirty pages, which would otherwise be reported as holes.
-  if (MayHaveDirtyPages(node)) co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+  if (MayHaveDirtyPages(node)) co_await InvalidatePages(node);
   std::ignore = co_await client_.Flush(InodeId(node));
   ROWAN_CO_RETURN_IF_ERROR(CheckHandle(node, file.fh));
   co_return co_await FileSystem::Seek(request, node, offset, whence, file);
@@ -172,7 +171,7 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(write.inode));
   }
   if (needs_call_flags) {
-    const SystemCall call = co_await FindSystemCall(connection().runtime(), thread_id);
+    const SystemCall call = co_await inspector().FindSystemCall(thread_id, WaitingRequest::kWrite);
     if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
       write.is_append = (call.flags & RWF_APPEND) != 0;
     }
@@ -207,7 +206,7 @@ Task<Status> LiveFileSystem::Allocate(fuse_req_t request, fuse_ino_t node, int m
   if (allocation.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, allocation.inode));
   // The kernel would zero a part of a page in place, which would then differ from its baseline.
   if (allocation.punches_hole && open_file->is_page_cached()) {
-    co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)), allocation.range);
+    co_await InvalidatePages(node, allocation.range);
   }
   if (allocation.extends_size) co_await page_cache_.PrepareExtension(allocation.inode, offset + length);
   co_return ReplySuccess(request);

@@ -42,7 +42,7 @@ class LiveFileSystem::PendingHandle {
   PendingHandle(LiveFileSystem& owner, InodeId inode, int flags)
       : owner_(owner), inode_(inode), handle_(current_task_context) {
     std::shared_ptr<OpenFile>& file = owner.open_files_[inode];
-    if (!file) file = std::make_shared<OpenFile>(owner.runtime(), owner.client_, inode);
+    if (!file) file = std::make_shared<OpenFile>(owner.connection(), owner.client_, inode);
     file->AddHandle(handle_, IsWritable(flags));
     file_ = file.get();
     owner.kernel_permissions_.AddHandle(inode, handle_);
@@ -75,7 +75,7 @@ class LiveFileSystem::PendingHandle {
 
 void LiveFileSystem::InheritOpenFiles() {
   for (RetainedRecord& record : client_.retained_memory()->TakeInheritedRecords(RecordKind::kOpenFile)) {
-    const auto file = std::make_shared<OpenFile>(runtime(), client_, std::move(record));
+    const auto file = std::make_shared<OpenFile>(connection(), client_, std::move(record));
     for (const auto& [handle, is_writable] : file->handles()) {
       page_cache_.RestoreHandle(file->inode(), handle, is_writable);
       kernel_permissions_.AddHandle(file->inode(), handle);
@@ -244,12 +244,12 @@ Task<Status> LiveFileSystem::AcquireLock(fuse_req_t request, fuse_ino_t node, ui
   // Invalidation also writes the dirty pages. So a mapping's changes precede an unlock or a downgrade, and the previous
   // holder's changes are in the mapping once a lock is granted.
   if (lock.type != LockType::kExclusive && open_file->is_page_cached()) {
-    co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+    co_await InvalidatePages(node);
   }
   while (true) {
     const Status status = co_await open_file->SetLock(lock, handle);
     if (status.ok() && lock.type != LockType::kUnlocked && open_file->is_page_cached()) {
-      co_await connection().InvalidateContent(nodes_.GetNode(InodeId(node)));
+      co_await InvalidatePages(node);
     }
     if (status.ok()) co_return ReplySuccess(request);
     if (status.code != ErrorCode::kWouldBlock || !waits) co_return status;

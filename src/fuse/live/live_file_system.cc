@@ -39,12 +39,9 @@ LiveFileSystem::LiveFileSystem(FuseConnection& connection, VolumeClient& client,
                    return connection.InvalidateContent(nodes.GetNode(inode), range);
                  }),
       page_cache_(connection, nodes, std::bind_front(&LiveFileSystem::FetchAttributes, this)),
-      busy_entries_(connection.runtime()),
-      moved_directories_(connection.runtime()),
+      moved_directories_(connection.runtime(), connection.inspector()),
       pending_truncations_(connection.runtime(), *client.retained_memory()),
-      kernel_permissions_(
-          connection.runtime(), client,
-          [&connection, nodes](InodeId inode) { return connection.RefreshInode(nodes.GetNode(inode)); }),
+      kernel_permissions_(connection, nodes, client),
       permissions_(client.reader(), &kernel_permissions_,
                    [this](InodeId inode) {
                      const auto file = FindOpenFile(inode.value());
@@ -130,15 +127,6 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   if (!result.ok()) co_return result;
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
-  const bool keeps_link =
-      std::holds_alternative<RemoveEntry>(operation) && result->attributes && result->attributes->link_count > 0;
-  if (const InodeId unlinked = keeps_link ? result->attributes->inode : result->replaced_file) {
-    PendingReplies removal;
-    removal.AddReply(connection().WatchCurrentReply(), {}, runtime().Now());
-    kernel_permissions_.RecordRemoval(unlinked, [this, removal]() mutable {
-      return !removal.HasReply([](const ReplyEffect&) { return true; }, ReplyStage::kApplied, runtime().Now());
-    });
-  }
   moved_directories_.RecordMutation(operation, *result);
   co_return result;
 }
@@ -193,7 +181,9 @@ Task<Status> LiveFileSystem::Lookup(fuse_req_t request, fuse_ino_t directory, st
   co_return ReplyEntry(request, MakeEntry(*found, nodes_.GetNode(found->inode), 0));
 }
 
-// Neither an outage nor one caller's lack of permission may make the kernel take a busy name for removed.
+// When the lookup of a cached name fails, the kernel takes the name for removed: it detaches the mounts at and below it
+// in every namespace, and getcwd fails in that directory. Neither an outage nor one caller's lack of permission may do
+// that to a busy name. Only ENOMEM is exempt on all kernels.
 Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lookup, Status error) {
   InodeId inode;
   if (error.code == ErrorCode::kPermissionDenied) {
@@ -203,7 +193,8 @@ Task<Status> LiveFileSystem::ReplyLookupError(fuse_req_t request, LookupQuery lo
   } else if (ConvertToErrno(error.code) != EIO) {
     co_return error;
   }
-  if (!co_await busy_entries_.IsBusy(fuse_req_ctx(request)->pid, {lookup.name, inode})) co_return error;
+  if ((co_await inspector().FindRequestOrigin(fuse_req_ctx(request)->pid)).is_first_lookup) co_return error;
+  if (!co_await inspector().IsEntryBusy({lookup.name, inode})) co_return error;
   if (error.code != ErrorCode::kPermissionDenied) {
     LogWarning("the lookup of {:?} failed with ENOMEM: {}", lookup.name, error);
   }
@@ -239,8 +230,8 @@ Task<Status> LiveFileSystem::GetAttributes(fuse_req_t request, fuse_ino_t node, 
   kernel_cache_.RecordRequest(request);
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   if (connection().IsRefreshThread(thread_id)) {
-    ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await kernel_permissions_.AnswerUpdate(InodeId(node)));
-    co_await page_cache_.PrepareReply(attributes);
+    ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await kernel_permissions_.AnswerUpdate(InodeId(node)));
+    co_await page_cache_.PrepareRefreshReply(attributes);
     co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
   }
   const bool is_directory_check = co_await resolver_.IsDirectoryCheck(thread_id, InodeId(node));
@@ -280,7 +271,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   // The later write of a dirty page would replace the time. During a truncation the kernel writes no page.
   if (has(FUSE_SET_ATTR_MTIME) && !change.size && MayHaveDirtyPages(node)) {
-    co_await connection().InvalidateContent(nodes_.GetNode(change.inode));
+    co_await InvalidatePages(node);
   }
   // The kernel leaves the time of an ftruncate to the file system.
   if (change.is_open_for_writing && !change.modification_time) change.sets_modification_time_to_now = true;

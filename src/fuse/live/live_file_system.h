@@ -6,7 +6,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/caller/busy_entries.h"
 #include "fuse/device/file_system.h"
 #include "fuse/live/attribute_resolver.h"
 #include "fuse/live/kernel_cache.h"
@@ -57,7 +56,7 @@ class LiveFileSystem final : public FileSystem {
   // As OpenFile::CheckHandle.
   Status CheckHandle(fuse_ino_t node, uint64_t handle) const;
   Caller GetCaller(fuse_req_t request) const {
-    return {*fuse_req_ctx(request), connection().inspector(), client_.volume().is_root_squashed};
+    return {*fuse_req_ctx(request), inspector(), client_.volume().is_root_squashed};
   }
   Task<Result<Attributes>> FetchAttributes(InodeId inode) { return QueryInode(inode.value(), GetAttributesQuery{}); }
   // It checks the caller's permissions first.
@@ -106,6 +105,10 @@ class LiveFileSystem final : public FileSystem {
 
   // Data: live_data_handlers.cc.
   Task<> RecordExtension(fuse_ino_t node);
+  // As Kernel::InvalidateContent.
+  Task<> InvalidatePages(fuse_ino_t node, ByteRange range = {}) {
+    return connection().InvalidateContent(nodes_.GetNode(InodeId(node)), range);
+  }
   bool MayHaveDirtyPages(fuse_ino_t node) const;
   // The attributes by which a change of data removes privileges. Those of an open file may be as old as its open.
   Task<Result<Attributes>> GetPrivileges(InodeId inode);
@@ -134,7 +137,6 @@ class LiveFileSystem final : public FileSystem {
   KernelCache kernel_cache_;
   PageBaselines baselines_;  // Of the files that are open for writing.
   PageCache page_cache_;
-  BusyEntries busy_entries_;
   MovedDirectories moved_directories_;
   PendingTruncations pending_truncations_;
   KernelPermissions kernel_permissions_;

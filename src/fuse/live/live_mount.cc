@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "base/log.h"
-#include "fuse/immutable/immutable_file_system.h"
+#include "fuse/device/device_connection.h"
 #include "fuse/live/routing_file_system.h"
 #include "rpc/schema/granted_volumes.h"
 
@@ -63,15 +63,6 @@ Task<Status> CheckInheritedSource(ServerPool& pool, VolumeClient& client, const 
   co_return attributes.status();
 }
 
-FuseOptions MakeFuseOptions(const LiveMountOptions& options, unsigned capabilities) {
-  return {.mount_point = options.mount_point,
-          .source_name = options.source_name,
-          .allows_other_users = options.allows_other_users,
-          .selinux_contexts = options.selinux_contexts,
-          .is_read_only = options.is_read_only,
-          .capabilities = capabilities};
-}
-
 }  // namespace
 
 Task<Result<InodeId>> FindMountedDirectory(VolumeClient& client, const LiveMountOptions& options) {
@@ -99,7 +90,7 @@ Task<Status> ServeSnapshotMount(PosixRuntime& runtime, ServerPool& pool, VolumeC
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckInheritedSource(pool, client, snapshot_name, kRootInode, options));
   }
   options.is_read_only = true;
-  FuseConnection connection(runtime, supervisor, MakeFuseOptions(options, ImmutableFileSystem::kCapabilities));
+  DeviceConnection connection(runtime, supervisor, {options, ImmutableFileSystem::kCapabilities});
   ImmutableFileSystem file_system(connection);
   const std::shared_ptr<ViewReader> reader(&client.reader(), [](ViewReader*) {});
   ROWAN_CO_RETURN_IF_ERROR(co_await file_system.SetRootTree(reader, FindMountedDirectory(client, options)));
@@ -115,13 +106,11 @@ Task<Status> ServeLiveMount(PosixRuntime& runtime, ServerPool& pool, VolumeClien
   if (options.has_all_volumes && !supervisor.is_resuming()) {
     ROWAN_CO_RETURN_IF_ERROR(co_await pool.Call(ListGrantedVolumesRequest{}));
   }
-  FuseOptions fuse_options = MakeFuseOptions(options, LiveFileSystem::kCapabilities);
   // The kernel keeps the limit with which it was mounted, whatever a successor finds in the sysctl.
   RetainedRecord page_limit_record(&supervisor.retained_memory(), RecordKind::kPageLimit);
   const unsigned page_limit = page_limit_record.Inherit<unsigned>().value_or(RaisePageLimit());
   page_limit_record.Store(page_limit);
-  fuse_options.page_limit = page_limit;
-  FuseConnection connection(runtime, supervisor, fuse_options);
+  DeviceConnection connection(runtime, supervisor, {options, LiveFileSystem::kCapabilities, page_limit});
   RoutingFileSystem file_system(connection, pool, options, std::move(client_options));
   VolumeTable& volumes = file_system.volumes();
   Status status = co_await volumes.Start();

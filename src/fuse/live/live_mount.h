@@ -10,22 +10,14 @@
 
 namespace rowan {
 
-struct LiveMountOptions {
-  // An absolute path.
-  std::string mount_point;
-  // Shown in /proc/mounts, such as "shots" or "shots@monday".
-  std::string source_name;
+// A snapshot is read-only whatever `is_read_only` is.
+struct LiveMountOptions : MountOptions {
   // The path in the volume or snapshot that appears at the mount point. If empty, its root does.
   std::string directory_path;
   // Shows every granted file volume as a subdirectory.
   bool has_all_volumes = false;
   // With `has_all_volumes`: a volume is detached once it has had no request for this long, and has no open file.
   Duration idle_timeout = 60s;
-  // Lets other users access the mount. A mount made by root always does.
-  bool allows_other_users = false;
-  SelinuxContexts selinux_contexts;
-  // A snapshot is read-only regardless.
-  bool is_read_only = false;
   // Lets the kernel cache leased directories, so that a path's depth costs no requests: `stat` is 90 times faster at
   // depth 16, `ls -lR` twice as fast, and the render wave no faster. It is off by default because a directory may then
   // be stale for 30 ms after the whole machine was paused or suspended. Turn it on for a host that never is, and whose

@@ -2,36 +2,26 @@
 
 #include <absl/hash/hash.h>
 #include <sys/stat.h>
-#include <unistd.h>
-
-#include "fuse/caller/kernel_stack.h"
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxDirectoryCount = 65536;
 
-// True for the lookup of a rename's source or target, and false for that of a directory on their paths.
-bool IsLookupOfRenamedEntry(const KernelStack& stack) {
-  return (stack.Contains("do_renameat2") || stack.Contains("filename_renameat2")) &&
-         (stack.Contains("lookup_one_qstr_excl") || stack.Contains("__lookup_hash")) && !stack.Contains("ovl_lookup");
-}
-
 }  // namespace
 
-MovedDirectories::MovedDirectories(PosixRuntime& runtime)
-    : runtime_(runtime), parents_(kMaxDirectoryCount), rename_epoch_(runtime.Now().time_since_epoch().count()) {}
+MovedDirectories::MovedDirectories(Runtime& runtime, CallerInspector& inspector)
+    : inspector_(inspector), parents_(kMaxDirectoryCount), rename_epoch_(runtime.Now().time_since_epoch().count()) {}
 
 Task<bool> MovedDirectories::NeedsAlias(pid_t thread_id, InodeId parent, InodeId directory) {
-  static const bool kCanReadStacks = !ReadKernelStack(gettid()).empty();
-  if (!kCanReadStacks || thread_id == 0) co_return false;
+  if (thread_id == 0) co_return false;
   if (const InodeId* known_parent = parents_.Find(directory); known_parent != nullptr && *known_parent == parent) {
     co_return false;
   }
-  const KernelStack stack = co_await FindStackOfDirectoryRequest(runtime_, thread_id);
+  const RequestOrigin origin = co_await inspector_.FindRequestOrigin(thread_id);
   // A revalidation moves no entry, and an alias would make the kernel drop a valid one with the mounts below it.
-  if (IsLookupOfRenamedEntry(stack)) co_return stack.Contains("fuse_lookup");
-  if (!stack.empty()) parents_.Insert(directory, parent);
+  if (origin.is_of_renamed_entry) co_return origin.is_first_lookup;
+  if (origin.is_known) parents_.Insert(directory, parent);
   co_return false;
 }
 

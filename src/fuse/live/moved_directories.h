@@ -9,16 +9,16 @@
 #include <sys/types.h>
 
 #include "base/lru_cache.h"
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/device/replies.h"
 #include "fuse/live/node_map.h"
 #include "rpc/schema/mutation.h"
-#include "runtime/posix_runtime.h"
 
 namespace rowan {
 
 class MovedDirectories {
  public:
-  explicit MovedDirectories(PosixRuntime& runtime);
+  MovedDirectories(Runtime& runtime, CallerInspector& inspector);
 
   // Call it for every LOOKUP in `parent` that has found `directory`. True if the reply must have the alias.
   Task<bool> NeedsAlias(pid_t thread_id, InodeId parent, InodeId directory);
@@ -27,7 +27,7 @@ class MovedDirectories {
   void RecordMutation(const Operation& operation, const MutationResult& result);
 
  private:
-  PosixRuntime& runtime_;
+  CallerInspector& inspector_;
   // By directory, the parent under which the kernel has it. A match saves the inspection of the caller.
   LruCache<InodeId, InodeId> parents_;
   // Changes whenever the kernel may have moved an alias, and differs from the values of the mount's earlier processes.

@@ -24,11 +24,11 @@ bool MaySucceedLater(const Status& status) {
 
 }  // namespace
 
-OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode)
-    : runtime_(runtime), client_(client), inode_(inode) {}
+OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, InodeId inode)
+    : runtime_(kernel.runtime()), inspector_(kernel.inspector()), client_(client), inode_(inode) {}
 
-OpenFile::OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record)
-    : OpenFile(runtime, client, record.Load<State>().inode) {
+OpenFile::OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record)
+    : OpenFile(kernel, client, record.Load<State>().inode) {
   state_ = record.Load<State>();
   record_ = std::move(record);
   is_page_cached_ = true;
@@ -51,7 +51,7 @@ bool OpenFile::IsWritable(uint64_t handle) const {
 Task<> OpenFile::RemoveHandle(uint64_t handle) {
   const bool was_writable = std::exchange(state_.handles[handle], false);
   state_.failed_handles.erase(handle);
-  if (was_writable && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (was_writable && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
   while (MaySucceedLater(co_await RemoveHandleLocks(handle))) co_await runtime_.Sleep(kRetryInterval);
   if (was_writable && state_.is_unfinished && !has_writable_handles()) {
     co_await client_.WaitForNextMutation(kMaxFinishDelay);
@@ -80,12 +80,12 @@ Task<Status> OpenFile::RemoveHandleLocks(uint64_t handle) {
 Task<> OpenFile::BeginChange(pid_t thread_id) {
   if (finish_mutex_.available() == 0) const auto permit = co_await finish_mutex_.Acquire();
   MarkUnfinished(thread_id);
-  if (thread_id == 0 && state_.writers.HasKilledMapper()) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (thread_id == 0 && state_.writers.HasKilledMapper(inspector_)) RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
 void OpenFile::MarkUnfinished(pid_t thread_id) {
   state_.is_unfinished = true;
-  if (thread_id != 0) state_.writers.AddWriter(thread_id);
+  if (thread_id != 0) state_.writers.AddWriter(inspector_, thread_id);
   RetainState();
 }
 
@@ -115,11 +115,12 @@ Status OpenFile::CheckAllHandles() const {
 }
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {
-  if (state_.is_unfinished && state_.writers.RecordClose(thread_id)) RecordFailure(UnfinishedCause::kWriterKilled);
+  if (state_.is_unfinished && state_.writers.RecordClose(inspector_, thread_id))
+    RecordFailure(UnfinishedCause::kWriterKilled);
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {
-  if (IsWritable(handle)) state_.writers.AddMapper(thread_id);
+  if (IsWritable(handle)) state_.writers.AddMapper(inspector_, thread_id);
   RetainState();
 }
 

@@ -7,14 +7,15 @@
 
 #include "client/volume_client.h"
 #include "fuse/caller/writer_processes.h"
+#include "fuse/device/kernel.h"
 
 namespace rowan {
 
 class OpenFile {
  public:
-  OpenFile(Runtime& runtime, VolumeClient& client, InodeId inode);
+  OpenFile(Kernel& kernel, VolumeClient& client, InodeId inode);
   // For a file that is open from the predecessor's time.
-  OpenFile(Runtime& runtime, VolumeClient& client, RetainedRecord record);
+  OpenFile(Kernel& kernel, VolumeClient& client, RetainedRecord record);
 
   InodeId inode() const { return inode_; }
   const std::map<uint64_t, bool>& handles() const { return state_.handles; }
@@ -99,6 +100,7 @@ class OpenFile {
   Task<Status> RemoveHolderLocks(LockHolder holder);
 
   Runtime& runtime_;
+  CallerInspector& inspector_;
   VolumeClient& client_;
   InodeId inode_;
   State state_{inode_};

@@ -6,7 +6,6 @@
 #include <linux/posix_acl_xattr.h>
 
 #include <cstring>
-#include <fstream>
 
 namespace rowan {
 namespace {
@@ -17,19 +16,14 @@ constexpr uint32_t kAllExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
 
 bool HasAllBits(uint32_t mode, uint32_t bits) { return (mode & bits) == bits; }
 
-// The strictest level if the setting cannot be read.
-int ReadProtectionLevel(std::string_view subject) {
-  int level = 0;
-  return std::ifstream(fmt::format("/proc/sys/fs/protected_{}", subject)) >> level ? level : 2;
-}
-
 // Whether fs.protected_regular forbids opening `file` with O_CREAT.
 bool IsProtected(const Caller& caller, const Attributes& directory, const Attributes& file) {
   if ((directory.mode & S_ISVTX) == 0 || file.user_id == caller.user_id() || file.user_id == directory.user_id) {
     return false;
   }
   const bool is_public = (directory.mode & S_IWOTH) != 0;
-  return (is_public || (directory.mode & S_IWGRP) != 0) && ReadProtectionLevel("regular") >= (is_public ? 1 : 2);
+  return (is_public || (directory.mode & S_IWGRP) != 0) &&
+         caller.inspector().GetProtectionLevel("regular") >= (is_public ? 1 : 2);
 }
 
 // `acl` is an access ACL as the volume stores it, in canonical order. The caller is not the owner.
@@ -226,7 +220,7 @@ Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creat
 // The kernel still makes the parts of fs.protected_hardlinks that concern the type and the setuid and setgid bits.
 Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetCheckedPermissions(caller, link.inode));
-  if (!CheckOwner(caller, source).ok() && ReadProtectionLevel("hardlinks") > 0) {
+  if (!CheckOwner(caller, source).ok() && caller.inspector().GetProtectionLevel("hardlinks") > 0) {
     const Status status = co_await CheckBits(caller, source, kReadWriteBits);
     ROWAN_CO_RETURN_IF_ERROR(status.code == ErrorCode::kPermissionDenied ? RequirePrivilege(false) : status);
   }

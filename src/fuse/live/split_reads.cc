@@ -28,9 +28,9 @@ BufferList SliceAvailableBytes(const BufferList& data, size_t offset, size_t len
 
 }  // namespace
 
-SplitReads::SplitReads(PosixRuntime& runtime, ViewReader& reader, size_t request_page_count, RangeReader read_range,
-                       AttributeFetcher fetch_attributes)
-    : runtime_(runtime),
+SplitReads::SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader& reader, size_t request_page_count,
+                       RangeReader read_range, AttributeFetcher fetch_attributes)
+    : inspector_(inspector),
       reader_(reader),
       request_page_count_(request_page_count),
       read_range_(std::move(read_range)),
@@ -75,9 +75,7 @@ Task<Result<BufferList>> SplitReads::Read(CallPart part) {
   const bool may_be_split = part.range.length >= min_split_length && part.range.length < kMaxCallBytes;
   CallLayout layout;
   if (may_be_split || may_lack_first_part || (!sequence.parts.empty() && (!is_unchanged || sequence.call))) {
-    layout = co_await InspectCaller(runtime_, [thread_id = part.thread_id, page_count = request_page_count_] {
-      return ReadCallLayout(thread_id, CallKind::kRead, page_count);
-    });
+    layout = co_await inspector_.FindReadLayout(part.thread_id, request_page_count_);
   }
   if (may_lack_first_part) sequences_.Insert(key, {});
   if (layout.call.kind == CallKind::kSplice || layout.length > kMaxCallBytes || part.range.length >= kMaxCallBytes) {

@@ -10,7 +10,7 @@
 
 #include "base/lru_cache.h"
 #include "client/view_reader.h"
-#include "fuse/caller/call_layout.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace rowan {
 
@@ -20,8 +20,8 @@ class SplitReads {
   using RangeReader = std::function<Task<Result<BufferList>>(InodeId, ByteRange)>;
   using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
-  SplitReads(PosixRuntime& runtime, ViewReader& reader, size_t request_page_count, RangeReader read_range,
-             AttributeFetcher fetch_attributes);
+  SplitReads(Runtime& runtime, CallerInspector& inspector, ViewReader& reader, size_t request_page_count,
+             RangeReader read_range, AttributeFetcher fetch_attributes);
 
   Task<Result<BufferList>> Read(CallPart part);
   // Call it if a previous process of this mount may have answered the first parts of calls.
@@ -52,7 +52,7 @@ class SplitReads {
   // `data` includes the remainder of a known call.
   void RecordPart(const CallPart& part, Sequence sequence, const BufferList& data, Version min_version);
 
-  PosixRuntime& runtime_;
+  CallerInspector& inspector_;
   ViewReader& reader_;
   size_t request_page_count_;
   RangeReader read_range_;

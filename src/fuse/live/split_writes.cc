@@ -1,43 +1,29 @@
 #include "fuse/live/split_writes.h"
 
-#include <sys/resource.h>
-
-#include <algorithm>
+#include <unistd.h>
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxThreadCount = 64 * 1024;
 
-// The bytes that follow `part` in its call. Nothing unless `part` is certain to be the call's first.
-std::optional<Buffer> ReadLaterParts(const CallPart& part, bool may_be_continuation, size_t request_page_count) {
-  CallLayout layout = ReadCallLayout(part.thread_id, CallKind::kWrite, request_page_count);
-  const std::vector<size_t> indexes = layout.ListPossibleIndexes(part.range);
-  if (indexes.empty() || (may_be_continuation ? indexes.back() : indexes.front()) > 0) return std::nullopt;
-  if (layout.length == part.range.length) return Buffer();
-  rlimit limit{};
-  // The kernel shortens a call that would pass the caller's limit on file sizes.
-  if (prlimit(part.thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
-      limit.rlim_cur < part.range.offset + layout.length) {
-    return std::nullopt;
-  }
-  size_t skipped_bytes = 0;
-  for (iovec& buffer : layout.buffers) {
-    const size_t length = std::min(buffer.iov_len, part.range.length - skipped_bytes);
-    buffer = {static_cast<char*>(buffer.iov_base) + length, buffer.iov_len - length};
-    skipped_bytes += length;
-  }
-  return ReadCallerMemory(part.thread_id, layout.buffers);
-}
-
 }  // namespace
 
-SplitWrites::SplitWrites(PosixRuntime& runtime, RetainedMemory& memory, size_t request_page_count)
-    : runtime_(runtime), memory_(memory), request_page_count_(request_page_count), continuations_(kMaxThreadCount) {
+SplitWrites::SplitWrites(CallerInspector& inspector, RetainedMemory& memory, size_t request_page_count)
+    : inspector_(inspector), memory_(memory), request_page_count_(request_page_count), continuations_(kMaxThreadCount) {
   for (RetainedRecord& record : memory.TakeInheritedRecords(RecordKind::kSplitWrite)) {
     const auto continuation = record.Load<Continuation>();
     continuations_.Insert(continuation.thread_id, {continuation, std::move(record)});
   }
+}
+
+Task<std::optional<Buffer>> SplitWrites::FindLaterParts(CallPart part, bool may_be_continuation) {
+  // Each page of a full request has at least one byte.
+  if (part.range.length < request_page_count_) co_return Buffer();
+  const SystemCall call = co_await inspector_.FindSystemCall(part.thread_id, WaitingRequest::kWrite);
+  if (call.kind != CallKind::kWrite) co_return std::nullopt;
+  if (!MayFillRequest(call, part.range.length, request_page_count_, getpagesize())) co_return Buffer();
+  co_return co_await inspector_.FindLaterParts(part, may_be_continuation, request_page_count_);
 }
 
 void SplitWrites::SetContinuation(const Continuation& continuation) {
@@ -56,13 +42,7 @@ Task<Status> SplitWrites::Write(CallPart part, Buffer data, std::function<Task<S
   if (may_be_continuation && expected->committed_bytes >= data.size()) {
     later_bytes = expected->committed_bytes - data.size();
   } else {
-    std::optional<Buffer> later_parts = Buffer();
-    // Each page of a full request has at least one byte.
-    if (data.size() >= request_page_count_) {
-      later_parts = co_await InspectCaller(runtime_, [part, may_be_continuation, page_count = request_page_count_] {
-        return ReadLaterParts(part, may_be_continuation, page_count);
-      });
-    }
+    std::optional<Buffer> later_parts = co_await FindLaterParts(part, may_be_continuation);
     BufferList whole_data(std::move(data));
     if (later_parts) {
       later_bytes = later_parts->size();

@@ -7,13 +7,13 @@
 
 #include "base/lru_cache.h"
 #include "client/retained_memory.h"
-#include "fuse/caller/call_layout.h"
+#include "fuse/caller/caller_inspector.h"
 
 namespace rowan {
 
 class SplitWrites {
  public:
-  SplitWrites(PosixRuntime& runtime, RetainedMemory& memory, size_t request_page_count);
+  SplitWrites(CallerInspector& inspector, RetainedMemory& memory, size_t request_page_count);
 
   // Calls `commit` with `data` and the later parts of its call, unless an earlier part has included `data`.
   Task<Status> Write(CallPart part, Buffer data, std::function<Task<Status>(Buffer)> commit);
@@ -32,9 +32,11 @@ class SplitWrites {
     RetainedRecord record;
   };
 
+  // As ReadLaterParts, which most writes are too short to need.
+  Task<std::optional<Buffer>> FindLaterParts(CallPart part, bool may_be_continuation);
   void SetContinuation(const Continuation& continuation);
 
-  PosixRuntime& runtime_;
+  CallerInspector& inspector_;
   RetainedMemory& memory_;
   size_t request_page_count_;
   LruCache<pid_t, RetainedContinuation> continuations_;

@@ -38,7 +38,7 @@ class PageBaselines {
   void RecordFailedWrite(InodeId inode, uint64_t offset, std::string_view change_mask);
 
   // Before it extends a file, the kernel zeroes its last page after the old size, where another host may have appended.
-  // Call it while the kernel still has that size. `count_cached_bytes` is as FuseConnection::CountCachedBytes.
+  // Call it while the kernel still has that size. `count_cached_bytes` is as Kernel::CountCachedBytes.
   Task<> RecordExtension(InodeId inode, std::function<Task<size_t>(ByteRange)> count_cached_bytes);
 
   // Call it when no mapping can change the file's pages any more.

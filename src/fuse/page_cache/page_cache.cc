@@ -2,13 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-
-#include "fuse/caller/file_users.h"
-#include "fuse/caller/system_call.h"
-#include "fuse/page_cache/kernel_size_probe.h"
 
 namespace rowan {
 namespace {
@@ -29,15 +26,17 @@ bool HasSamePermissions(const Attributes& left, const Attributes& right) {
 }
 
 // Whether the thread that has sent a page read is certain not to get SIGBUS if that fails.
-Task<bool> ToleratesReadError(PosixRuntime& runtime, CallPart read) {
+Task<bool> ToleratesReadError(Kernel& kernel, CallPart read) {
+  CallerInspector& inspector = kernel.inspector();
   const pid_t thread_id = read.thread_id;
   // The call of a preempted thread is not visible.
-  for (ThreadProgress thread(thread_id); thread.HasAdvanced() == false;) {
-    co_await runtime.Sleep(ThreadProgress::kPollInterval);
+  for (ThreadProgress thread(thread_id); thread.HasAdvanced(inspector.FindRunTime(thread_id)) == false;) {
+    co_await kernel.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   // A thread that waits for the page, and not for the reply, has sent a read-ahead.
-  if (IsWaitingForPage(thread_id)) co_return true;
-  co_return !read.IsOfExecutedProgram() && (co_await FindSystemCall(runtime, thread_id)).kind == CallKind::kSplice;
+  if (inspector.IsWaitingForPage(thread_id)) co_return true;
+  co_return !read.IsOfExecutedProgram() &&
+      (co_await inspector.FindSystemCall(thread_id, WaitingRequest::kOther)).kind == CallKind::kSplice;
 }
 
 bool IsShortRead(const ReplyEffect& effect) { return effect.is_short_read; }
@@ -65,9 +64,9 @@ struct PageCache::File : KernelInode {
   bool NeedsSizePolling() const {
     return HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
   }
-  Task<> WaitForSplices(PosixRuntime& runtime) const {
+  Task<> WaitForSplices(CallerInspector& inspector) const {
     if (HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_WRONLY; })) {
-      co_await WaitForPreemptedFileUsers(runtime, InodeId(node));
+      co_await inspector.WaitForPreemptedFileUsers(node);
     }
   }
   void RecordShortRead(uint64_t end_offset) {
@@ -76,11 +75,11 @@ struct PageCache::File : KernelInode {
   }
   // Whether nothing may touch the kernel's attributes, because a short read is about to lower its size.
   bool IsShrinking(TimePoint now) {
-    return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged, now);
+    return now < retry_deadline || replies.HasReply(IsShortRead, ReplyStage::kSizeChanged);
   }
 
   InodeId inode;
-  fuse_ino_t node = 0;
+  uint64_t node = 0;
   std::map<uint64_t, int> handle_flags;
   std::optional<Attributes> attributes;
   uint64_t min_size = 0;             // Of the kernel's size, and of the data behind every cached page.
@@ -101,12 +100,11 @@ struct PageCache::File : KernelInode {
   Semaphore mutex{1};
   TimePoint retry_deadline = TimePoint::min();  // For the repetition of a refused read.
   std::vector<ByteRange> refused_ranges;        // Since the attributes were last touched.
-  // The processes of LowerKernelSize, with the size for their replies while their read waits.
-  std::map<pid_t, uint64_t> probe_sizes;
+  std::multiset<uint64_t> probe_sizes;          // For which LowerKernelSize waits.
 };
 
-PageCache::PageCache(FuseConnection& connection, NodeMap nodes, AttributeFetcher fetch_attributes)
-    : connection_(connection),
+PageCache::PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes)
+    : kernel_(kernel),
       nodes_(nodes),
       fetch_attributes_(std::move(fetch_attributes)),
       closed_files_(kMaxClosedFileCount) {}
@@ -170,15 +168,12 @@ PageCache::KernelInode& PageCache::FindOrAddClosedFile(const Attributes& attribu
   KernelInode* const inode = closed_files_.Find(attributes.inode);
   return inode != nullptr
              ? *inode
-             : closed_files_.Insert(attributes.inode, {{.bytes = attributes.size, .may_be_smaller = true}});
+             : closed_files_.Insert(attributes.inode,
+                                    {PendingReplies(kernel_), {.bytes = attributes.size, .may_be_smaller = true}});
 }
 
-void PageCache::WatchReply(KernelInode& inode, ReplyEffect effect) {
-  inode.replies.AddReply(connection_.WatchCurrentReply(), effect, connection_.runtime().Now());
-}
-
-void PageCache::WatchReplyWithSize(KernelInode& inode, uint64_t size) {
-  if (size % getpagesize() != 0) WatchReply(inode, {.zeroed_offset = size});
+void PageCache::KernelInode::WatchReplyWithSize(uint64_t reply_size) {
+  if (reply_size % getpagesize() != 0) replies.AddCurrentReply({.zeroed_offset = reply_size});
 }
 
 Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
@@ -191,25 +186,21 @@ Task<> PageCache::PrepareReplyOfClosedFile(Attributes attributes) {
   }
   inode.has_had_other_size |= inode.size.bytes != attributes.size;
   inode.size.RecordOffer(attributes.size);
-  if (inode.has_had_other_size) WatchReplyWithSize(inode, attributes.size);
+  if (inode.has_had_other_size) inode.WatchReplyWithSize(attributes.size);
 }
 
-Task<> PageCache::PrepareReply(Attributes attributes) {
+Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
   if (!S_ISREG(attributes.mode)) co_return;
   const auto file = FindFile(attributes.inode);
-  co_await (file ? Synchronize(file, attributes, Purpose::kReply) : PrepareReplyOfClosedFile(attributes));
+  co_await (file ? Synchronize(file, attributes, is_for_seek ? Purpose::kSeekReply : Purpose::kReply)
+                 : PrepareReplyOfClosedFile(attributes));
 }
 
-Task<> PageCache::PrepareReply(Attributes& attributes, bool is_for_seek) {
+Task<> PageCache::PrepareRefreshReply(Attributes& attributes) {
   const auto file = FindFile(attributes.inode);
-  if (file && !file->probe_sizes.empty()) {
-    const auto probe = file->probe_sizes.find(connection_.WatchCurrentReply()->thread_id);
-    if (probe != file->probe_sizes.end()) {
-      attributes.size = std::min(probe->second, file->size.bytes);
-      co_return WatchReply(*file, {.zeroed_offset = attributes.size});
-    }
-  }
-  co_await (file && is_for_seek ? Synchronize(file, attributes, Purpose::kSeekReply) : PrepareReply(attributes));
+  if (!file || file->probe_sizes.empty()) co_return co_await PrepareReply(attributes);
+  attributes.size = std::min(*file->probe_sizes.begin(), file->size.bytes);
+  file->replies.AddCurrentReply({.zeroed_offset = attributes.size});
 }
 
 Task<Status> PageCache::RefreshSize(InodeId inode) {
@@ -223,7 +214,7 @@ Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
     const Semaphore::Permit permit = co_await LockFile(*file);
     // After a close and another open, `permit` says nothing about the short reads in progress.
     if (FindFile(file->inode) != file) co_return co_await PreparePartialReply(attributes);
-    connection_.InvalidateAttributes(nodes_.GetNode(attributes.inode));  // The kernel then ignores those of the reply.
+    kernel_.InvalidateAttributes(file->node);  // The kernel then ignores those of the reply.
     attributes.size = file->size.bytes;
   } else {
     KernelInode& inode = FindOrAddClosedFile(attributes);
@@ -245,10 +236,9 @@ Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int fl
 
 Task<Semaphore::Permit> PageCache::LockFile(File& file) {
   while (true) {
-    while (file.IsShrinking(connection_.runtime().Now()))
-      co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+    while (file.IsShrinking(kernel_.runtime().Now())) co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
     Semaphore::Permit permit = co_await file.mutex.Acquire();
-    if (file.IsShrinking(connection_.runtime().Now())) continue;
+    if (file.IsShrinking(kernel_.runtime().Now())) continue;
     file.refused_ranges.clear();
     co_return permit;
   }
@@ -276,12 +266,12 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
     file->size.RecordOffer(attributes.size);
     file->size.may_be_smaller = true;
     file->min_size = std::min(file->min_size, attributes.size);
-    co_return WatchReplyWithSize(*file, attributes.size);
+    co_return file->WatchReplyWithSize(attributes.size);
   }
   // A newer reply has overtaken this one, or this host has truncated or written the file.
   if ((is_outdated() && file->attributes->size < attributes.size) ||
       (attributes.size < file->size.bytes && !co_await RecordSmallerSize(*file, attributes.size))) {
-    connection_.InvalidateAttributes(file->node);
+    kernel_.InvalidateAttributes(file->node);
     if (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version) {
       co_await DropPages(*file, {});
     }
@@ -297,7 +287,7 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
   if (has_grown) {
     co_await RaiseSize(*file, attributes.size);
   } else if (is_for_reply && file->size.MayBeLarger()) {
-    WatchReplyWithSize(*file, attributes.size);
+    file->WatchReplyWithSize(attributes.size);
   }
 }
 
@@ -317,8 +307,7 @@ Task<> PageCache::RaiseSize(File& file, uint64_t size) {
   file.size.may_be_smaller = true;
   file.raised_size = size;
   const absl::Cleanup finish = [&] { file.raised_size = 0; };
-  if (size > 0 && file.was_readable) co_await connection_.RaiseCachedSize(nodes_.GetNode(file.inode), size);
-  if (size > 0 && !file.was_readable) connection_.RaiseCachedSizeWithoutPages(nodes_.GetNode(file.inode), size);
+  if (size > 0) co_await kernel_.RaiseCachedSize(file.node, size, /*may_have_pages=*/file.was_readable);
   file.size.may_be_smaller = file.size.bytes != size;
   file.min_size = file.size.bytes;
 }
@@ -332,7 +321,7 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
   const absl::Cleanup finish = [&] { file.next_size = 0; };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
   if (file.page_end_offset > range.offset || file.data_end_offset > next_size) {
-    co_await connection_.InvalidateContent(nodes_.GetNode(file.inode), range);
+    co_await kernel_.InvalidateContent(file.node, range);
     if (range.length == 0 && read_count == file.started_read_count) {
       file.page_end_offset = std::min(file.page_end_offset, range.offset);
       file.data_end_offset = std::min(file.data_end_offset, range.offset);
@@ -340,17 +329,17 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
   }
   // A thread that has lowered the size may have yet to zero the rest of its page, whichever page that is by then.
   // The read of the page that it waits for may not have arrived yet.
-  const TimePoint read_deadline = connection_.runtime().Now() + kReadRetryTimeout;
+  const TimePoint read_deadline = kernel_.runtime().Now() + kReadRetryTimeout;
   const auto may_zero_page = [&](TimePoint now) {
     const bool may_be_reading = file.started_read_count > file.finished_read_count || now < read_deadline;
     return file.replies.HasReply(MakeZeroingFilter(next_size),
-                                 may_be_reading ? ReplyStage::kApplied : ReplyStage::kWaitingForPage, now);
+                                 may_be_reading ? ReplyStage::kApplied : ReplyStage::kWaitingForPage);
   };
-  while (may_zero_page(connection_.runtime().Now())) {
-    co_await connection_.runtime().Sleep(ThreadProgress::kPollInterval);
+  while (may_zero_page(kernel_.runtime().Now())) {
+    co_await kernel_.runtime().Sleep(ThreadProgress::kPollInterval);
   }
   if (next_size > file.min_size && file.short_read_count > file.retired_short_read_count) {
-    co_await file.WaitForSplices(connection_.runtime());
+    co_await file.WaitForSplices(kernel_.inspector());
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.
@@ -374,7 +363,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
   if (!data.empty()) {
     file->data_end_offset = std::max(file->data_end_offset, end_offset);
     // The kernel must have an earlier reply's smaller size before a splice can take the bytes that this reply zeroes.
-    co_await file->replies.WaitForSizeChanges(connection_.runtime(), MakeZeroingFilter(end_offset));
+    co_await file->replies.WaitForSizeChanges(MakeZeroingFilter(end_offset));
   }
   if (data.size() == range.length) co_return data;
   file->RecordShortRead(end_offset);
@@ -388,7 +377,7 @@ Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferL
 // repeat. `next_size` is that of `file` when the read began.
 Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size) {
   const ByteRange range = read.range;
-  PosixRuntime& runtime = connection_.runtime();
+  Runtime& runtime = kernel_.runtime();
   const auto may_exceed_end = [&] { return std::max(file.size.max_bytes, next_size) > end_offset; };
   const auto is_repetition = [&] {
     return std::ranges::any_of(file.refused_ranges,
@@ -398,16 +387,16 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
   // right only for a page without data.
   const bool is_partial_page = end_offset > range.offset && std::cmp_less_equal(range.length, getpagesize());
   const bool may_be_fault =
-      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(runtime, read);
+      may_exceed_end() && !is_repetition() && is_partial_page && !co_await ToleratesReadError(kernel_, read);
   const auto may_interfere = [&](const ReplyEffect& effect) {
     return effect.old_size > end_offset || IsShortRead(effect) || (IsLocalChange(effect) && may_exceed_end());
   };
   const auto is_extension = [&](const ReplyEffect& effect) {
     return effect.is_extension && effect.old_size > end_offset;
   };
-  if (!co_await file.replies.WaitForSizeChanges(runtime, may_interfere, runtime.Now() + kTruncationTimeout) ||
-      file.replies.HasReply(is_extension, ReplyStage::kApplied, runtime.Now())) {
-    co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
+  if (!co_await file.replies.WaitForSizeChanges(may_interfere, runtime.Now() + kTruncationTimeout) ||
+      file.replies.HasReply(is_extension, ReplyStage::kApplied)) {
+    co_return is_partial_page && !co_await ToleratesReadError(kernel_, read);
   }
   if (!may_exceed_end()) co_return true;
   if (is_repetition() || may_be_fault) {
@@ -415,18 +404,18 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
     file.size = {.bytes = end_offset, .max_bytes = std::max(file.size.max_bytes, next_size), .may_be_smaller = true};
     file.retry_deadline = TimePoint::min();
     file.refused_ranges.clear();
-    WatchReply(file, {.is_short_read = true});
+    file.replies.AddCurrentReply({.is_short_read = true});
     ++file.lowering_read_count;
     if (!co_await LowerKernelSize(file, read.thread_id, end_offset)) {
-      co_return is_partial_page && !co_await ToleratesReadError(runtime, read);
+      co_return is_partial_page && !co_await ToleratesReadError(kernel_, read);
     }
     if (was_repetition && file.size.bytes == end_offset) file.size.max_bytes = end_offset;
     co_return true;
   }
   // The kernel then ignores the replies that are on their way.
-  if (file.refused_ranges.empty()) connection_.InvalidateAttributes(file.node);
+  if (file.refused_ranges.empty()) kernel_.InvalidateAttributes(file.node);
   // It also ignores every short read until a truncation has ended.
-  if (file.mutex.available() > 0 && !file.replies.HasReply(IsLocalChange, ReplyStage::kApplied, runtime.Now())) {
+  if (file.mutex.available() > 0 && !file.replies.HasReply(IsLocalChange, ReplyStage::kApplied)) {
     file.refused_ranges.push_back(range);
   }
   file.retry_deadline = runtime.Now() + kReadRetryTimeout;
@@ -434,34 +423,34 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
 }
 
 Task<bool> PageCache::LowerKernelSize(File& file, pid_t thread_id, uint64_t size) {
-  PosixRuntime& runtime = connection_.runtime();
-  const auto probe = co_await KernelSizeProbe::Find(runtime, thread_id, InodeId(file.node));
-  if (!probe) co_return true;
+  Runtime& runtime = kernel_.runtime();
+  const std::string link = co_await kernel_.FindInodeLink(file.node, thread_id);
+  if (link.empty()) co_return true;
+  const auto read_size = [&](uint64_t fallback) {
+    return kernel_.ReadInode(file.node, link).value_or(InodeStatus{.size = fallback}).size;
+  };
   const TimePoint deadline = runtime.Now() + kTruncationTimeout;
   // A notification raises the size before it waits for any page.
-  while (probe->ReadSize().value_or(kMaxFileBytes) < file.raised_size && runtime.Now() < deadline) {
+  while (read_size(kMaxFileBytes) < file.raised_size && runtime.Now() < deadline) {
     co_await runtime.Sleep(ThreadProgress::kPollInterval);
   }
-  pid_t process_id = 0;
-  const absl::Cleanup finish = [&] { file.probe_sizes.erase(process_id); };
-  // A process that has lowered the size then waits for the page of this read, so only one that has failed ends.
-  for (int probe_count = 0; probe->ReadSize().value_or(0) > size;) {
+  const auto probe_size = file.probe_sizes.insert(size);
+  const absl::Cleanup finish = [&] { file.probe_sizes.erase(probe_size); };
+  // A probe that has lowered the size then waits for the page of this read, so only one that has failed finishes.
+  std::optional<Future<bool>> finished;
+  for (int probe_count = 0; read_size(0) > size;) {
     if (runtime.Now() >= deadline) co_return false;
-    if (!file.probe_sizes.contains(process_id)) {
+    if (!finished || finished->is_set()) {
       if (++probe_count > kMaxProbeCount) co_return false;
-      process_id = probe->StartStatProcess();
-      if (process_id == 0) co_return true;
-      file.probe_sizes[process_id] = size;
-      notification_waits_.Spawn(ReapProbe(FindFile(file.inode), process_id));
+      notification_waits_.Spawn(RunProbe(file.node, link, finished.emplace()));
     }
     co_await runtime.Sleep(ThreadProgress::kPollInterval);
   }
   co_return true;
 }
 
-Task<> PageCache::ReapProbe(std::shared_ptr<File> file, pid_t process_id) {
-  co_await KernelSizeProbe::ReapProcess(connection_.runtime(), process_id);
-  if (file) file->probe_sizes.erase(process_id);
+Task<> PageCache::RunProbe(uint64_t node, std::string link, Future<bool> finished) {
+  finished.Set((co_await kernel_.RefreshInode(node, std::move(link))).has_value());
 }
 
 Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
@@ -480,7 +469,7 @@ Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {
   ROWAN_CO_RETURN_IF_ERROR(co_await change);
   // The kernel drops the range before the write, if it allows shared mappings, but may have read it again since.
   if (file && file->page_end_offset > range.offset && file->min_size > range.offset &&
-      (file->started_read_count > finished_read_count || !connection_.kernel_features().AllowsSharedMappings())) {
+      (file->started_read_count > finished_read_count || !kernel_.kernel_features().AllowsSharedMappings())) {
     const Semaphore::Permit permit = co_await LockFile(*file);
     co_await DropPages(*file, range);
   }
@@ -497,7 +486,7 @@ Task<> PageCache::PrepareExtension(InodeId inode, uint64_t end_offset, pid_t thr
     file->min_size = end_offset;
   }
   // The writer touches the attributes when it wakes up.
-  if (file->started_read_count > 0) WatchReply(*file, {.old_size = end_offset, .is_extension = true});
+  if (file->started_read_count > 0) file->replies.AddCurrentReply({.old_size = end_offset, .is_extension = true});
   if (end_offset <= file->size.bytes) co_return;
   file->size.RecordOffer(end_offset);
   file->size.extending_thread_id = thread_id;
@@ -517,13 +506,13 @@ Task<> PageCache::PrepareTruncation(InodeId inode, uint64_t size) {
     const Result<Attributes> current = co_await fetch_attributes_(inode);
     if (!current.ok() || current->size > file->min_size) {
       TaskGroup drop;
-      drop.Spawn(connection_.InvalidateContent(nodes_.GetNode(inode), {.offset = file->min_size}));
-      co_await JoinWithTimeout(connection_.runtime(), drop, kTruncationDropTimeout);
-      co_await file->WaitForSplices(connection_.runtime());
+      drop.Spawn(kernel_.InvalidateContent(file->node, {.offset = file->min_size}));
+      co_await JoinWithTimeout(kernel_.runtime(), drop, kTruncationDropTimeout);
+      co_await file->WaitForSplices(kernel_.inspector());
     }
   }
   file->refused_ranges.clear();
-  WatchReply(*file, {.zeroed_offset = size, .old_size = kMaxFileBytes});
+  file->replies.AddCurrentReply({.zeroed_offset = size, .old_size = kMaxFileBytes});
 }
 
 void PageCache::RecordExactSize(const Attributes& attributes) {
@@ -531,8 +520,8 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   const auto file = FindFile(attributes.inode);
   KernelInode& inode = file ? *file : FindOrAddClosedFile(attributes);
   if (inode.size.max_bytes > attributes.size) {
-    WatchReply(inode, {.old_size = inode.size.max_bytes});
-    WatchReplyWithSize(inode, attributes.size);
+    inode.replies.AddCurrentReply({.old_size = inode.size.max_bytes});
+    inode.WatchReplyWithSize(attributes.size);
   }
   inode.data_end_offset = std::min(inode.data_end_offset, attributes.size);
   // A notification that is under way may still raise it.
@@ -553,7 +542,7 @@ void PageCache::StartPolling() {
 // It costs no message for a leased file.
 Task<> PageCache::PollFiles() {
   for (bool has_polled_files = true; has_polled_files;) {
-    co_await connection_.runtime().Sleep(kPollInterval);
+    co_await kernel_.runtime().Sleep(kPollInterval);
     std::vector<std::shared_ptr<File>> files;
     for (const auto& [inode, file] : open_files_) {
       if (file->NeedsPagePolling() || file->NeedsSizePolling()) files.push_back(file);

@@ -12,13 +12,13 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/buffer.h"
 #include "base/lru_cache.h"
-#include "fuse/caller/call_layout.h"
-#include "fuse/device/fuse_connection.h"
 #include "fuse/live/node_map.h"
 #include "fuse/page_cache/pending_replies.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -26,14 +26,14 @@ class PageCache {
  public:
   using AttributeFetcher = std::function<Task<Result<Attributes>>(InodeId)>;
 
-  PageCache(FuseConnection& connection, NodeMap nodes, AttributeFetcher fetch_attributes);
+  PageCache(Kernel& kernel, NodeMap nodes, AttributeFetcher fetch_attributes);
   ~PageCache();
 
-  // Call it before any reply that has `attributes`.
-  Task<> PrepareReply(Attributes attributes);
-  // The same for GETATTR. It changes the size if LowerKernelSize has caused the request. With `is_for_seek`, the caller
-  // gets the kernel's size instead of the reply's.
-  Task<> PrepareReply(Attributes& attributes, bool is_for_seek);
+  // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
+  // the reply's.
+  Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
+  // The same for a GETATTR of Kernel::RefreshInode. While a short read waits for a lower size, it sets that size.
+  Task<> PrepareRefreshReply(Attributes& attributes);
   // Raises the kernel's size if the file has grown.
   Task<Status> RefreshSize(InodeId inode);
   // The same for a LOOKUP whose size may be stale. The kernel asks again for a `stat` or an open.
@@ -84,11 +84,14 @@ class PageCache {
   };
   // What the kernel keeps of a file, whether it is open or not.
   struct KernelInode {
+    // For the reply to the current request.
+    void WatchReplyWithSize(uint64_t reply_size);
+
+    PendingReplies replies;
     KernelSize size;
     // No cached page has data from here on.
     uint64_t data_end_offset = 0;
     bool has_had_other_size = false;
-    PendingReplies replies;
   };
   enum class Purpose : uint8_t { kReply, kSeekReply, kSizeRefresh, kPageRefresh };
 
@@ -98,9 +101,6 @@ class PageCache {
   Task<> ForgetFile(std::shared_ptr<File> file);
   KernelInode& FindOrAddClosedFile(const Attributes& attributes);
   Task<> PrepareReplyOfClosedFile(Attributes attributes);
-  // These two are for the reply to the current request.
-  void WatchReply(KernelInode& inode, ReplyEffect effect);
-  void WatchReplyWithSize(KernelInode& inode, uint64_t size);
   // For kPageRefresh, pages go whenever the content has changed, and otherwise only if the size has.
   Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose);
   Task<Semaphore::Permit> LockFile(File& file);
@@ -111,11 +111,11 @@ class PageCache {
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
   Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);
-  Task<> ReapProbe(std::shared_ptr<File> file, pid_t process_id);
+  Task<> RunProbe(uint64_t node, std::string link, Future<bool> finished);
   void StartPolling();
   Task<> PollFiles();
 
-  FuseConnection& connection_;
+  Kernel& kernel_;
   const NodeMap nodes_;
   AttributeFetcher fetch_attributes_;
   std::map<InodeId, std::shared_ptr<File>> open_files_;

@@ -12,11 +12,14 @@ constexpr Duration kHiddenThreadTimeout = 250ms;
 
 }  // namespace
 
-ReplyStage PendingReplies::Entry::UpdateStage(TimePoint now) {
+ReplyStage PendingReplies::Entry::UpdateStage(Kernel& kernel) {
   if (!reply->is_written) return stage;
-  if (!progress.HasAdvanced().value_or(!effect.is_short_read || now >= start_time + kHiddenThreadTimeout)) {
+  CallerInspector& inspector = kernel.inspector();
+  const bool is_presumed_applied = !effect.is_short_read || kernel.runtime().Now() >= start_time + kHiddenThreadTimeout;
+  if (!progress.HasAdvanced(inspector.FindRunTime(reply->thread_id)).value_or(is_presumed_applied)) {
     stage = std::min(stage, ReplyStage::kSizeChanged);
-  } else if ((effect.zeroed_offset != UINT64_MAX || effect.is_extension) && IsWaitingForPage(reply->thread_id)) {
+  } else if ((effect.zeroed_offset != UINT64_MAX || effect.is_extension) &&
+             inspector.IsWaitingForPage(reply->thread_id)) {
     progress = ThreadProgress(reply->thread_id);
     stage = ReplyStage::kWaitingForPage;
   } else {
@@ -25,13 +28,15 @@ ReplyStage PendingReplies::Entry::UpdateStage(TimePoint now) {
   return stage;
 }
 
-void PendingReplies::AddReply(std::shared_ptr<const WatchedReply> reply, ReplyEffect effect, TimePoint now) {
-  const pid_t thread_id = reply->thread_id;
-  RecordRequest(thread_id);
-  if (entries_.size() >= kMaxUncheckedReplyCount) {
-    std::erase_if(entries_, [&](Entry& entry) { return entry.UpdateStage(now) == ReplyStage::kApplied; });
-  }
-  entries_.push_back({std::move(reply), effect, ThreadProgress(thread_id), now});
+void PendingReplies::AddCurrentReply(ReplyEffect effect) {
+  const std::shared_ptr<const WatchedReply> reply = kernel_->WatchCurrentReply();
+  RecordRequest(reply->thread_id);
+  if (entries_.size() >= kMaxUncheckedReplyCount) RemoveAppliedReplies();
+  entries_.push_back({reply, effect, ThreadProgress(reply->thread_id), kernel_->runtime().Now()});
+}
+
+void PendingReplies::RemoveAppliedReplies() {
+  std::erase_if(entries_, [&](Entry& entry) { return entry.UpdateStage(*kernel_) == ReplyStage::kApplied; });
 }
 
 bool PendingReplies::HasCurrentReply() const {
@@ -47,14 +52,16 @@ void PendingReplies::RecordRequest(pid_t thread_id) {
   });
 }
 
-bool PendingReplies::HasReply(const Filter& filter, ReplyStage stage, TimePoint now) {
-  std::erase_if(entries_,
-                [&](Entry& entry) { return filter(entry.effect) && entry.UpdateStage(now) == ReplyStage::kApplied; });
+bool PendingReplies::HasReply(const Filter& filter, ReplyStage stage) {
+  std::erase_if(entries_, [&](Entry& entry) {
+    return filter(entry.effect) && entry.UpdateStage(*kernel_) == ReplyStage::kApplied;
+  });
   return std::ranges::any_of(entries_, [&](const Entry& entry) { return filter(entry.effect) && entry.stage < stage; });
 }
 
-Task<bool> PendingReplies::WaitForSizeChanges(Runtime& runtime, Filter filter, TimePoint deadline) {
-  while (HasReply(filter, ReplyStage::kSizeChanged, runtime.Now())) {
+Task<bool> PendingReplies::WaitForSizeChanges(Filter filter, TimePoint deadline) {
+  Runtime& runtime = kernel_->runtime();
+  while (HasReply(filter, ReplyStage::kSizeChanged)) {
     if (runtime.Now() >= deadline) co_return false;
     co_await runtime.Sleep(ThreadProgress::kPollInterval);
   }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fuse/caller/thread_progress.h"
-#include "fuse/device/request_dispatcher.h"
+#include "fuse/device/kernel.h"
 
 namespace rowan {
 
@@ -31,19 +31,23 @@ class PendingReplies {
  public:
   using Filter = std::function<bool(const ReplyEffect&)>;
 
-  // `reply` is that of the current request, whose handler must not wait for a page or for another reply afterwards.
-  void AddReply(std::shared_ptr<const WatchedReply> reply, ReplyEffect effect, TimePoint now);
+  explicit PendingReplies(Kernel& kernel) : kernel_(&kernel) {}
+
+  bool empty() const { return entries_.empty(); }
+  // The current request's handler must not wait for a page or for another reply afterwards.
+  void AddCurrentReply(ReplyEffect effect);
+  void RemoveAppliedReplies();
   bool HasCurrentReply() const;
   // The current request shows that its thread has applied the replies to its earlier ones.
   void RecordRequest(pid_t thread_id);
   // Whether a reply that matches `filter` has yet to reach `stage`.
-  bool HasReply(const Filter& filter, ReplyStage stage, TimePoint now);
+  bool HasReply(const Filter& filter, ReplyStage stage);
   // Waits until those that match `filter` have reached kSizeChanged. Returns false at `deadline`.
-  Task<bool> WaitForSizeChanges(Runtime& runtime, Filter filter, TimePoint deadline = TimePoint::max());
+  Task<bool> WaitForSizeChanges(Filter filter, TimePoint deadline = TimePoint::max());
 
  private:
   struct Entry {
-    ReplyStage UpdateStage(TimePoint now);
+    ReplyStage UpdateStage(Kernel& kernel);
 
     std::shared_ptr<const WatchedReply> reply;
     ReplyEffect effect;
@@ -53,6 +57,7 @@ class PendingReplies {
     ReplyStage stage = ReplyStage::kNotApplied;
   };
 
+  Kernel* kernel_;
   std::vector<Entry> entries_;
 };
 

@@ -63,8 +63,8 @@ std::string FormatMountOptions(const MountOptions& options) {
                      options.allows_other_users || geteuid() == 0 ? ",allow_other" : "");
 }
 
-// libfuse frees a mounted `fuse_session` only by unmounting its path, which it skips if its descriptor reports POLLERR. The
-// write end of a pipe without a reader does.
+// libfuse frees a mounted `fuse_session` only by unmounting its path, which it skips if its descriptor reports POLLERR.
+// The write end of a pipe without a reader does.
 Result<FileDescriptor> TakeDevice(fuse_session* library) {
   FileDescriptor device(fcntl(fuse_session_fd(library), F_DUPFD_CLOEXEC, 0));
   std::array<int, 2> pipe_ends{};

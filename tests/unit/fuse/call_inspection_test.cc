@@ -5,7 +5,7 @@
 
 #include <bit>
 
-#include "fuse/caller/busy_entries.h"
+#include "fuse/caller/proc_inspector.h"
 #include "fuse/caller/call_layout.h"
 #include "fuse/device/kernel_features.h"
 

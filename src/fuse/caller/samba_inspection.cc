@@ -1,5 +1,5 @@
-#include "fuse/caller/samba_writers.h"
-
+// Tells whether an smbd closes a file for its SMB client or because that client has left (I17). Both are a regular
+// `close`. journal/unfinished-files.md derives the signs from Samba's source.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/xattr.h>
@@ -9,9 +9,8 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "fuse/caller/proc_inspector.h"
 #include "fuse/caller/process_stack.h"
-#include "fuse/caller/process_status.h"
-#include "runtime/file_descriptor.h"
 
 namespace rowan {
 namespace {
@@ -49,14 +48,6 @@ std::set<uint64_t> ListTcpSockets(pid_t process_id) {
   return inodes;
 }
 
-// smbd executes a client's CLOSE with that client's credentials, which have a supplementary group even for root. It
-// cleans up as root without any.
-bool HasCleanupCredentials(pid_t process_id) {
-  const std::string status = ReadProcessFile(process_id, "status");
-  const std::vector<uint64_t> user_ids = ParseStatusField(status, "Uid", 10);  // Real, effective, saved, file system.
-  return !user_ids.empty() && user_ids.back() == 0 && ParseStatusField(status, "Groups", 10).empty();
-}
-
 // An administrator's message makes smbd close files with the credentials of its client's last request, so only the call
 // stack differs from a CLOSE. Returns true if the stack cannot be read.
 bool HasCleanupOnStack(pid_t process_id) {
@@ -74,20 +65,15 @@ bool HasCleanupOnStack(pid_t process_id) {
 
 }  // namespace
 
-void SambaWriters::AddProcess(pid_t process_id) {
-  if (!IsSambaServer(process_id)) return;
-  std::erase_if(connections, [](const auto& entry) { return !IsSambaServer(entry.first); });
-  connections[process_id] = ListTcpSockets(process_id);
+std::optional<std::set<uint64_t>> ProcInspector::ListSambaSockets(pid_t process_id) {
+  return IsSambaServer(process_id) ? std::optional(ListTcpSockets(process_id)) : std::nullopt;
 }
 
-// smbd closes files on its main thread.
-bool SambaWriters::RecordClose(pid_t thread_id) {
-  const auto found = connections.find(thread_id);
-  if (found == connections.end()) return false;
-  // If only one of a client's connections ends, smbd cleans up with the credentials of the others' last request.
-  const std::set<uint64_t> previous_sockets = std::exchange(found->second, ListTcpSockets(thread_id));
-  return !std::ranges::includes(found->second, previous_sockets) || HasCleanupCredentials(thread_id) ||
-         HasCleanupOnStack(thread_id);
+bool ProcInspector::MayBeSambaCleanup(pid_t process_id) {
+  const std::optional<CallerCredentials> credentials = FindCredentials(process_id);
+  // smbd executes a client's CLOSE with that client's credentials, which have a supplementary group even for root. It
+  // cleans up as root without any.
+  return (credentials && credentials->user_id == 0 && credentials->group_ids.empty()) || HasCleanupOnStack(process_id);
 }
 
 }  // namespace rowan

@@ -1,0 +1,188 @@
+#include "fuse/device/device_connection.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "fuse/device/file_system.h"
+#include "fuse/device/private_descriptors.h"
+
+namespace rowan {
+namespace {
+
+constexpr size_t kReadAheadBytes = kMiB;
+constexpr Duration kShutdownTimeout = 3s;
+// The successor repeats the requests that take longer.
+constexpr Duration kHandoverDrainTimeout = 100ms;
+constexpr const char* kCapabilitiesOptionName = "the FUSE capabilities";
+
+enum class EndCause : uint8_t { kUnmount, kHandover };
+
+// The options that the kernel has fixed for the lifetime of the mount, by the name under which users know them.
+std::map<std::string, std::string> ListFixedOptions(const FuseOptions& options) {
+  return {{"--read-only", fmt::to_string(options.is_read_only)},
+          {"SELinux contexts", FormatSelinuxOptions(options.selinux_contexts)},
+          {"--allow-other", fmt::to_string(options.allows_other_users || geteuid() == 0)},
+          {kCapabilitiesOptionName, fmt::to_string(options.capabilities)}};
+}
+
+// INIT can only lower the kernel's default of 128 KiB. Only root may raise it; other mounts keep the default.
+void RaiseReadAhead(dev_t device_number) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device_number), minor(device_number)))
+      << kReadAheadBytes / kKiB;
+}
+
+// A store raises the size before it copies its data. The copy from a null pointer then fails, so no byte changes. It
+// leaves an empty page, which the invalidation removes.
+void NotifySize(fuse_session* library, fuse_ino_t node, uint64_t size) {
+  const auto last_offset = static_cast<off_t>(size - 1);
+  fuse_bufvec unreadable_byte{.count = 1, .buf = {{.size = 1, .mem = nullptr}}};
+  fuse_lowlevel_notify_store(library, node, last_offset, &unreadable_byte, {});
+  fuse_lowlevel_notify_inval_inode(library, node, last_offset, 1);
+}
+
+Task<> EndAfter(Task<> event, EndCause cause, Future<Result<EndCause>> ended) {
+  co_await event;
+  ended.Set(cause);
+}
+
+Task<> WaitForTermination(PosixRuntime& runtime) { co_await runtime.WaitForTerminationSignal(); }
+
+Task<> EndAfterDisconnection(RequestDispatcher& dispatcher, Future<Result<EndCause>> ended) {
+  const Status status = co_await dispatcher.WaitForDisconnection();
+  ended.Set(status.ok() ? Result<EndCause>(EndCause::kUnmount) : status);
+}
+
+}  // namespace
+
+Task<Status> DeviceConnection::Serve(FileSystem& file_system, std::function<void()> on_negotiated) {
+  const Future<Result<EndCause>> ended;
+  TaskGroup tasks;
+  tasks.Spawn(EndAfter(WaitForTermination(runtime_), EndCause::kUnmount, ended));
+  tasks.Spawn(EndAfter(supervisor_.WaitForHandover(runtime_), EndCause::kHandover, ended));
+  co_await runtime_.Yield();  // Installs the signal handlers.
+  ROWAN_CO_RETURN_IF_ERROR(Mount());
+  ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
+  runtime_.EnablePolling();
+  dispatcher_ = std::make_unique<RequestDispatcher>(runtime_, supervisor_, *this);
+  dispatcher_->Start([&] {
+    RaiseReadAhead(supervisor_.mount().device_number);
+    on_negotiated();
+    supervisor_.ReportReady();
+  });
+  tasks.Spawn(EndAfterDisconnection(*dispatcher_, ended));
+  const Result<EndCause> cause = co_await ended.Take();
+  dispatcher_->Stop();
+  if (cause.ok() && *cause == EndCause::kHandover) co_await HandOver();
+  tasks.Cancel();
+  co_await JoinWithTimeout(runtime_, handlers(), kShutdownTimeout);
+  Unmount();
+  co_return cause.status();
+}
+
+// Destructors would cancel the remaining handlers and erase the retained records.
+Task<> DeviceConnection::HandOver() {
+  co_await JoinWithTimeout(runtime_, handlers(), kHandoverDrainTimeout);
+  co_await file_system().PrepareHandover();
+  syscall(SYS_exit_group, EXIT_SUCCESS);  // After _exit, sanitizers would report what is left as leaked.
+}
+
+Status DeviceConnection::Mount() {
+  auto fixed_options = ListFixedOptions(options());
+  if (const auto inherited_options = options_record_.Inherit<decltype(fixed_options)>()) {
+    for (const auto& [name, value] : *inherited_options) {
+      if (fixed_options[name] == value) continue;
+      // A live mount of Rowan 0.2 has one more capability, which the handlers still support.
+      if (name == kCapabilitiesOptionName &&
+          value == fmt::to_string(options().capabilities | FUSE_CAP_ATOMIC_O_TRUNC)) {
+        continue;
+      }
+      return MakeError(ErrorCode::kInvalidArgument, "cannot change {} from {} to {} while {:?} is mounted", name, value,
+                       fixed_options[name], options().mount_point);
+    }
+    return {};
+  }
+  options_record_.Store(fixed_options);
+  ROWAN_ASSIGN_OR_RETURN(KernelMount mount, AttachMount(options()));
+  supervisor_.ReportMount(std::move(mount));
+  return {};
+}
+
+void DeviceConnection::Unmount() {
+  handlers().Cancel();
+  dispatcher_.reset();
+  DetachMount(supervisor_.mount(), options().mount_point);
+  supervisor_.ReportUnmount();
+  // A blocked notification keeps `library_` alive, and ends only when the device is closed.
+  dup3(FileDescriptor(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), fuse_session_fd(library().get()), O_CLOEXEC);
+}
+
+void DeviceConnection::DispatchAgain(fuse_req_t request) {
+  fuse_reply_none(request);
+  dispatcher_->DispatchCurrentRequestAgain();
+}
+
+std::vector<uint64_t> DeviceConnection::ListNodesOfRequests() const {
+  return dispatcher_ ? dispatcher_->ListNodesOfRequests() : std::vector<uint64_t>();
+}
+
+Task<> DeviceConnection::RaiseCachedSize(uint64_t node, uint64_t size, bool may_have_pages) {
+  if (!may_have_pages) co_return NotifySize(library().get(), node, size);
+  co_await SendNotification([node, size](fuse_session* library) { NotifySize(library, node, size); });
+}
+
+void DeviceConnection::InvalidateAttributes(uint64_t node) {
+  if (dispatcher_) fuse_lowlevel_notify_inval_inode(library().get(), node, /*off=*/-1, 0);
+}
+
+Task<> DeviceConnection::InvalidateEntry(uint64_t directory, std::string name) {
+  return SendNotification([directory, name = std::move(name)](fuse_session* library) {
+    fuse_lowlevel_notify_inval_entry(library, directory, name.data(), name.size());
+  });
+}
+
+Task<> DeviceConnection::InvalidateContent(uint64_t node, ByteRange range) {
+  return SendNotification([node, range](fuse_session* library) {
+    fuse_lowlevel_notify_inval_inode(library, node, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+  });
+}
+
+Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> notify) {
+  return runtime_.RunBlocking(
+      [library = library(), device = fuse_session_fd(library().get()), notify = std::move(notify)] {
+        RunWithPrivateDescriptors(device, [&] { notify(library.get()); });
+      });
+}
+
+Task<std::string> DeviceConnection::FindInodeLink(uint64_t node, pid_t thread_id) {
+  return InspectCaller(runtime_,
+                       [probe = MakeProbe(node), thread_id] { return probe.FindLink(std::to_string(thread_id)); });
+}
+
+// If this process is killed, the thread stays in the kernel until a successor has answered its request.
+Task<std::optional<InodeStatus>> DeviceConnection::RefreshInode(uint64_t node, std::string link) {
+  if (!dispatcher_) co_return std::nullopt;
+  ++refresh_count_;
+  const absl::Cleanup finish = [this] { --refresh_count_; };
+  const auto status = std::make_shared<std::optional<InodeStatus>>();
+  co_await runtime_.RunBlocking([status, link, probe = MakeProbe(node)] {
+    RunWithPrivateDescriptors(-1, [&] { *status = probe.Refresh(link); });
+  });
+  co_return *status;
+}
+
+bool DeviceConnection::IsRefreshThread(pid_t thread_id) const {
+  return refresh_count_ > 0 && tgkill(getpid(), thread_id, 0) == 0;
+}
+
+Task<> DeviceConnection::LookUpPath(std::string path) {
+  return runtime_.RunBlocking([full_path = fmt::format("{}/{}", options().mount_point, path)] {
+    RunWithPrivateDescriptors(-1, [&] { access(full_path.c_str(), F_OK); });
+  });
+}
+
+}  // namespace rowan

@@ -1,0 +1,67 @@
+// The CallerInspector of a simulated host.
+#pragma once
+
+#include <map>
+
+#include "fuse/caller/caller_inspector.h"
+
+namespace rowan {
+
+struct SimulatedThread {
+  pid_t id = 0;  // 0 outside the mount's PID namespace.
+  bool is_inspectable = false;
+  CallerCredentials credentials;
+  // SimulatedKernel sets the rest.
+  SystemCall call;
+  RequestOrigin origin;
+  bool is_preempted = false;  // Between a reply and its effect.
+  std::string later_bytes;    // Of the write in progress.
+};
+
+class SimulatedCallers final : public CallerInspector {
+ public:
+  SimulatedThread& AddThread(const SimulatedThread& thread) { return threads_[thread.id] = thread; }
+  size_t memory_read_count() const { return memory_read_count_; }
+
+  Task<RequestOrigin> FindRequestOrigin(pid_t id) override { co_return Find(id) ? Find(id)->origin : RequestOrigin(); }
+  Task<SystemCall> FindSystemCall(pid_t id, WaitingRequest) override {
+    co_return Find(id) ? Find(id)->call : SystemCall();
+  }
+  Task<CallLayout> FindReadLayout(pid_t, size_t) override { co_return CallLayout(); }
+  Task<std::optional<Buffer>> FindLaterParts(CallPart write, bool, size_t) override {
+    ++memory_read_count_;
+    const SimulatedThread* thread = Find(write.thread_id);
+    if (thread == nullptr || thread->call.offset != write.range.offset) co_return std::nullopt;
+    co_return Buffer::Copy(thread->later_bytes);
+  }
+  std::optional<CallerCredentials> FindCredentials(pid_t id) override {
+    return Find(id) ? std::optional(Find(id)->credentials) : std::nullopt;
+  }
+  std::optional<Duration> FindRunTime(pid_t id) override {
+    return Find(id) ? std::optional(Find(id)->is_preempted ? Duration() : Duration::max()) : std::nullopt;
+  }
+
+  // Each thread is a process that never ends, and that has no mapping, no mount and no working directory here.
+  bool AreIdsMapped(pid_t, uid_t, gid_t) override { return true; }
+  int GetProtectionLevel(std::string_view) override { return 1; }
+  bool IsWaitingForPage(pid_t) override { return false; }
+  uint64_t FindSignals(pid_t) override { return 0; }
+  bool IsBeingKilled(pid_t) override { return false; }
+  bool HasExited(pid_t) override { return false; }
+  pid_t FindProcess(pid_t id) override { return id; }
+  bool IsUnmountCommand(pid_t) override { return false; }
+  std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }
+  bool MayBeSambaCleanup(pid_t) override { return true; }
+  Task<bool> MayHaveSharedWritableMapping(pid_t, uint64_t) override { co_return false; }
+  Task<> WaitForPreemptedFileUsers(uint64_t) override { co_return; }
+  Task<bool> IsEntryBusy(EntryName) override { co_return false; }
+
+  // Null unless the thread is inspectable.
+  const SimulatedThread* Find(pid_t id) const { return threads_.at(id).is_inspectable ? &threads_.at(id) : nullptr; }
+
+ private:
+  std::map<pid_t, SimulatedThread> threads_;
+  size_t memory_read_count_ = 0;
+};
+
+}  // namespace rowan
