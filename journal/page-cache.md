@@ -77,16 +77,17 @@ theoretical. With one process that repeats such a call beside four copiers, 10 o
 |---|---|
 | Make short reads wait for each such call | Truncation already did, and still failed: the kernel marks the size as unstable before it sends the request. |
 | Fail every splice that reads short below the kernel's size | Reasoned. An open does not always lower that size, so copies would fail long after a truncation. Faults must still be answered. |
-| Read the kernel's size through the caller's `/proc/TID/fd`, and lower it by a `stat` before the read is answered | Built (`KernelSizeProbe`). 2 of 12 runs had wrong copies. |
+| Read the kernel's size through the caller's `/proc/TID/fd`, and lower it by a `stat` before the read is answered | Built. 2 of 12 runs had wrong copies. |
 | Also: short reads wait for the reply to a copy or `fallocate`, and a growth drops a page that a fault has read meanwhile | Built. Beside copies, 5 of 8 runs still had wrong ones. |
 | Also: refuse a short read while a writer waits for its page, after which the kernel raises the size | Built. None in 10 runs beside copies. |
 
-The `stat` needs a process of its own, and starts only if the kernel's size really is too large.
+The `stat` starts only if the kernel's size really is too large. It first ran in a shell process, on the wrong guess that a thread
+which survives SIGKILL would delay the successor. The supervisor waits only for the process's descriptors, and such a thread has
+its own. So it now shares `InodeProbe` with the updates of permissions, and a test kills the mount during one.
 
 What remains, by the source, and was not observed:
 
-- A reader has no probe if `/proc` hides it, if it has closed the descriptor of its mapping, or if it has files with that inode number
-  open on two mounts. It depends on the repeated read alone.
+- A reader has no probe if `/proc` hides it or if it has closed the descriptor of its mapping. It depends on the repeated read alone.
 - A fault's partial page is accepted even if the probe fails, which takes a size change by this host at the same instant.
 - A reply that brings both new permissions and a new size reaches the kernel without a notification, as the one to a seek does.
   The former now does so only while no page of the file is cached.

@@ -1,7 +1,9 @@
 """A mount outlives its serving process, whether that is replaced, is killed or crashes."""
 
+import contextlib
 import errno
 import fcntl
+import itertools
 import json
 import mmap
 import os
@@ -10,6 +12,8 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -178,6 +182,37 @@ def test_lock_waiter_continues(shots_cluster, restart):
         os.listdir(client.path)
         assert waiter.poll() is None
     assert waiter.wait(60) == 0
+
+
+def test_kill_while_the_mount_calls_stat_on_its_own_inode(shots_cluster):
+    """It does so after each chmod by another host. That thread stays in the kernel until the successor replies."""
+    def stop_during_probe():
+        process_id = client.get_pid()
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(0.01)
+        for path in Path(f"/proc/{process_id}/task").glob("*/wchan"):
+            with contextlib.suppress(OSError):
+                if path.read_text() == "request_wait_answer":
+                    return True
+        os.kill(process_id, signal.SIGCONT)
+        return False
+
+    def change_and_check_modes():
+        for mode in itertools.takewhile(lambda _: not is_finished, itertools.cycle([0o600, 0o644])):
+            (other.path / "file").chmod(mode)
+            assert os.fstat(file.fileno()).st_mode & 0o777 == mode
+
+    client, other = shots_cluster.mount("shots"), shots_cluster.mount("shots")
+    is_finished = False
+    with open(client.path / "file", "w") as file, ThreadPoolExecutor() as executor:
+        checks = executor.submit(change_and_check_modes)
+        try:
+            for _ in range(3):
+                wait_until(stop_during_probe, "the mount is stopped during a probe")
+                client.kill_server()
+        finally:
+            is_finished = True
+        checks.result()
 
 
 def test_successor_serves_during_an_outage(shots_cluster):

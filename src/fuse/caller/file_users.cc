@@ -42,8 +42,9 @@ std::vector<ThreadProgress> ListRunnableUsers(InodeId inode) {
     if (checks_descriptors_first && !MayHaveInodeOpen(thread_ids.back(), inode)) continue;
     std::vector<ThreadProgress> threads;
     for (const pid_t thread_id : thread_ids) {
-      if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadRunTime(thread_id)) == false)
+      if (ThreadProgress thread(thread_id); thread.HasAdvanced(ReadRunTime(thread_id)) == false) {
         threads.push_back(thread);
+      }
     }
     if (!threads.empty() && (checks_descriptors_first || MayHaveInodeOpen(thread_ids.back(), inode))) {
       users.insert(users.end(), threads.begin(), threads.end());

@@ -157,8 +157,9 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
 
 std::shared_ptr<const WatchedReply> RequestDispatcher::WatchCurrentReply() {
   std::shared_ptr<WatchedReply>& reply = watched_replies_[current_task_context];
-  if (!reply)
+  if (!reply) {
     reply = std::make_shared<WatchedReply>(static_cast<pid_t>(requests_.at(current_task_context)->header.pid));
+  }
   return reply;
 }
 

@@ -115,8 +115,9 @@ Status OpenFile::CheckAllHandles() const {
 }
 
 void OpenFile::RecordDescriptorClose(pid_t thread_id) {
-  if (state_.is_unfinished && state_.writers.RecordClose(inspector_, thread_id))
+  if (state_.is_unfinished && state_.writers.RecordClose(inspector_, thread_id)) {
     RecordFailure(UnfinishedCause::kWriterKilled);
+  }
 }
 
 void OpenFile::RecordPageFault(pid_t thread_id, uint64_t handle) {

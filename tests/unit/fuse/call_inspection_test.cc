@@ -5,8 +5,8 @@
 
 #include <bit>
 
-#include "fuse/caller/proc_inspector.h"
 #include "fuse/caller/call_layout.h"
+#include "fuse/caller/proc_inspector.h"
 #include "fuse/device/kernel_features.h"
 
 namespace rowan {
