@@ -35,3 +35,15 @@ share would slow down a client that is far below its limit, each time that it st
 | The connection's source address | Reasoned: containers and NAT share one, and operators know names. |
 | Mounts report counters per user | Reasoned: they include cache hits, which load no server, and lag by an interval. |
 | The host name in the handshake, and the user id in a header field that requests did not use | Kept. The id follows the task, so read-ahead counts for the user who caused it. |
+
+## Limits per host and per user
+
+They are further keys of the same table, `host:NAME` and `user:ID`, so no stored format changed, and the servers divide them
+as they do a client's. A client name cannot contain a colon. All options were reasoned:
+
+| Question | Choice |
+|---|---|
+| 6,000 hosts, but 1,024 limits | `host:*` is a default. A server creates a host's buckets at its first request, and drops them after 60 s of silence. |
+| Every heartbeat's answer had every sum: 6,000 hosts x 160 servers, twice per second | A server gets the sums of only the hosts that it has reported. Users and clients spread over all servers, so all of theirs are still sent. |
+| A connection had one queue, so one limited user would stall a shared workstation or a Samba server | While any user has a limit, a connection has a queue per user. |
+| A buffered write had the user of whoever flushed it, and none for the timer, so a slow writer escaped | Each piece keeps its writer's id. |

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Times mirrors over a long link, reverts and scheduled snapshots on two new local clusters, and prints a table.
+"""Times mirrors and failback over a long link, reverts and scheduled snapshots on two new local clusters.
 
-The mirror is compared with the imported tree. It needs root, for network namespaces. All data is below $TMPDIR.
+Both clusters are compared with the imported tree. It needs root, for network namespaces.
+All data is below $TMPDIR.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from benchmark import print_row
 from benchmark_transfer import COMMAND_TIMEOUT, create_tree
@@ -19,7 +21,8 @@ from harness.long_link import ADDRESSES, create_long_link
 from harness.network import Namespace
 
 NODE_COUNTS = {"meta": 3, "store": 7, "gateway": 3}
-STEPS = ["First mirror", "Unchanged", "1% replaced", "Revert of 1%", "Revert of all", "Scheduled snapshot", "Promote"]
+STEPS = ["First mirror, s", "Unchanged, s", "1% replaced, s", "Revert of 1%, s", "Revert of all, s",
+         "Scheduled snapshot, s", "Promote, s", "Resync of 1%, s", "Resync on the link, % of the first mirror"]
 
 
 @contextlib.contextmanager
@@ -55,6 +58,17 @@ def time_scheduled_snapshot(cluster: Cluster) -> float:
     return time.monotonic() - start_time
 
 
+def count_link_bytes(cluster: Cluster) -> int:
+    """Returns the sum of both directions, with all headers."""
+    counters = Path(f"/proc/{cluster.get_pid('meta-0')}/net/dev").read_text().split("link0:")[1].split()
+    return int(counters[0]) + int(counters[8])
+
+
+def compare_volume(cluster: Cluster, tree: Path) -> None:
+    time_command(cluster, "export", "assets", cluster.root / "export", "--delete")
+    subprocess.run(["diff", "-r", tree, cluster.root / "export"], check=True)
+
+
 def time_steps(source: Cluster, target: Cluster, file_count: int, file_bytes: int) -> Iterator[float]:
     tree, change = source.root / "tree", source.root / "change"
     create_tree(tree, file_count, file_bytes)
@@ -64,6 +78,7 @@ def time_steps(source: Cluster, target: Cluster, file_count: int, file_bytes: in
     time_command(source, "import", tree, "assets")
     mirror_arguments = ("mirror", "assets", "--to", target.config)
     yield time_command(source, *mirror_arguments)
+    full_copy_bytes = count_link_bytes(source)
     yield time_command(source, *mirror_arguments)
     source.run("snapshot", "create", "assets", "full")
     time_command(source, "import", change, "assets")
@@ -74,9 +89,18 @@ def time_steps(source: Cluster, target: Cluster, file_count: int, file_bytes: in
     yield time_command(source, "volume", "revert", "assets", "full")
     yield time_scheduled_snapshot(source)
     yield time_command(target, "volume", "promote", "assets")
-    time_command(target, "export", "assets", target.root / "export")
     shutil.copytree(change, tree, dirs_exist_ok=True)
-    subprocess.run(["diff", "-r", tree, target.root / "export"], check=True)
+    compare_volume(target, tree)
+
+    # The source has the reverts as unsent changes, and the promoted mirror replaces 1% of the files again.
+    shutil.rmtree(change)
+    create_tree(change, max(file_count // 100, 1), file_bytes)
+    time_command(target, "import", change, "assets")
+    initial_bytes = count_link_bytes(source)
+    yield time_command(target, "mirror", "assets", "--to", source.config, "--resync")
+    yield 100 * (count_link_bytes(source) - initial_bytes) / full_copy_bytes
+    shutil.copytree(change, tree, dirs_exist_ok=True)
+    compare_volume(source, tree)
 
 
 def main() -> None:
@@ -88,13 +112,13 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=1)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    print_row(["Files x bytes", *(f"{step}, s" for step in STEPS)])
+    print_row(["Files x bytes", *STEPS])
     print("|---" * (1 + len(STEPS)) + "|")
     for tree in arguments.trees * arguments.runs:
         with (create_long_link(arguments.round_trip / 1e3, arguments.bandwidth * 1e6 / 8) as namespaces,
               start_cluster_in(namespaces[0], ADDRESSES[0]) as source,
               start_cluster_in(namespaces[1], ADDRESSES[1]) as target):
-            print_row([tree, *(f"{seconds:.2f}" for seconds in time_steps(source, target, *map(int, tree.split("x"))))])
+            print_row([tree, *(f"{value:.2f}" for value in time_steps(source, target, *map(int, tree.split("x"))))])
 
 
 if __name__ == "__main__":

@@ -1,9 +1,11 @@
 // Commands that change grants and rate limits, and revoke certificates.
 #include <algorithm>
 
+#include "base/quantities.h"
 #include "catalog/catalog_commands.h"
 #include "catalog/names.h"
 #include "cluster/grant_rules.h"
+#include "rpc/schema/rate_limit_names.h"
 
 namespace rowan {
 namespace {
@@ -14,6 +16,20 @@ constexpr size_t kMaxSerialBytes = 128;
 constexpr size_t kMaxRateLimits = 1024;
 // Lower rates would make a single host's calls time out.
 constexpr RateLimit kMinRateLimit{.requests_per_second = 10, .bytes_per_second = kMiB};
+
+// Before feature version 3 every key is a client name, so that an entry keeps its outcome.
+Status ValidateLimitKey(const Topology& topology, std::string_view key) {
+  const bool is_user = key.starts_with(kUserLimitPrefix);
+  if (!topology.HasFeatureVersion(kFeatureVersion3) || !(is_user || key.starts_with(kHostLimitPrefix))) {
+    return ValidateName("client", key);
+  }
+  const std::string_view name = key.substr(key.find(':') + 1);
+  if (name == kDefaultLimitSuffix) return {};
+  if (!is_user) return ValidateName("host", name);
+  const Result<uint64_t> user_id = ParseCount(name, kUnknownUserId - 1);
+  if (user_id.ok() && std::to_string(*user_id) == name) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "invalid user id {:?}", name.substr(0, kMaxNameBytes));
+}
 
 }  // namespace
 
@@ -71,7 +87,7 @@ Status ApplyCommand(ApplyContext& context, const RevokeCertificateCommand& comma
 }
 
 Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command) {
-  ROWAN_RETURN_IF_ERROR(ValidateName("client", command.client_name));
+  ROWAN_RETURN_IF_ERROR(ValidateLimitKey(context.state.topology, command.client_name));
   for (const auto& [field, unit] :
        {std::pair(&RateLimit::requests_per_second, "requests"), std::pair(&RateLimit::bytes_per_second, "bytes")}) {
     if (command.limit.*field != 0 && command.limit.*field < kMinRateLimit.*field) {
@@ -81,7 +97,7 @@ Status ApplyCommand(ApplyContext& context, const SetRateLimitCommand& command) {
   }
   if (const RateLimits& limits = context.state.topology.rate_limits; !limits.contains(command.client_name)) {
     if (command.limit == RateLimit()) {
-      return MakeError(ErrorCode::kNotFound, "client {:?} has no rate limit", command.client_name);
+      return MakeError(ErrorCode::kNotFound, "{:?} has no rate limit", command.client_name);
     }
     if (limits.size() >= kMaxRateLimits) {
       return MakeError(ErrorCode::kTooLarge, "a cluster has at most {} rate limits", kMaxRateLimits);

@@ -9,7 +9,8 @@ namespace rowan {
 
 class RateUsageTable {
  public:
-  // Replaces the usage of `node`, and returns the sums over the other servers that have reported lately.
+  // Replaces the usage of `node`, and returns the sums over the other servers that have reported lately. Of the
+  // hosts, it returns only those in `usages`: there are thousands, and each uses few servers.
   RateUsages ExchangeUsage(NodeId node, RateUsages usages, TimePoint now);
 
  private:
@@ -18,8 +19,11 @@ class RateUsageTable {
     RateUsages usages;
   };
 
+  RateUsages& SelectSums(const std::string& name);
+
   std::map<NodeId, Report> reports_;
   RateUsages sums_;
+  RateUsages host_sums_;
 };
 
 }  // namespace rowan

@@ -3,36 +3,82 @@
 #include "admin/admin_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/user_names.h"
+#include "cluster/name_rules.h"
 #include "cluster/topology_change.h"
 #include "rpc/schema/catalog_admin.h"
+#include "rpc/schema/rate_limit_names.h"
 
 namespace rowan {
 namespace {
 
-Json ConvertToJson(const std::string& client_name, const RateLimit& limit) {
+// Returns "client", "host" or "user", and the rest of `key`.
+std::pair<std::string, std::string> SplitKey(const std::string& key) {
+  const size_t colon = key.find(':');
+  if (colon == std::string::npos) return {"client", key};
+  return {key.substr(0, colon), key.substr(colon + 1)};
+}
+
+// Such as: client farm, each host, user render.
+std::string DescribeKey(const std::string& key) {
+  const auto [kind, name] = SplitKey(key);
+  if (name == kDefaultLimitSuffix) return "each " + kind;
+  const Result<uint64_t> user_id = ParseCount(name, UINT32_MAX);
+  return fmt::format("{} {}", kind,
+                     kind == "user" && user_id.ok() ? GetUserName(static_cast<uint32_t>(*user_id)) : name);
+}
+
+Json ConvertToJson(const std::string& key, const RateLimit& limit) {
   const auto convert_rate = [](uint64_t rate) { return rate == 0 ? Json() : Json(rate); };
-  return {{"client", client_name},
+  const auto [kind, name] = SplitKey(key);
+  return {{kind, name},
           {"requests_per_second", convert_rate(limit.requests_per_second)},
           {"bytes_per_second", convert_rate(limit.bytes_per_second)}};
 }
 
 std::string FormatLimits(const RateLimits& limits) {
-  Table table{{"CLIENT", "REQUESTS/S", "BYTES/S"}};
-  for (const auto& [name, limit] : limits) {
-    table.push_back({name, limit.requests_per_second == 0 ? "unlimited" : std::to_string(limit.requests_per_second),
+  Table table{{"LIMIT OF", "REQUESTS/S", "BYTES/S"}};
+  for (const auto& [key, limit] : limits) {
+    table.push_back({DescribeKey(key),
+                     limit.requests_per_second == 0 ? "unlimited" : std::to_string(limit.requests_per_second),
                      limit.bytes_per_second == 0 ? "unlimited" : FormatSize(limit.bytes_per_second)});
   }
   return FormatTable(table);
 }
 
-Status SetLimit(AdminSession& session, const std::string& client_name, const RateLimit& limit) {
-  return session.CallCatalog(SetRateLimitRequest{session.CreateRequestId(), client_name, limit}).status();
+Status SetLimit(AdminSession& session, const std::string& key, const RateLimit& limit) {
+  if (SplitKey(key).first != "client" && !session.topology().HasFeatureVersion(kFeatureVersion3)) {
+    return MakeError(ErrorCode::kNotSupported,
+                     "a limit of a host or user needs feature version 3; run `rowan cluster upgrade`");
+  }
+  return session.CallCatalog(SetRateLimitRequest{session.CreateRequestId(), key, limit}).status();
 }
 
 struct NameArguments {
   std::string client_name;
+  std::string host_name;
+  std::string user;
 
-  void Declare(Command& command) { command.AddParameter("NAME", client_name, "The name in the client's certificate"); }
+  void Declare(Command& command) {
+    command.AddParameter("[NAME]", client_name, "The name in a client's certificate, for all its hosts together");
+    command.AddParameter("--host HOST", host_name, "A host, as `rowan top` names it; '*' is the default of each host");
+    command.AddParameter("--user USER", user,
+                         "A user name or id, on all hosts together; '*' is the default of each user");
+  }
+
+  Result<std::string> MakeKey() const {
+    if (std::ranges::count(std::array{client_name, host_name, user}, "") != 2) {
+      return MakeError(ErrorCode::kInvalidArgument, "pass exactly one of NAME, --host and --user");
+    }
+    if (!client_name.empty()) {
+      ROWAN_RETURN_IF_ERROR(ValidateName("client", client_name));
+      return client_name;
+    }
+    if (!host_name.empty()) return fmt::format("{}{}", kHostLimitPrefix, host_name);
+    if (user == kDefaultLimitSuffix) return fmt::format("{}{}", kUserLimitPrefix, user);
+    ROWAN_ASSIGN_OR_RETURN(const uint32_t user_id, ParseUserId(user));
+    return fmt::format("{}{}", kUserLimitPrefix, user_id);
+  }
 };
 
 struct SetArguments : NameArguments {
@@ -47,7 +93,7 @@ struct SetArguments : NameArguments {
 };
 
 Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
-  const std::string& name = arguments.client_name;
+  ROWAN_ASSIGN_OR_RETURN(const std::string name, arguments.MakeKey());
   const RateLimit limit{arguments.request_rate.value_or(0), arguments.byte_rate.value_or(ByteSize()).bytes};
   if (arguments.request_rate == 0 || (arguments.byte_rate && limit.bytes_per_second == 0)) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -57,7 +103,7 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
   ROWAN_RETURN_IF_ERROR(SetLimit(*session, name, limit));
   std::string text = FormatLimits({{name, limit}});
-  if (std::ranges::count(session->topology().grants, name, &Grant::client_name) == 0) {
+  if (name == arguments.client_name && std::ranges::count(session->topology().grants, name, &Grant::client_name) == 0) {
     text += fmt::format("\nNo grant names {}; `rowan top` shows the names in use.", name);
   }
   PrintResult(options, ConvertToJson(name, limit), text);
@@ -65,10 +111,10 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
 }
 
 Status RunRemove(const GlobalOptions& options, const NameArguments& arguments) {
+  ROWAN_ASSIGN_OR_RETURN(const std::string key, arguments.MakeKey());
   ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(SetLimit(*session, arguments.client_name, {}));
-  PrintResult(options, ConvertToJson(arguments.client_name, {}),
-              fmt::format("Removed the rate limit of {}.", arguments.client_name));
+  ROWAN_RETURN_IF_ERROR(SetLimit(*session, key, {}));
+  PrintResult(options, ConvertToJson(key, {}), fmt::format("Removed the rate limit of {}.", DescribeKey(key)));
   return {};
 }
 
@@ -84,9 +130,9 @@ Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
 }  // namespace
 
 void AddLimitCommands(Command& root) {
-  Command& group = root.AddGroup("limit", "Limit the rate of a client name");
-  group.AddCommand("set", "Limit all hosts of a client name together; replaces its earlier limit", RunSet);
-  group.AddCommand("remove", "Remove a client name's limit", RunRemove);
+  Command& group = root.AddGroup("limit", "Limit the rate of a client name, a host or a user");
+  group.AddCommand("set", "Set or replace a limit", RunSet);
+  group.AddCommand("remove", "Remove a limit", RunRemove);
   group.AddCommand("list", "List the limits", RunList);
 }
 

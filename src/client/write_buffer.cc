@@ -168,7 +168,9 @@ void WriteBuffer::SendPieces() {
     ++in_flight_count_;
     // A piece belongs to no request. Otherwise a repeated write could take the piece's journal entry for its own.
     const uint64_t request_id = std::exchange(current_task_context, 0);
+    const uint32_t user_id = std::exchange(current_task_user_id, GetPiece(send_index_).user_id);
     commits_.Spawn(CommitPiece(send_index_++));
+    current_task_user_id = user_id;
     current_task_context = request_id;
   }
 }

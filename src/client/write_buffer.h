@@ -97,6 +97,8 @@ class WriteBuffer {
     bool clears_privilege_bits = false;
     BufferedChange change;
     bool is_answered = false;
+    // Its commit counts towards this user's load and rate limit, also if a timer or a recall starts it.
+    uint32_t user_id = current_task_user_id;
   };
 
   Piece& GetPiece(uint64_t index) { return pieces_[index - first_index_]; }

@@ -201,7 +201,7 @@ Task<Result<PlanReadResponse>> GatewayWorker::HandlePlanRead(const PeerIdentity&
     return response.plan ? std::optional(response.plan->length) : std::nullopt;
   };
   ROWAN_CO_ASSIGN_OR_RETURN(response.read, co_await ResolveRouteAndRead(peer, request.read, &plan));
-  if (response.plan) context_.cluster.client_throttle().ChargeBytes(peer.name, response.plan->length);
+  if (response.plan) context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, response.plan->length);
   co_return response;
 }
 
@@ -221,7 +221,7 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   Mutation& mutation = request.mutation;
   ROWAN_CO_RETURN_IF_ERROR(CheckMutationSize(request));
   if (request.uploaded_range) {
-    context_.cluster.client_throttle().ChargeBytes(peer.name, request.uploaded_range->length);
+    context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }
   if (peer.role == Role::kClient && !context_.cluster.FindCachedVolume(mutation.volume)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await ResolveRoute(peer, mutation.volume, Access::kRead));

@@ -17,6 +17,8 @@ constexpr Duration kMaxAdmissionWait = 9s;
 // throttle's burst, so no token is lost. The maximum bounds the wait after a limit has been raised.
 constexpr Duration kThrottleJitter = 50ms;
 constexpr Duration kMaxThrottleDelay = 500ms;
+// Of one session. The users of further flows share one queue, but keep their own limits.
+constexpr size_t kMaxUserFlowCount = 1024;
 
 Status CountExpiredRequest(Metrics& metrics) {
   ++metrics.GetValue("rpc_requests_expired_total");
@@ -102,7 +104,7 @@ void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
 bool ServerSession::HostFlow::TryPassRateLimit(const WaitingRequest& waiting, TimePoint now) {
   ClientThrottle& throttle = *session_.context_.throttle;
   if (!throttle.has_limits()) return true;
-  const Duration delay = throttle.TryAcquire(session_.peer().name, waiting.byte_count, now);
+  const Duration delay = throttle.TryAcquire(session_.peer(), waiting.request.header.user_id, waiting.byte_count, now);
   if (delay == Duration::zero()) return true;
   Runtime& runtime = session_.context_.runtime;
   ++runtime.metrics().GetValue("rpc_rate_limit_waits_total");
@@ -304,14 +306,16 @@ Status ServerSession::AcceptRequest(Frame frame) {
   ++total_host_io_count_;
   request.max_reply_size = method->get_reply_size ? reply_size : 0;
   const size_t byte_count = frame.body.size() + request.max_reply_size;
-  HostFlow& flow = GetFlow({request_class, SelectLane(byte_count)});
+  HostFlow& flow = GetFlow({request_class, SelectLane(byte_count)}, request.header.user_id);
   flow.AddRequest({request, std::move(frame.body), byte_count, now, std::min(deadline, now + kMaxAdmissionWait)});
   return {};
 }
 
-ServerSession::HostFlow& ServerSession::GetFlow(AdmissionKey key) {
-  if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
-  return flows_.try_emplace(key, *this, context_.GetAdmissionQueue(key)).first->second;
+ServerSession::HostFlow& ServerSession::GetFlow(AdmissionKey key, uint32_t user_id) {
+  std::pair flow_key(key, context_.throttle->has_user_limits() ? user_id : kUnknownUserId);
+  if (const auto found = flows_.find(flow_key); found != flows_.end()) return found->second;
+  if (flows_.size() >= kMaxUserFlowCount) flow_key.second = kUnknownUserId;
+  return flows_.try_emplace(flow_key, *this, context_.GetAdmissionQueue(key)).first->second;
 }
 
 Task<> ServerSession::RunHandler(Request request, Buffer body) {
@@ -333,7 +337,8 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
   }
   if (request.queue != nullptr) {
     request.queue->Release(request.ticket, context_.runtime.Now());
-    context_.throttle->ChargeBytes(peer().name, static_cast<int64_t>(reply_size - request.max_reply_size));
+    context_.throttle->ChargeBytes(peer(), request.header.user_id,
+                                   static_cast<int64_t>(reply_size - request.max_reply_size));
   }
   SendResponse(request.header, result);
   --request_count_;

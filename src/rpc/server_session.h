@@ -116,7 +116,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     using Requests = std::multimap<uint64_t, WaitingRequest>;
 
     bool DequeueRequest(TimePoint now) override;
-    // Unless the client's rate limit admits `waiting`, returns false and keeps this flow out of the queue for a while.
+    // Unless the rate limits admit `waiting`, returns false and keeps this flow out of the queue for a while.
     bool TryPassRateLimit(const WaitingRequest& waiting, TimePoint now);
     WaitingRequest TakeRequest(Requests::iterator position);
     void StartRequest(WaitingRequest& waiting, TimePoint now);
@@ -143,7 +143,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   void UpdateUnsentBytes();
 
   Status AcceptRequest(Frame frame);
-  HostFlow& GetFlow(AdmissionKey key);
+  HostFlow& GetFlow(AdmissionKey key, uint32_t user_id);
   void StartRequest(const Request& request, Buffer body) { handlers_.Spawn(RunHandler(request, std::move(body))); }
   Task<> RunHandler(Request request, Buffer body);
   void FinishRequest(const Request& request, const Result<BufferList>& result);
@@ -169,7 +169,8 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   // Set by an admission timeout. Requests are then refused without waiting, until one is admitted.
   bool is_shedding_ = false;
 
-  std::map<AdmissionKey, HostFlow> flows_;
+  // While any user has a rate limit, they are also by user id, so that no user waits behind another's limit.
+  std::map<std::pair<AdmissionKey, uint32_t>, HostFlow> flows_;
 
   // Since a reader last made progress, in whole periods of EnforceTimeouts.
   Duration silence_{};

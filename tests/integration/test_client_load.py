@@ -1,12 +1,16 @@
 """`rowan top` and `rowan limit` for hosts that share a certificate. The simulation checks the limited rates."""
 
 import os
+import socket
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
+from mount_support import MIB, requires_root, run
+from test_monitoring import fetch_metrics
 
 
 def issue_certificate(cluster):
@@ -35,6 +39,12 @@ def test_limited_host_gets_right_answers(shots_cluster):
             ("limit set farm --bytes 100", "100 bytes per second is below the minimum"),
             ("limit set farm --bytes fast", '"fast"'),
             ("limit set a/b --bytes 1G", '"a/b"'),
+            ("limit set --bytes 1G", "exactly one of NAME, --host and --user"),
+            ("limit set farm --host render-1 --bytes 1G", "exactly one of NAME, --host and --user"),
+            ("limit set host:render-1 --bytes 1G", 'invalid client name "host:render-1"'),
+            ("limit set --host render-* --bytes 1G", 'invalid host name "render-*"'),
+            ("limit set --user no-such-user --bytes 1G", '"no-such-user" is neither a user'),
+            ("limit remove --user 7", '"user:7" has no rate limit'),
             ("limit remove farm", '"farm" has no rate limit'),
             ("top --sort size", '"size" is neither requests nor bytes')]:
         result = cluster.run(*arguments.split(), check=False)
@@ -63,3 +73,39 @@ def test_top_separates_the_hosts_and_users_of_one_certificate(shots_cluster, req
     assert [row["name"] for row in top["clients"]] == ["farm"]
     assert [row["name"] for row in top["hosts"]] == ["render-1", "render-2"]
     assert [row["name"] for row in top["users"] if row["writes_per_second"]] == ["60001"]
+
+
+def count_rate_limit_waits(cluster):
+    address = next(node["http_address"] for node in cluster.run_json("status")["nodes"] if node["role"] == "gateway")
+    return fetch_metrics(f"http://{address}/").get("rowan_rpc_rate_limit_waits_total", 0)
+
+
+@requires_root
+@pytest.mark.parametrize("mount_options", [(), ("--write-back",)], ids=["default", "write-back"])
+def test_limits_of_hosts_and_users_apply_to_their_writes_only(create_cluster, fuse, mount_options):
+    cluster = create_cluster("--gateways", 1, "--sites", 0, "--set", "http_address=127.0.0.1:0")
+    cluster.run("volume", "create", "shots")
+    mount = cluster.mount("shots", "--allow-other", *mount_options, config=issue_certificate(cluster)).path
+    mount.chmod(0o777)
+    content = os.urandom(4 * MIB)
+
+    def is_write_delayed(user_id):
+        initial_count = count_rate_limit_waits(cluster)
+        with tempfile.TemporaryDirectory(dir=mount) as directory:
+            os.chmod(directory, 0o777)
+            run("dd", f"of={directory}/frame", "bs=256K", "iflag=fullblock", "status=none", "conv=fsync",
+                input=content, user=user_id)
+            assert Path(directory, "frame").read_bytes() == content
+        return count_rate_limit_waits(cluster) > initial_count
+
+    cluster.run("limit", "set", "--user", 60001, "--bytes", "1M")
+    cluster.run("limit", "set", "--host", "other-host", "--bytes", "1M")
+    assert cluster.run_json("limit", "list") == [
+        {"host": "other-host", "requests_per_second": None, "bytes_per_second": MIB},
+        {"user": "60001", "requests_per_second": None, "bytes_per_second": MIB}]
+    assert [is_write_delayed(user_id) for user_id in (60002, 60001)] == [False, True]
+    for option, name in (("--user", "*"), ("--host", "*"), ("--host", socket.gethostname())):
+        cluster.run("limit", "set", option, name, "--bytes", "1M")
+        assert is_write_delayed(60002)
+        cluster.run("limit", "remove", option, name)
+    assert not is_write_delayed(60002)

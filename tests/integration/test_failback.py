@@ -1,10 +1,14 @@
 """`rowan mirror --resync`, `rowan volume demote`, and mirrors that have only a grant."""
 
+import contextlib
 import errno
+import hashlib
 import itertools
 import os
 import re
 import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -94,6 +98,71 @@ def test_failback_drill(clusters, fuse):
     switch_under_load(standby, primary, "back")
     standby.run("volume", "promote", "assets")
     assert "other direction" in get_error(primary, "mirror", "assets", "--to", standby.config, "--resync", "--force")
+
+
+def make_frame(name):
+    return hashlib.shake_128(name.encode()).digest(FRAME_BYTES)
+
+
+@contextlib.contextmanager
+def render_frames(cluster, prefix, saved_names):
+    """Two hosts write frames until the context ends, or until an error. Yields their futures and mounts."""
+    is_stopping = threading.Event()
+
+    def render(directory, host_index):
+        for index in itertools.takewhile(lambda _: not is_stopping.is_set(), itertools.count()):
+            name = f"{prefix}-{host_index}-{index}"
+            (directory / f"{name}.tmp").write_bytes(make_frame(name))
+            (directory / f"{name}.tmp").rename(directory / name)
+            saved_names.append(name)
+            time.sleep(0.02)  # Bounds the disk space on a fast machine.
+
+    hosts = [cluster.mount("assets", *options) for options in ([], ["--write-back"])]
+    with ThreadPoolExecutor() as executor:
+        try:
+            yield [executor.submit(render, host.path, index) for index, host in enumerate(hosts)], hosts
+        finally:
+            is_stopping.set()
+
+
+def read_verified_frames(directory):
+    """Returns the names of the finished frames, after comparing the content of each."""
+    names = {name for name in os.listdir(directory) if not name.endswith(".tmp")}
+    assert [name for name in names if (directory / name).read_bytes() != make_frame(name)] == []
+    return names
+
+
+def test_failback_drill_with_writers_throughout(clusters, fuse):
+    primary, standby = clusters
+    primary_names, standby_names = [], []
+    mirror = primary.spawn("mirror", "assets", "--to", standby.config, "--every", "1s")
+    with render_frames(primary, "primary", primary_names) as (_, hosts):
+        wait_until(lambda: standby.try_json("volume", "show", "assets").get("inode_count", 0) > 50, "frames arrive")
+        primary.kill_nodes(*primary.list_nodes())
+        acknowledged_names = set(primary_names)
+        for host in hosts:
+            host.stop(signal.SIGKILL)
+    mirror.kill()
+    standby.run("volume", "promote", "assets")
+    live = standby.mount("assets").path
+    mirrored_names = read_verified_frames(live)
+
+    with render_frames(standby, "standby", standby_names) as (writers, _):
+        primary.start()
+        wait_until(lambda: len(standby_names) > 50, "the standby has new frames")
+        message = standby.run("mirror", "assets", "--to", primary.config, "--resync", "--json").stderr
+        standby.run("volume", "demote", "assets")
+        assert [writer.exception().errno for writer in writers] == [errno.EROFS] * 2
+    run_mirror(standby, primary)
+    primary.run("volume", "promote", "assets")
+
+    restored = primary.mount("assets").path
+    assert describe_tree(restored) == describe_tree(live)
+    assert read_verified_frames(restored) == mirrored_names | set(standby_names)
+    backup = re.search(r"snapshot (assets@before-resync-\S+)\.", message)
+    unsent_names = read_verified_frames(primary.mount(backup[1]).path) if backup else set()
+    assert acknowledged_names <= mirrored_names | unsent_names
+    primary.run("fsck")
 
 
 def test_planned_switches_lose_nothing(clusters, fuse):

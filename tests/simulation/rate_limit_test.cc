@@ -1,4 +1,4 @@
-// One client name with several hosts, each on its own gateway.
+// The rate limits of client names, hosts and users, across several gateways.
 #include "simulation/scenario.h"
 
 namespace rowan {
@@ -22,15 +22,29 @@ class RateLimitTest : public ScenarioTest {
     cluster_->AddClientHost("farm");
   }
 
-  Status SetLimit(RateLimit limit) {
-    return Run(cluster_->CallCatalog(SetRateLimitRequest{.client_name = "farm", .limit = limit})).status();
+  Status SetLimit(RateLimit limit, const std::string& key = "farm") {
+    return Run(cluster_->CallCatalog(SetRateLimitRequest{.client_name = key, .limit = limit})).status();
   }
 
   Reader& AddReader(const std::string& gateway, Duration pause = {}, const std::string& client_name = "farm") {
     Reader& reader = readers_.emplace_back(*cluster_, GetHost(client_name), gateway);
     EXPECT_THAT(Run(reader.client.OpenVolume(kVolumeName)), IsOk());
-    for (int index = 0; index < 8; ++index) reader.callers.Spawn(ReadRepeatedly(reader, pause));
+    StartCallers(reader, reader.client, pause);
     return reader;
+  }
+
+  // A reader for `user_id` on the connection of `owner`.
+  Reader& AddUser(uint32_t user_id, Reader& owner) {
+    Reader& reader = readers_.emplace_back(*cluster_, GetHost("farm"), "");
+    current_task_user_id = user_id;
+    StartCallers(reader, owner.client, {});
+    current_task_user_id = kUnknownUserId;
+    return reader;
+  }
+
+  void TearDown() override {
+    for (Reader& reader : readers_) reader.callers.Cancel();
+    ScenarioTest::TearDown();
   }
 
   // Sets each `read_count` to a rate per second, and returns their sum.
@@ -45,10 +59,14 @@ class RateLimitTest : public ScenarioTest {
   }
 
  private:
+  void StartCallers(Reader& reader, SimulatedClient& client, Duration pause) {
+    for (int index = 0; index < 8; ++index) reader.callers.Spawn(ReadRepeatedly(reader, client, pause));
+  }
+
   // It bypasses the client's cache, and asks for more than the file has.
-  Task<> ReadRepeatedly(Reader& reader, Duration pause) {
+  Task<> ReadRepeatedly(Reader& reader, SimulatedClient& client, Duration pause) {
     for (;; co_await cluster_->runtime().Sleep(pause)) {
-      EXPECT_THAT(co_await reader.client.pool().Call(ReadRequest{{volume_.id}, {}, file_, {0, 32 * kKiB}}), IsOk());
+      EXPECT_THAT(co_await client.pool().Call(ReadRequest{{volume_.id}, {}, file_, {0, 32 * kKiB}}), IsOk());
       ++reader.read_count;
     }
   }
@@ -75,6 +93,50 @@ TEST_F(RateLimitTest, GatewaysShareOneLimitByDemand) {
   MeasureRates();
   EXPECT_GT(first.read_count, 400);
   EXPECT_THAT(SetLimit({}), HasCode(ErrorCode::kNotFound));
+}
+
+TEST_F(RateLimitTest, EachHostHasItsOwnLimitOnAllGateways) {
+  ASSERT_THAT(SetLimit({.requests_per_second = 100}, "host:*"), IsOk());
+  ASSERT_THAT(SetLimit({.requests_per_second = 200}, "host:fast"), IsOk());
+  for (const char* name : {"slow", "fast"}) cluster_->AddClientHost(name);
+  const Reader& first = AddReader("gateway-0");
+  const Reader& second = AddReader("gateway-1");
+  const Reader& slow = AddReader("gateway-0", {}, "slow");
+  const Reader& fast = AddReader("gateway-0", {}, "fast");
+  MeasureRates();
+  EXPECT_NEAR(first.read_count + second.read_count, 100, 8);
+  EXPECT_NEAR(slow.read_count, 100, 8);
+  EXPECT_NEAR(fast.read_count, 200, 10);
+
+  ASSERT_THAT(SetLimit({.requests_per_second = 50}, "fast"), IsOk());
+  ASSERT_THAT(SetLimit({}, "host:*"), IsOk());
+  MeasureRates();
+  EXPECT_NEAR(fast.read_count, 50, 5) << "the lowest limit applies";
+  EXPECT_GT(slow.read_count, 400);
+}
+
+TEST_F(RateLimitTest, UserLimitSpansHostsAndDelaysNoOtherUserOfAConnection) {
+  ASSERT_THAT(SetLimit({.requests_per_second = 100}, "user:1001"), IsOk());
+  cluster_->AddClientHost("artist");
+  Reader& unknown = AddReader("gateway-0");
+  const Reader& first = AddUser(1001, unknown);
+  const Reader& second = AddUser(1001, AddReader("gateway-1", {}, "artist"));
+  const Reader& other = AddUser(1002, unknown);
+  MeasureRates();
+  EXPECT_NEAR(first.read_count + second.read_count, 100, 8);
+  EXPECT_GT(other.read_count, 400);
+
+  ASSERT_THAT(SetLimit({.requests_per_second = 200}, "user:*"), IsOk());
+  MeasureRates();
+  EXPECT_NEAR(first.read_count + second.read_count, 100, 8);
+  EXPECT_NEAR(other.read_count, 200, 10);
+  EXPECT_GT(unknown.read_count, 400);
+}
+
+TEST_F(RateLimitTest, MalformedKeysAreRefused) {
+  for (const char* key : {"user:", "user:root", "user:007", "user:4294967295", "host:", "host:a*", "group:7", "*"}) {
+    EXPECT_THAT(SetLimit({.requests_per_second = 100}, key), HasCode(ErrorCode::kInvalidArgument)) << key;
+  }
 }
 
 TEST_F(RateLimitTest, ByteLimitCountsTheBytesThatAReadReturns) {

@@ -7,7 +7,10 @@
 namespace rowan {
 
 SimulatedClient::SimulatedClient(SimulatedCluster& cluster, SimulatedHost& host, SimulatedClientOptions options)
-    : cluster_(cluster), host_(host), options_(std::move(options)), rpc_client_(host.runtime()) {}
+    : cluster_(cluster),
+      host_(host),
+      options_(std::move(options)),
+      rpc_client_(host.runtime(), {.host_name = host.name()}) {}
 
 Task<Status> SimulatedClient::ConnectPool(NodeKind kind) {
   pool_.emplace(rpc_client_, ServerPoolOptions{.kind = kind,

@@ -209,7 +209,8 @@ struct RevokeCertificateRequest {
   std::string serial;  // As in PeerIdentity::certificate_serial.
 };
 
-// Replaces the client's limit. RateLimit() removes it, or fails with kNotFound. Since feature version 2.
+// Replaces the limit of `client_name`, which is any key of rate_limit_names.h. RateLimit() removes it, or fails with
+// kNotFound. Since feature version 2.
 struct SetRateLimitRequest {
   static constexpr Method kMethod{238, "SetRateLimit", Role::kAdmin};
   using Response = Empty;

@@ -1,4 +1,4 @@
-// Limits on the rate of one client name, and what the servers exchange to enforce them together.
+// Limits on the rate of one client name, host or user, and what the servers exchange to enforce them together.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,7 @@
 
 namespace rowan {
 
-// For all hosts of the name together, on all gateways and sites. 0 is unlimited.
+// For all of its requests together, on all gateways and sites. 0 is unlimited.
 struct RateLimit {
   using Format = FrozenValueFormat;
   uint64_t requests_per_second = 0;
@@ -27,7 +27,7 @@ struct RateUsage {
   uint64_t delaying_server_count = 0;  // Those that have delayed a request.
 };
 
-// Both by client name.
+// rate_limit_names.h describes the keys of both.
 using RateLimits = std::map<std::string, RateLimit>;
 using RateUsages = std::map<std::string, RateUsage>;
 

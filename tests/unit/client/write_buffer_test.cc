@@ -38,6 +38,7 @@ class WriteBufferTest : public testing::Test {
     ++completed_flush_count_;
   }
   Task<Result<MutationResult>> Commit(Operation operation, BufferList data) {
+    commit_user_ids_.push_back(current_task_user_id);
     ROWAN_CO_RETURN_IF_ERROR(co_await commits_.emplace_back().Get());
     const WriteData& write = std::get<WriteData>(operation);
     queued_writes_[write.buffered.value().index] = {write, data.Flatten()};
@@ -51,6 +52,7 @@ class WriteBufferTest : public testing::Test {
   std::map<uint64_t, std::pair<WriteData, Buffer>> queued_writes_;
   uint64_t applied_count_ = 0;
   std::vector<Future<Status>> commits_;
+  std::vector<uint32_t> commit_user_ids_;
   size_t completed_flush_count_ = 0;
   WriteMemory memory_;
   WriteBuffer buffer_{Attributes(), Version(1), memory_, nullptr, std::bind_front(&WriteBufferTest::Commit, this)};
@@ -87,6 +89,14 @@ TEST_F(WriteBufferTest, SmallSequentialWritesMergeAndLeaveNoHole) {
   ASSERT_EQ(commits_.size(), 1);
   CompleteCommit(0);
   EXPECT_EQ(content_, "0123456789");
+}
+
+TEST_F(WriteBufferTest, BackgroundFlushCommitsForTheUserWhoWrote) {
+  current_task_user_id = 1001;
+  AddWrite({}, "pixels");
+  current_task_user_id = kUnknownUserId;
+  StartFlush();
+  EXPECT_EQ(commit_user_ids_, std::vector<uint32_t>{1001});
 }
 
 TEST_F(WriteBufferTest, StaysFullUntilItsOldestPieceCommits) {
