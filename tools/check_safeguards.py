@@ -68,7 +68,7 @@ SAFEGUARDS = {
         Edit("src/gateway/upload_table.cc", "entry.is_claimed.set(index);", ""),
     ],
     "upload-quorum": [
-        Edit("src/gateway/write_pipeline.cc", "status.Get(); !status.ok())", "status.Get(); !status.ok() && false)"),
+        Edit("src/gateway/write_pipeline.cc", "peer.name); !status.ok())", "peer.name); !status.ok() && false)"),
     ],
     "read-permit": [
         Edit("src/store/host_service.cc", "!HasValidSignature(permit_secret_, peer.name, request)", "false"),

@@ -28,12 +28,11 @@ void UploadTable::RemoveAllReservations() {
   entries_.clear();
 }
 
-UploadTable::Claim UploadTable::ClaimObject(const ObjectRange& range, const std::string& client_name) {
-  const ObjectId& object = range.object;
+Attachment::ObjectReservation UploadTable::ClaimObject(const ObjectId& object, const std::string& client_name) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.lower_bound(GetKey(object));
   if (found == entries_.end()) {
-    return {};
+    return nullptr;
   }
   Entry& entry = found->second;
   const ObjectId& first = *entry.first;
@@ -42,10 +41,10 @@ UploadTable::Claim UploadTable::ClaimObject(const ObjectRange& range, const std:
                            index < entry.is_claimed.size() && object.placement.group() == first.placement.group() &&
                            client_name == entry.client_name;
   if (!is_reserved || entry.is_claimed[index]) {
-    return {};
+    return nullptr;
   }
   entry.is_claimed.set(index);
-  return {entry.first, std::exchange(entry.last_length, range.length) == range.length};
+  return entry.first;
 }
 
 }  // namespace rowan

@@ -14,26 +14,19 @@ namespace rowan {
 
 class UploadTable {
  public:
-  struct Claim {
-    // It holds back the watermark. Null unless the id is reserved for the client and has not been claimed before.
-    Attachment::ObjectReservation reservation;
-    // The previous claim of that reservation had the same length.
-    bool continues_stream = false;
-  };
-
   // `first` stands for kObjectsPerUploadReservation ids. kOverloaded if the table is full.
   Status AddReservation(Attachment::ObjectReservation first, std::string client_name);
   void RemoveReservation(const ObjectId& first);
   // Lets the watermarks advance at once.
   void RemoveAllReservations();
-  Claim ClaimObject(const ObjectRange& range, const std::string& client_name);
+  // Null unless `object` is reserved for `client_name` and has not been claimed. The result holds back the watermark.
+  Attachment::ObjectReservation ClaimObject(const ObjectId& object, const std::string& client_name);
 
  private:
   struct Entry {
     Attachment::ObjectReservation first;
     std::string client_name;
     std::bitset<kObjectsPerUploadReservation> is_claimed;
-    uint32_t last_length = 0;
   };
   using Key = std::tuple<VolumeId, Generation, uint64_t>;
 

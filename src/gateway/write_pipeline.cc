@@ -5,8 +5,6 @@ namespace {
 
 // A reservation puts 64 large objects on one group and delays collection, which stores with little space cannot afford.
 constexpr uint64_t kMinAvailableBytesForUploads = 2 * kGiB;
-// From the end of a put that preceded its mutation.
-constexpr Duration kMutationTimeout = 500ms;
 
 }  // namespace
 
@@ -71,37 +69,14 @@ Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, Muta
 }
 
 Task<Result<PackedData>> WritePipeline::StoreUpload(const PeerIdentity& peer, ObjectRange range) {
-  StartUploadPut(peer.name, range);
-  const auto put = upload_puts_.extract({peer.name, range.object, range.length});
-  if (!put || range.object.generation != attachment_.generation()) {
+  PackedData packed{{range, range.length}, uploads_.ClaimObject(range.object, peer.name)};
+  if (packed.reservation == nullptr || range.object.generation != attachment_.generation()) {
     co_return MakeError(ErrorCode::kStaleEpoch, "object {} is not reserved for {:?}", range.object, peer.name);
   }
-  // A put would reach the stores one hop later than its fragments, so that of a stream's next write waits there.
-  if (put.mapped().claim.continues_stream) {
-    ObjectRange next_range = range;
-    ++next_range.object.sequence;
-    StartUploadPut(peer.name, next_range);
-  }
-  if (const Status status = co_await put.mapped().status.Get(); !status.ok()) {
+  if (const Status status = co_await payload_.PutUploadedObject(range, peer.name); !status.ok()) {
     co_return Status{ErrorCode::kStaleEpoch, status.ToString()};
   }
-  co_return PackedData{{range, range.length}, put.mapped().claim.reservation};
-}
-
-void WritePipeline::StartUploadPut(const std::string& uploader, const ObjectRange& range) {
-  if (const UploadPut put{uploads_.ClaimObject(range, uploader)}; put.claim.reservation != nullptr) {
-    upload_puts_.emplace(UploadKey(uploader, range.object, range.length), put);
-    tasks_.Spawn(RunUploadPut(uploader, range, put.status));
-  }
-}
-
-Task<> WritePipeline::RunUploadPut(std::string uploader, ObjectRange range, Future<Status> result) {
-  result.Set(co_await payload_.PutUploadedObject(range, uploader));
-  const UploadKey key(uploader, range.object, range.length);
-  if (upload_puts_.contains(key)) {
-    co_await context_.runtime.Sleep(kMutationTimeout);
-    upload_puts_.erase(key);
-  }
+  co_return packed;
 }
 
 Result<UploadReservation> WritePipeline::ReserveUploads(const PeerIdentity& peer,
@@ -116,7 +91,7 @@ Result<UploadReservation> WritePipeline::ReserveUploads(const PeerIdentity& peer
   ROWAN_ASSIGN_OR_RETURN(const Attachment::ObjectReservation first,
                          attachment_.ReserveObject(request.volume, {group}, kObjectsPerUploadReservation));
   ROWAN_RETURN_IF_ERROR(uploads_.AddReservation(first, peer.name));
-  tasks_.Spawn(ExpireReservation(*first));
+  expiries_.Spawn(ExpireReservation(*first));
   UploadReservation reservation{first->generation, first->sequence, group};
   const Topology& topology = context_.cluster.topology();
   for (const NodeId store : FindPlacementGroup(topology, group)->stores) {

@@ -34,20 +34,10 @@ class WritePipeline {
   Result<UploadReservation> ReserveUploads(const PeerIdentity& peer, const ReserveUploadsRequest& request);
 
  private:
-  struct UploadPut {
-    UploadTable::Claim claim;
-    Future<Status> status;
-  };
-  // The uploader, the object and its length.
-  using UploadKey = std::tuple<std::string, ObjectId, uint32_t>;
-
   // The payload is empty unless the request's generation is the attachment's; the shard then only deduplicates or
   // refuses the write.
   Task<Result<PackedData>> StoreData(const PeerIdentity& peer, MutateRequest& request);
   Task<Result<PackedData>> StoreUpload(const PeerIdentity& peer, ObjectRange range);
-  // Does nothing if the id cannot be claimed.
-  void StartUploadPut(const std::string& uploader, const ObjectRange& range);
-  Task<> RunUploadPut(std::string uploader, ObjectRange range, Future<Status> result);
   Task<> ExpireReservation(ObjectId first);
   ObjectPacker& GetPacker(VolumeId volume_id);
 
@@ -59,9 +49,7 @@ class WritePipeline {
   const PackingOptions& packing_;
   std::map<VolumeId, ObjectPacker> packers_;
   WriteCounters counters_;
-  // The puts whose mutations have not arrived.
-  std::map<UploadKey, UploadPut> upload_puts_;
-  TaskGroup tasks_;
+  TaskGroup expiries_;
 };
 
 }  // namespace rowan

@@ -23,10 +23,9 @@ class UploadTableTest : public testing::Test {
     return *first;
   }
 
-  UploadTable::Claim ClaimObject(ObjectId first, uint64_t index, const std::string& client_name = "host-a",
-                                 uint32_t length = kMiB) {
+  Attachment::ObjectReservation ClaimObject(ObjectId first, uint64_t index, const std::string& client_name = "host-a") {
     first.sequence += index;
-    return table_.ClaimObject({first, 0, length}, client_name);
+    return table_.ClaimObject(first, client_name);
   }
 
   const std::shared_ptr<GenerationState> state_ = std::make_shared<GenerationState>();
@@ -36,19 +35,19 @@ class UploadTableTest : public testing::Test {
 TEST_F(UploadTableTest, EachReservedIdCanBeClaimedOnce) {
   const ObjectId first = AddReservation();
   for (uint64_t index = kObjectsPerUploadReservation; index-- > 0;) {
-    EXPECT_NE(ClaimObject(first, index).reservation, nullptr);
-    EXPECT_EQ(ClaimObject(first, index).reservation, nullptr);
+    EXPECT_NE(ClaimObject(first, index), nullptr);
+    EXPECT_EQ(ClaimObject(first, index), nullptr);
   }
-  EXPECT_EQ(ClaimObject(first, kObjectsPerUploadReservation).reservation, nullptr);
+  EXPECT_EQ(ClaimObject(first, kObjectsPerUploadReservation), nullptr);
 }
 
 TEST_F(UploadTableTest, ClientCannotClaimTheIdsOfAnother) {
   const ObjectId first = AddReservation("host-a");
   AddReservation("host-b");
-  EXPECT_EQ(ClaimObject(first, 0, "host-b").reservation, nullptr);
-  EXPECT_EQ(ClaimObject(first, kObjectsPerUploadReservation, "host-a").reservation, nullptr);
-  EXPECT_NE(ClaimObject(first, 0, "host-a").reservation, nullptr);
-  EXPECT_NE(ClaimObject(first, kObjectsPerUploadReservation, "host-b").reservation, nullptr);
+  EXPECT_EQ(ClaimObject(first, 0, "host-b"), nullptr);
+  EXPECT_EQ(ClaimObject(first, kObjectsPerUploadReservation, "host-a"), nullptr);
+  EXPECT_NE(ClaimObject(first, 0, "host-a"), nullptr);
+  EXPECT_NE(ClaimObject(first, kObjectsPerUploadReservation, "host-b"), nullptr);
 }
 
 TEST_F(UploadTableTest, RefusesAnotherVolumeGenerationOrPlacementGroup) {
@@ -60,30 +59,23 @@ TEST_F(UploadTableTest, RefusesAnotherVolumeGenerationOrPlacementGroup) {
   others[3].generation = Generation(4);
   others[4].placement = ReserveObjects(PlacementGroupId(2))->placement;
   for (const ObjectId& other : others) {
-    EXPECT_EQ(ClaimObject(other, 0).reservation, nullptr);
+    EXPECT_EQ(ClaimObject(other, 0), nullptr);
   }
-  EXPECT_NE(ClaimObject(first, 0).reservation, nullptr);
-}
-
-TEST_F(UploadTableTest, RepeatedLengthContinuesAStream) {
-  const ObjectId first = AddReservation();
-  EXPECT_FALSE(ClaimObject(first, 0, "host-a", kMiB).continues_stream);
-  EXPECT_TRUE(ClaimObject(first, 1, "host-a", kMiB).continues_stream);
-  EXPECT_FALSE(ClaimObject(first, 2, "host-a", kMiB / 2).continues_stream);
+  EXPECT_NE(ClaimObject(first, 0), nullptr);
 }
 
 TEST_F(UploadTableTest, ClaimHoldsTheWatermarkAfterItsReservationIsRemoved) {
   const ObjectId first = AddReservation();
   const ObjectId second = AddReservation();
-  UploadTable::Claim claim = ClaimObject(first, 5);
+  Attachment::ObjectReservation claim = ClaimObject(first, 5);
   table_.RemoveReservation(first);
-  EXPECT_EQ(ClaimObject(first, 6).reservation, nullptr);
+  EXPECT_EQ(ClaimObject(first, 6), nullptr);
   EXPECT_EQ(state_->GetWatermark(kGeneration), first.sequence);
   claim = {};
   EXPECT_EQ(state_->GetWatermark(kGeneration), second.sequence);
   table_.RemoveAllReservations();
   EXPECT_EQ(state_->GetWatermark(kGeneration), second.sequence + kObjectsPerUploadReservation);
-  EXPECT_EQ(ClaimObject(second, 0).reservation, nullptr);
+  EXPECT_EQ(ClaimObject(second, 0), nullptr);
 }
 
 TEST_F(UploadTableTest, FullTableRefusesUntilAReservationIsRemoved) {
