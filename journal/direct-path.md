@@ -40,6 +40,7 @@ They last 1.5 s, because `gc` waits for 3.
 A packet trace then showed each put arriving 1.3 ms after its fragment, because it takes two hops. So the gateway sends the puts of a
 stream's next write ahead. With one task per host, that took a write from 11.6 and 12.3 ms to 11.0 and 10.8, and the wave from 24.4
 and 23.9 tasks/s to 25.8 and 27.0. With 8 tasks the noise hid it. The second build also fetched read-ahead by 1 MiB instead of 4.
+That is under a tenth, so it was [deleted](busy-hosts.md) again.
 
 On one 8-core VM, a mount's first stream ran at 0.5 GB/s and its second at 1.4, where faults of fresh pages were still the largest
 cost. A stream through a large file now drops the blocks behind it. That was not measured by itself.

@@ -16,7 +16,8 @@ and raised the CPU of a render task by half.
 | Only while the work between two waits averages under 60 µs | A loop that works on batches already shares its wake-ups |
 | Only with 8 or more usable cores | On a small machine the network stack and other nodes need them |
 
-No rule was measured by itself. The setting `polling = false` turns a server's polling off.
+No rule was measured by itself. The setting `polling = false` turns a server's polling off, and `--no-polling` a client's.
+[busy-hosts.md](busy-hosts.md) measures a mount's on a busy host.
 
 ## Measurements
 

@@ -79,6 +79,7 @@ class ClientRunner {
     SetLogLevel(LogLevel::kInfo);
     if (hypervisor_clock) LogInfo("leases are also checked against the hypervisor's clock");
     if (!pid_file.ok()) LogWarning("{}", pid_file.status());
+    if (!arguments_.refuses_polling) connection->runtime->EnablePolling();
     return connection->runtime->Run(run(*connection->runtime, *pool));
   }
 
@@ -116,6 +117,7 @@ void ClientServiceArguments::Declare(Command& command, NodeKind server_kind) {
   command.AddParameter("--io-timeout SECONDS", io_timeout, "How long to retry before EIO (default 60; 0 is forever)");
   command.AddFlag("--no-leases", refuses_leases,
                   "Validate every read with the metadata quorum, and depend on no clock");
+  command.AddFlag("--no-polling", refuses_polling, "Sleep between requests: less CPU time, but slower serial calls");
   if (server_kind == NodeKind::kGateway) {
     command.AddParameter("--cache-size SIZE", cache_size, "Memory for leased data and metadata (default 256M)");
     command.AddFlag("--no-direct-path", refuses_direct_path,

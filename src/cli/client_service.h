@@ -16,6 +16,7 @@ struct ClientServiceArguments {
   bool refuses_failover = false;
   Duration io_timeout = ServerPoolOptions().io_timeout;
   bool refuses_leases = false;
+  bool refuses_polling = false;
   bool refuses_direct_path = false;
   ByteSize cache_size{ServerPoolOptions().cache_bytes};
   bool is_foreground = false;

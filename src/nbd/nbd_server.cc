@@ -92,7 +92,6 @@ Task<Status> ServeNbd(PosixRuntime& runtime, VolumeClient& client, NbdServerOpti
     co_return MakeError(ErrorCode::kInvalidArgument, "volume {:?} is a file volume: use `rowan mount`",
                         client.volume().name);
   }
-  runtime.EnablePolling();
   const Future<Status> ended;
   nbd::ServerActivity activity;
   TaskGroup tasks;

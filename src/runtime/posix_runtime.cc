@@ -82,7 +82,7 @@ class LinuxRuntime final : public PosixRuntime {
   Task<> WaitForEndOfTurn() override { return loop_->WaitForEndOfTurn(); }
 
   void Run(Task<> task) override { loop_->Run(std::move(task)); }
-  bool TryRunTurn(absl::FunctionRef<void()> function) override { return loop_->TryRunTurn(function); }
+  bool is_polling_enabled() const override { return is_polling_enabled_; }
   void EnablePolling() override {
     is_polling_enabled_ = true;
     loop_->EnablePolling();

@@ -2,8 +2,6 @@
 // It must outlive the connections, files, stores and watchers that it creates. Its destructor waits for its workers.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <functional>
 #include <memory>
 #include <optional>
@@ -54,11 +52,7 @@ class PosixRuntime : public Runtime {
   // Lets the loop poll before it sleeps, while its events follow each other closely and its core is otherwise free. It
   // spends CPU time to spare its peers a wake-up (journal/polling.md).
   virtual void EnablePolling() = 0;
-
-  // For other threads. If the loop is waiting for events, runs one of its turns on the calling thread, which spares it
-  // a wake-up: `function`, and the tasks that become ready. Returns false if the loop or a long turn of another thread
-  // is running. Turns never overlap, so `function` may use whatever belongs to the loop.
-  virtual bool TryRunTurn(absl::FunctionRef<void()> function) = 0;
+  virtual bool is_polling_enabled() const = 0;
 
   // The sums over this loop and those that it has started. A loop that has ended, or that does not answer within 1 s,
   // contributes the values of its last answer.

@@ -73,3 +73,10 @@ def test_single_busy_caller_gets_its_own_replies(shots_cluster):
         client.kill_server()
         for index in range(1000):
             assert (client.path / str(index % 8)).stat().st_size == index % 8
+
+
+def test_mounts_serve_without_polling(cluster, fuse):
+    cluster.run("volume", "create", "shots")
+    (cluster.mount("shots", "--no-polling").path / "frame").write_text("pixels")
+    cluster.run("release", "publish", "shots")
+    assert (cluster.mount_release("shots", "--no-polling").path / "current/shots/frame").read_text() == "pixels"

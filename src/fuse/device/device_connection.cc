@@ -67,7 +67,6 @@ Task<Status> DeviceConnection::Serve(FileSystem& file_system, std::function<void
   co_await runtime_.Yield();  // Installs the signal handlers.
   ROWAN_CO_RETURN_IF_ERROR(Mount());
   ROWAN_CO_RETURN_IF_ERROR(Attach(file_system, fcntl(supervisor_.mount().device.get(), F_DUPFD_CLOEXEC, 0)));
-  runtime_.EnablePolling();
   dispatcher_ = std::make_unique<RequestDispatcher>(runtime_, supervisor_, *this);
   dispatcher_->Start([&] {
     RaiseReadAhead(supervisor_.mount().device_number);

@@ -128,7 +128,7 @@ void DeviceThreads::AdjustThreadCount(Reader& reader, TimePoint now) {
 void DeviceThreads::RunPermanentThread() {
   Reader& reader = readers_[0];
   PollPolicy policy(EventLoop::Now);
-  policy.Enable(CountUsableCores());
+  if (runtime_.is_polling_enabled()) policy.Enable(CountUsableCores());
   while (!is_stopping_) {
     const TimePoint start_time = EventLoop::Now();
     if (DoWork(reader, start_time)) continue;

@@ -6,11 +6,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <ctime>
-#include <mutex>
 #include <span>
 #include <tuple>
 
@@ -19,7 +17,6 @@
 #include "runtime/posix/poll_policy.h"
 #include "runtime/posix/posix_mailbox.h"
 #include "runtime/posix/timer_queue.h"
-#include "runtime/spin_mutex.h"
 
 namespace rowan {
 namespace {
@@ -29,8 +26,6 @@ constexpr size_t kMaxInlineBytesPerEvent = 2 * kMiB;
 // What a system call costs, in bytes copied.
 constexpr size_t kInlineOperationCost = 4 * kKiB;
 constexpr size_t kMaxEventsPerTurn = 256;
-// About the cost of waking the loop instead.
-constexpr Duration kMaxTurnWait = 20us;
 
 // The read end and the write end of the pipe that carries signal numbers out of the handler. They are never closed.
 std::array<int, 2> signal_pipe = {-1, -1};
@@ -83,20 +78,6 @@ class EpollEventLoop final : public EventLoop {
 
   void EnablePolling() override { poll_policy_.Enable(CountUsableCores()); }
 
-  bool TryRunTurn(absl::FunctionRef<void()> function) override {
-    std::unique_lock lock(foreign_turn_mutex_, std::try_to_lock);
-    for (const TimePoint start_time = lock ? TimePoint() : Now(); !lock && !lock.try_lock();) {
-      if (Now() > start_time + kMaxTurnWait) return false;
-    }
-    if (!is_waiting_) return false;
-    function();
-    FinishTurn();
-    // The loop's own thread resumes the tasks that have yielded, and returns from Run.
-    if (!yielded_.empty() || is_run_complete_) mailbox_->Post([] {});
-    ArmSystemTimer(Now(), timers_.GetEarliestDeadline());
-    return true;
-  }
-
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));
   }
@@ -145,7 +126,6 @@ class EpollEventLoop final : public EventLoop {
     Watcher(EpollEventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
     ~Watcher() override {
       SetInterests(0);
-      ++loop_.destroyed_watcher_count_;
       for (epoll_event& event : loop_.unhandled_events_) {
         if (event.data.ptr == this) event.data.ptr = nullptr;
       }
@@ -253,22 +233,13 @@ class EpollEventLoop final : public EventLoop {
       return;
     }
     idle_monitor_.RecordWait(start_time);
-    const uint64_t destroyed_watcher_count = destroyed_watcher_count_;
-    is_waiting_ = true;
     if (!poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
-      {
-        const std::lock_guard lock(foreign_turn_mutex_);
-        ArmSystemTimer(start_time, timers_.GetEarliestDeadline());
-      }
+      ArmSystemTimer(start_time, deadline);
       mailbox_->SetSleeping(true);
       CollectEvents(mailbox_->has_callbacks() ? 0 : -1);
       mailbox_->SetSleeping(false);
     }
     poll_policy_.RecordWait(start_time);
-    is_waiting_ = false;
-    const std::lock_guard lock(foreign_turn_mutex_);
-    // The events may refer to a destroyed watcher. Those of the others are reported again.
-    if (destroyed_watcher_count_ != destroyed_watcher_count) CollectEvents(0);
   }
 
   // A timeout is usually cancelled and later than the armed deadline, so it costs no system call. An idle loop makes
@@ -305,7 +276,6 @@ class EpollEventLoop final : public EventLoop {
   std::array<epoll_event, kMaxEventsPerTurn> events_{};
   size_t event_count_ = 0;
   std::span<epoll_event> unhandled_events_;
-  uint64_t destroyed_watcher_count_ = 0;
   size_t inline_byte_count_ = 0;
   PollPolicy poll_policy_{Now, CountRunnableThreads};
   IdleMonitor idle_monitor_{Now()};
@@ -315,10 +285,6 @@ class EpollEventLoop final : public EventLoop {
   internal::IntrusiveList<Waiter> yielded_;
   WaitQueue turn_ended_;
   bool is_run_complete_ = false;
-
-  // While `is_waiting_`, the loop's state belongs to the holder of this mutex, except for what CollectEvents uses.
-  SpinMutex foreign_turn_mutex_;
-  std::atomic<bool> is_waiting_ = false;
 
   std::unique_ptr<DescriptorWatcher> signal_watcher_;
 };

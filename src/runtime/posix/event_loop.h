@@ -1,5 +1,5 @@
-// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one epoll instance. Only Post, mailbox
-// and TryRunTurn may be called from another thread. Ready tasks run after every event.
+// The reactor of a PosixRuntime: descriptor readiness, timers and signals over one epoll instance. Only Post and
+// mailbox may be called from another thread. Ready tasks run after every event.
 #pragma once
 
 #include <functional>
@@ -20,7 +20,6 @@ class EventLoop {
 
   virtual void Run(Task<> task) = 0;
   virtual void EnablePolling() = 0;
-  virtual bool TryRunTurn(absl::FunctionRef<void()> function) = 0;
   virtual Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
   virtual void CancelTimer(Runtime::TimerId id) = 0;
   virtual Task<> Yield() = 0;
