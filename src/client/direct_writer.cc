@@ -1,5 +1,7 @@
 #include "client/direct_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "payload/erasure_code.h"
 #include "payload/placement.h"
 
@@ -11,17 +13,28 @@ constexpr Duration kMaxReservationAge = kUploadReservationDuration * 4 / 5;
 constexpr Duration kRenewalAge = kUploadReservationDuration / 5;
 // The gateway may have started the put of the next id, for another write of the same size. That put times out.
 constexpr Duration kMaxStreamPause = 200ms;
+constexpr Duration kMaxReservationWait = 100ms;
 // Another group costs up to ten handshakes, which is a few percent of the CPU time for this much.
 constexpr uint64_t kGroupRotationBytes = 256 * kMiB;
 
 }  // namespace
 
+bool DirectWriter::MayUpload(size_t write_bytes) const {
+  return pool_.MayUseDirectPath(write_bytes) && !cooldown_.IsActive(pool_.runtime().Now()) &&
+         !pool_.upload_window().IsLinkSlow();
+}
+
+bool DirectWriter::PrepareUpload(size_t write_bytes) {
+  if (!MayUpload(write_bytes)) return false;
+  RenewReservations(write_bytes);
+  return reservations_.empty() && request_.size() > 0 && pool_.runtime().Now() < wait_deadline_;
+}
+
+Task<> DirectWriter::WaitForReservation() { co_await WaitUntil(pool_.runtime(), request_ended_, wait_deadline_); }
+
 std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
-  if (!pool_.MayUseDirectPath(data.size()) || cooldown_.IsActive(pool_.runtime().Now()) ||
-      pool_.upload_window().IsLinkSlow()) {
-    return std::nullopt;
-  }
-  RenewReservations(data.size());
+  if (!MayUpload(data.size())) return std::nullopt;
+  DropUnusableIds(data.size());
   if (reservations_.empty()) {
     return std::nullopt;
   }
@@ -54,13 +67,8 @@ void DirectWriter::RecordFailure() {
   connected_group_ = {};
 }
 
-void DirectWriter::RenewReservations(size_t write_bytes) {
+void DirectWriter::DropUnusableIds(size_t write_bytes) {
   const TimePoint now = pool_.runtime().Now();
-  if (now > std::exchange(last_write_time_, now) + StoreLinks::kIdleTimeout) {
-    stream_bytes_ = 0;
-  }
-  stream_bytes_ += write_bytes;
-  group_bytes_ += write_bytes;
   for (Reservation& reservation : reservations_) {
     if (reservation.upload_bytes != 0 &&
         (reservation.upload_bytes != write_bytes || now > reservation.upload_time + kMaxStreamPause)) {
@@ -72,18 +80,32 @@ void DirectWriter::RenewReservations(size_t write_bytes) {
     return reservation.used_count >= kObjectsPerUploadReservation || reservation.gateway != pool_.current_address() ||
            now > reservation.request_time + kMaxReservationAge;
   });
+}
+
+void DirectWriter::RenewReservations(size_t write_bytes) {
+  const TimePoint now = pool_.runtime().Now();
+  if (now > std::exchange(last_write_time_, now) + StoreLinks::kIdleTimeout) {
+    stream_bytes_ = 0;
+    connected_group_ = {};
+  }
+  stream_bytes_ += write_bytes;
+  group_bytes_ += write_bytes;
+  DropUnusableIds(write_bytes);
   const bool is_due = reservations_.empty() || reservations_.back().used_count >= kObjectsPerUploadReservation / 4 ||
                       now > reservations_.back().request_time + kRenewalAge;
   if (is_due && request_.size() == 0 && stream_bytes_ >= pool_.options().direct_path.min_stream_bytes) {
+    if (group_bytes_ >= kGroupRotationBytes) {
+      group_bytes_ = 0;
+      connected_group_ = {};
+    }
+    // A write does not wait for the handshakes of a whole group.
+    wait_deadline_ = connected_group_ ? now + kMaxReservationWait : now;
     request_.Spawn(RequestReservation());
   }
 }
 
 Task<> DirectWriter::RequestReservation() {
-  if (group_bytes_ >= kGroupRotationBytes) {
-    group_bytes_ = 0;
-    connected_group_ = {};
-  }
+  const absl::Cleanup notify = [this] { request_ended_.NotifyAll(); };
   Reservation reservation{.gateway = pool_.current_address(), .request_time = pool_.runtime().Now()};
   const ReserveUploadsRequest request{volume_, connected_group_, pool_.store_links().GetRevocationCount()};
   Result<UploadReservation> ids = co_await pool_.rpc_client().Call(reservation.gateway, request, kMaxReservationAge);
@@ -93,6 +115,8 @@ Task<> DirectWriter::RequestReservation() {
   for (const Endpoint& store : ids->stores) {
     pool_.store_links().PrepareLink(store);
   }
+  // A small cluster changes the group often, and the new one may have one more store.
+  for (const Endpoint& store : ids->stores) co_await pool_.store_links().WaitForLink(store, wait_deadline_);
   connected_group_ = ids->placement_group;
   reservation.ids = *std::move(ids);
   reservations_.push_back(std::move(reservation));

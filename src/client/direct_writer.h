@@ -1,10 +1,10 @@
-// A host's end of direct writes to one volume (rpc/schema/direct_path.h). It never makes a write wait: object ids and
-// links are prepared in the background, and until they are ready the data goes through the gateway.
+// A host's end of direct writes to one volume (rpc/schema/direct_path.h). Object ids and links are prepared in the background, and until they are ready the data goes through the gateway. Only a write that resumes a stream waits, briefly, for a new reservation.
 #pragma once
 
 #include <deque>
 
 #include "client/server_pool.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 
@@ -12,6 +12,10 @@ class DirectWriter {
  public:
   DirectWriter(ServerPool& pool, VolumeId volume) : pool_(pool), volume_(volume) {}
 
+  // Call it once for each write, before TryUpload. Returns whether to call WaitForReservation in between.
+  bool PrepareUpload(size_t write_bytes);
+  // A burst of buffered writes is shorter than the round trip for a reservation, so all of it would pass the gateway.
+  Task<> WaitForReservation();
   // Starts to upload `data`, if it can, and returns MutateRequest::uploaded_range for the pool's current gateway.
   std::optional<ObjectRange> TryUpload(const BufferList& data);
   // The gateway could not claim an upload.
@@ -28,8 +32,11 @@ class DirectWriter {
     TimePoint upload_time;
   };
 
-  // Skips the ids and drops the reservations that are of no more use, and requests the next one in time.
+  // Requests the next reservation in time.
   void RenewReservations(size_t write_bytes);
+  // Skips the ids that a write of `write_bytes` cannot use, and drops the reservations that are of no more use.
+  void DropUnusableIds(size_t write_bytes);
+  bool MayUpload(size_t write_bytes) const;
   Task<> RequestReservation();
 
   ServerPool& pool_;
@@ -42,6 +49,8 @@ class DirectWriter {
   // Written since `connected_group_` was chosen.
   uint64_t group_bytes_ = 0;
   Cooldown cooldown_;
+  TimePoint wait_deadline_;  // For the request in progress.
+  WaitQueue request_ended_;
   TaskGroup request_;
 };
 

@@ -172,6 +172,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
   if (spread_bytes > 0 && pool_.upload_window().IsLinkSlow()) spread_bytes = 0;
   const size_t data_size = request.data.size();
   // Only the first attempt can use an upload.
+  if (direct_writer_.PrepareUpload(data_size)) co_await direct_writer_.WaitForReservation();
   request.uploaded_range = direct_writer_.TryUpload(request.data);
   BufferList uploaded_data = request.uploaded_range ? std::exchange(request.data, {}) : BufferList();
   const auto finish_upload = [&] {

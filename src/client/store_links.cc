@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "rpc/peer_directory.h"
 #include "runtime/cross_loop.h"
+#include "runtime/synchronization.h"
 
 namespace rowan {
 namespace {
@@ -82,6 +83,7 @@ struct StoreLinks::Link {
   TimePoint next_probe_time;
   bool is_responsive = false;
   Cooldown cooldown;
+  WaitQueue probe_ended;
   TaskGroup probe;
 };
 
@@ -100,6 +102,12 @@ bool StoreLinks::PrepareLink(const Endpoint& store) {
     link->probe.Spawn(ProbeStore(*link));
   }
   return link->is_responsive;
+}
+
+Task<> StoreLinks::WaitForLink(Endpoint store, TimePoint deadline) {
+  const std::shared_ptr<Link> link = GetLink(store);
+  if (link->is_responsive || link->probe.size() == 0 || runtime_.Now() >= deadline) co_return;
+  co_await WaitUntil(runtime_, link->probe_ended, deadline);
 }
 
 void StoreLinks::SendUpload(const Endpoint& store, const UploadFragmentRequest& upload) {
@@ -174,6 +182,7 @@ Task<Result<Buffer>> StoreLinks::CallStore(Link& link, EncodedRequest request) {
 
 Task<> StoreLinks::ProbeStore(Link& link) {
   std::ignore = co_await CallStore(link, rpc_client_.EncodeRequest(ProbeStoreRequest{}));
+  link.probe_ended.NotifyAll();
 }
 
 Task<> StoreLinks::CloseIdleLinks() {

@@ -45,6 +45,8 @@ class StoreLinks {
 
   // True if the link is open and the store keeps up with it. It opens and probes the link in the background.
   bool PrepareLink(const Endpoint& store);
+  // Completes when the link that PrepareLink is opening has answered or failed, or at `deadline`.
+  Task<> WaitForLink(Endpoint store, TimePoint deadline);
   // Requires that PrepareLink has returned true in this turn of the loop.
   void SendUpload(const Endpoint& store, const UploadFragmentRequest& upload);
   // Fails at once if the link has failed lately.

@@ -94,6 +94,19 @@ TEST_F(DirectPathTest, StreamsBypassTheGatewayAndIdleLinksClose) {
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
 }
 
+TEST_F(DirectPathTest, BurstAfterTheReservationsHaveExpiredBypassesTheGateway) {
+  WriteFile();
+  cluster_->RunFor(2 * kUploadReservationDuration);
+  const uint64_t direct_bytes = cluster_->GetMetric("client_direct_written_bytes_total");
+  std::vector<Task<Result<MutationResult>>> writes;
+  for (uint64_t index = 0; index < 4; ++index) {
+    writes.push_back(writer_->WritePattern(file_, GetRange(index), index + 1));
+  }
+  EXPECT_THAT(Run(RunAll(std::move(writes))), testing::Each(IsOk()));
+  EXPECT_EQ(cluster_->GetMetric("client_direct_written_bytes_total") - direct_bytes, 4 * kCallBytes);
+  ExpectContent(MountVolume());
+}
+
 using ManyStoresTest = ScenarioTest;
 
 TEST_F(ManyStoresTest, ColdStreamThatIsSpreadOverAllStoresBypassesTheGateway) {
