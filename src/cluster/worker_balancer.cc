@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <span>
+#include <utility>
 
 namespace rowan {
 namespace {
 
 constexpr size_t kMaxDefaultWorkerCount = 8;
 constexpr size_t kMinCoreCountToSpreadShortRequests = 4;
+// With fewer, an empty main loop would only move the bottleneck to the one other worker.
+constexpr size_t kMinCrowdedWorkerCount = 3;
 constexpr size_t kMinSaturatedIntervalCount = 2;
 // These are relative to WorkerOptions::saturated_utilization. Above the first mean utilization, saturation adds
 // workers. Workers are removed as long as the mean stays below the second.
@@ -45,6 +48,18 @@ class MovePlanner {
   void EmptyInactiveWorkers() {
     for (WorkerLoad& load : loads_.subspan(active_loads_.size())) {
       while (!load.sessions.empty()) MoveToLeastBusy(load, load.sessions.end() - 1);
+    }
+  }
+
+  // Sessions may be idle, so this evens out their counts.
+  void EmptyMainLoop() {
+    std::vector<size_t> arrival_counts(active_loads_.size());
+    for (const SessionLoad& session : std::exchange(loads_.front().sessions, {})) {
+      const auto target = std::ranges::min_element(active_loads_.subspan(1), {}, [&](const WorkerLoad& load) {
+        return load.sessions.size() + arrival_counts[&load - loads_.data()];
+      });
+      ++arrival_counts[&*target - loads_.data()];
+      moves_.emplace_back(session.link_id, 0, &*target - loads_.data());
     }
   }
 
@@ -88,9 +103,10 @@ WorkerBalancer::WorkerBalancer(const WorkerOptions& options, size_t core_count)
     : options_(options), max_count_(GetMaxCount(options, core_count)), session_counts_(options.min_count) {}
 
 size_t WorkerBalancer::AssignSession() {
-  const auto fewest = std::ranges::min_element(session_counts_);
+  const auto fewest =
+      std::ranges::min_element(std::span(session_counts_).subspan(is_crowded_ && active_count() > 1 ? 1 : 0));
   ++*fewest;
-  return fewest - session_counts_.begin();
+  return &*fewest - session_counts_.data();
 }
 
 std::vector<SessionMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLoad> loads) {
@@ -98,7 +114,13 @@ std::vector<SessionMove> WorkerBalancer::Update(TimePoint now, std::vector<Worke
   loads.resize(std::max(loads.size(), active_count()));
   MovePlanner planner(loads, active_count());
   planner.EmptyInactiveWorkers();
-  if (should_equalize) planner.EqualizeLoads(kMinImbalance * options_.saturated_utilization);
+  const auto has_spare_capacity = [&](const WorkerLoad& load) {
+    return load.utilization < kShrinkUtilization * options_.saturated_utilization;
+  };
+  if (is_crowded_ && std::all_of(loads.begin() + 1, loads.end(), has_spare_capacity)) {
+    planner.EmptyMainLoop();
+  } else if (should_equalize)
+    planner.EqualizeLoads(kMinImbalance * options_.saturated_utilization);
   std::vector<SessionMove> moves = planner.TakeMoves();
   for (size_t index = 0; index < active_count(); ++index) session_counts_[index] = loads[index].sessions.size();
   for (const SessionMove& move : moves) ++session_counts_[move.target_index];
@@ -110,13 +132,18 @@ void WorkerBalancer::LimitActiveCount(size_t count) { session_counts_.resize(std
 bool WorkerBalancer::UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads) {
   double total_utilization = 0;
   bool is_saturated = false;
+  size_t session_count = 0;
   for (const WorkerLoad& load : loads) {
+    session_count += load.sessions.size();
     total_utilization += load.utilization / options_.saturated_utilization;
     is_saturated |= load.utilization >= options_.saturated_utilization && IsDivisible(load);
   }
   const size_t needed_count =
       std::max<size_t>(std::lround(std::ceil(total_utilization / kShrinkUtilization)), options_.min_count);
-  if (is_saturated || needed_count >= active_count()) last_needed_time_ = now;
+  is_crowded_ = options_.crowded_session_count > 0 && session_count >= options_.crowded_session_count &&
+                max_count_ >= kMinCrowdedWorkerCount;
+  if (is_crowded_) session_counts_.resize(max_count_);
+  if (is_crowded_ || is_saturated || needed_count >= active_count()) last_needed_time_ = now;
   if (now - last_needed_time_ >= options_.shrink_delay) LimitActiveCount(needed_count);
 
   saturated_interval_count_ = is_saturated ? saturated_interval_count_ + 1 : 0;

@@ -21,6 +21,9 @@ struct WorkerOptions {
   double saturated_utilization = 0.9;
   // How long the load must be low before fewer workers are used.
   Duration shrink_delay = 10s;
+  // From this many sessions on, all workers stay active, and the main loop gets sessions only while the others are
+  // busy. It is for a role whose clients start together, and whose main loop has work that no other can do. 0 is never.
+  size_t crowded_session_count = 0;
 };
 
 // False by default for a node whose share of its machine is under 4 cores. Only bulk traffic then adds workers, because
@@ -71,6 +74,7 @@ class WorkerBalancer {
   const size_t max_count_;
   // By active worker.
   std::vector<size_t> session_counts_;
+  bool is_crowded_ = false;
   size_t saturated_interval_count_ = 0;
   // The last time at which the load needed all active workers.
   TimePoint last_needed_time_;

@@ -15,6 +15,8 @@ namespace rowan {
 namespace {
 
 constexpr Duration kMaxPeerWait = 10s;
+// The main loop has the maps and the disk, which the cold reads of so many hosts saturate (journal/workers.md).
+constexpr size_t kCrowdedSessionCount = 32;
 
 }  // namespace
 
@@ -189,11 +191,12 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleWaitForMap);
   server.Register(state_.get(), &State::HandleReadDifference);
   server.Register(state_.get(), &State::HandleFetchObject);
-  state_->workers.emplace(state_->context, state_->options.workers,
-                          [&shared = state_->shared](NodeContext context, size_t) {
-                            context.rpc_server.SetAdmissionPolicy(std::make_unique<StoreAdmission>(context));
-                            return std::make_unique<SiteWorker>(context, shared);
-                          });
+  WorkerOptions worker_options = state_->options.workers;
+  worker_options.crowded_session_count = kCrowdedSessionCount;
+  state_->workers.emplace(state_->context, worker_options, [&shared = state_->shared](NodeContext context, size_t) {
+    context.rpc_server.SetAdmissionPolicy(std::make_unique<StoreAdmission>(context));
+    return std::make_unique<SiteWorker>(context, shared);
+  });
   co_return {};
 }
 

@@ -58,6 +58,21 @@ TEST_F(WorkerBalancerTest, LoadThatFitsStaysOnOneWorker) {
   EXPECT_EQ(balancer_.active_count(), 1);
 }
 
+TEST_F(WorkerBalancerTest, CrowdLeavesTheMainLoopUntilTheOtherWorkersAreBusy) {
+  std::destroy_at(&balancer_);
+  std::construct_at(&balancer_, WorkerOptions{.crowded_session_count = 32}, /*core_count=*/8);
+  AddSessions(30, 0);
+  EXPECT_EQ(RunFor(1min), 0);
+  AddSessions(60, 0);
+  EXPECT_EQ(RunFor(1min), 90);
+  AddSessions(30, 0);
+  EXPECT_EQ(RunFor(1min), 0);
+  for (Session& session : sessions_) session.demand = 1.0 / 32;
+  EXPECT_THAT(GetDemands(), testing::ElementsAre(0, 1.25, 1.25, 1.25));
+  RunFor(10s);
+  EXPECT_THAT(GetDemands(), Each(Lt(1.1)));
+}
+
 TEST_F(WorkerBalancerTest, OneBusySessionStartsNoWorker) {
   AddSessions(1, 3);
   AddSessions(50, 0.0001);
