@@ -1,4 +1,6 @@
-// A host's end of direct writes to one volume (rpc/schema/direct_path.h). Object ids and links are prepared in the background, and until they are ready the data goes through the gateway. Only a write that resumes a stream waits, briefly, for a new reservation.
+// A host's end of direct writes to one volume (rpc/schema/direct_path.h). Object ids and links are prepared in the
+// background, and until they are ready the data goes through the gateway. Only a write that resumes a stream waits,
+// briefly, for a new reservation.
 #pragma once
 
 #include <deque>

@@ -222,7 +222,7 @@ Task<> ReleaseContent::RunQueue() {
     const ByteRange range = ClipToBlock(offset, file.size);
     const uint64_t cost = kind == PrefetchKind::kStream ? 0 : range.length;
     if (cost > credit_bytes_ || FindBlock(file, offset) || disk_cache_.Contains(file.content, range)) continue;
-    if (kind != PrefetchKind::kStream && cache_group_ != nullptr && cache_group_->DeclinesGuess(file, offset)) continue;
+    if (kind != PrefetchKind::kStream && cache_group_ != nullptr && cache_group_->DeclinesGuesses()) continue;
     credit_bytes_ -= cost;
     const auto block = blocks_.Insert({file.content, offset}, std::make_shared<Block>());
     block->unread_bytes = cost;

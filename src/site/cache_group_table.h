@@ -13,7 +13,7 @@ class CacheGroupTable {
  public:
   // A group divides the site's bytes by its size, and costs each member twice its size in connections. A larger one is
   // split in halves.
-  static constexpr size_t kMaxGroupSize = 96;
+  static constexpr size_t kMaxGroupSize = 192;
   static constexpr size_t kMaxMemberCount = 16 * 1024;
   static constexpr Duration kMemberTimeout = 3 * JoinCacheGroupRequest::kMaxRenewalInterval;
 

@@ -146,9 +146,9 @@ bool CacheGroup::HasOwner(const ReleasedFile& file, uint64_t offset) {
   return runtime_.Now() < membership_->expiry_time && FindOwner(GetBlockId(file, offset));
 }
 
-bool CacheGroup::DeclinesGuess(const ReleasedFile& file, uint64_t offset) {
-  return !policy_.ShouldGuess(ComputePlacementHash(GetBlockId(file, offset)), file.size <= kSharedBlockBytes) &&
-         HasOwner(file, offset);
+bool CacheGroup::DeclinesGuesses() const {
+  const TimePoint now = runtime_.Now();
+  return policy_.IsActive(now) && now < membership_->expiry_time && peers_.HasUsablePeer() && !policy_.ShouldGuess();
 }
 
 Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bool is_guess) {
@@ -170,7 +170,6 @@ Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bo
         *owner_id, {membership_->self, file.reader->view().snapshot, block, GetPageMask(part), is_guess}, part));
     offset += part.length;
   }
-  if (!is_guess) policy_.RecordMiss(ComputePlacementHash(GetBlockId(file, range.offset)));
   co_return co_await ConcatenateReads(std::move(reads));
 }
 
@@ -178,8 +177,10 @@ Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPage
   const TimePoint start_time = runtime_.Now();
   const SharedPages response =
       co_await (owner_id == request.caller.member_id ? ReadOwnedPages(request) : peers_.ReadPages(owner_id, request));
-  if (!request.is_guess) {
-    policy_.RecordPeerRead(runtime_.Now() - start_time, sites_.rpc_client().GetRoundTripTime(membership_->site));
+  // A failure is one member's, which is then suspended, and says nothing about the group.
+  if (!request.is_guess && !response.pages.data.empty()) {
+    policy_.RecordPeerRead(runtime_.Now() - start_time, sites_.rpc_client().GetRoundTripTime(membership_->site),
+                           response.fetched_bytes == 0);
   }
   const BufferList& data = response.pages.data;
   if (data.empty()) {
@@ -187,7 +188,6 @@ Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPage
                                                    : "cache_group_failed_reads_total");
     co_return MakeError(request.is_guess ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
   }
-  policy_.RecordSharedRead(data.size(), std::min(response.fetched_bytes, kSharedBlockBytes));
   co_return data.Slice(range.offset % kSharedPageBytes, range.length);
 }
 

@@ -35,8 +35,8 @@ class CacheGroup {
   Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range, bool is_guess);
   // Whether Read would ask a member for the block at `offset`.
   bool HasOwner(const ReleasedFile& file, uint64_t offset);
-  // Whether the block at `offset` has an owner, but is not worth a guess.
-  bool DeclinesGuess(const ReleasedFile& file, uint64_t offset);
+  // Whether the group is in use, and too busy for guesses.
+  bool DeclinesGuesses() const;
   // Call it after each read from a site.
   void RecordSiteRead(TimePoint start_time);
 

@@ -1,6 +1,5 @@
 #include "client/cache_group/peer_set.h"
 
-#include "base/checksum.h"
 #include "base/log.h"
 
 namespace rowan {
@@ -22,6 +21,11 @@ constexpr int kSlowPeerFactor = 8;
 constexpr int kMaxSlowResponseCount = 3;
 // Each response moves the estimate of the median by this fraction of it.
 constexpr int kMedianStepDivisor = 16;
+
+// Both arguments are already hashes, so one multiplication mixes them enough.
+uint64_t ComputeRank(uint64_t member_id, uint64_t placement_hash) {
+  return (member_id ^ placement_hash) * 0x9e3779b97f4a7c15;
+}
 
 }  // namespace
 
@@ -46,6 +50,7 @@ void PeerSet::SetMembership(const Membership& membership, std::string_view publi
       peer->rpc_client.SetPeerDirectory(membership.directory);
     }
   }
+  ListUsablePeers();
   // Each host starts with another peer, so that none gets the handshakes of the whole group at once.
   for (const bool is_higher : {true, false}) {
     for (const auto& [member_id, peer] : peers_) {
@@ -55,16 +60,23 @@ void PeerSet::SetMembership(const Membership& membership, std::string_view publi
 }
 
 std::optional<uint64_t> PeerSet::FindOwner(uint64_t placement_hash) const {
-  const auto get_rank = [&](uint64_t member_id) {
-    return std::pair(ComputeChecksum({reinterpret_cast<const char*>(&member_id), sizeof(member_id)}, placement_hash),
-                     member_id);
-  };
-  std::optional<std::pair<uint64_t, uint64_t>> best;
+  if (usable_ids_.empty()) return std::nullopt;
+  std::pair best(ComputeRank(self_.member_id, placement_hash), self_.member_id);
+  for (const uint64_t member_id : usable_ids_)
+    best = std::max(best, {ComputeRank(member_id, placement_hash), member_id});
+  return best.second;
+}
+
+void PeerSet::SetUsable(Peer& peer, bool is_usable) {
+  if (std::exchange(peer.is_usable, is_usable) == is_usable) return;
+  ListUsablePeers();
+}
+
+void PeerSet::ListUsablePeers() {
+  usable_ids_.clear();
   for (const auto& [member_id, peer] : peers_) {
-    if (peer->is_usable) best = std::max(best, std::optional(get_rank(member_id)));
+    if (peer->is_usable) usable_ids_.push_back(member_id);
   }
-  if (!best) return std::nullopt;
-  return std::max(*best, get_rank(self_.member_id)).second;
 }
 
 Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest request) {
@@ -78,11 +90,7 @@ Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest 
   if (!response.ok()) {
     LogDebug("cache group member {:?} has failed: {:?}", peer->member.address, response.status().ToString());
     if (peer->is_usable) SuspendPeer(*peer, kMinSuspension);
-    // Hosts often fail together. One round of probes finds them all, where reads would wait for each in turn.
-    if (runtime_.Now() >= std::max(next_group_probe_time_, start_time + kSilenceTimeout)) {
-      next_group_probe_time_ = runtime_.Now() + kMinGroupProbeInterval;
-      for (const auto& [other_id, other] : peers_) StartProbe(*other);
-    }
+    if (runtime_.Now() >= start_time + kSilenceTimeout) ProbeGroup();
     co_return {};
   }
   const bool has_data = !response->pages.data.empty();
@@ -123,11 +131,19 @@ void PeerSet::RecordResponse(Peer& peer, TimePoint start_time, bool has_failed) 
 // The duration doubles for a peer that keeps failing.
 void PeerSet::SuspendPeer(Peer& peer, Duration min_duration) {
   const TimePoint now = runtime_.Now();
-  if (std::exchange(peer.is_usable, false)) ++runtime_.metrics().GetValue("cache_group_suspensions_total");
+  if (peer.is_usable) ++runtime_.metrics().GetValue("cache_group_suspensions_total");
+  SetUsable(peer, false);
   if (now > peer.resume_time + kMaxSuspension) peer.suspension = {};
   peer.suspension = std::max(std::min(2 * peer.suspension, kMaxSuspension), min_duration);
   peer.resume_time = now + peer.suspension;
   StartProbe(peer);
+}
+
+// Hosts often fail or slow down together. One round of probes finds them all, where reads would wait for each in turn.
+void PeerSet::ProbeGroup() {
+  if (runtime_.Now() < next_group_probe_time_) return;
+  next_group_probe_time_ = runtime_.Now() + kMinGroupProbeInterval;
+  for (const auto& [member_id, peer] : peers_) StartProbe(*peer);
 }
 
 void PeerSet::StartProbe(Peer& peer) {
@@ -143,9 +159,14 @@ Task<> PeerSet::ProbeUntilUsable(Peer& peer) {
     const Result<Empty> response =
         co_await peer.rpc_client.Call(peer.member.address, ProbeMemberRequest{self_}, kFirstProbeTimeout,
                                       peer.is_usable ? kSilenceTimeout : Duration::max());
-    const bool is_still_slow = peer.slow_response_count > 0 && IsSlow(runtime_.Now() - start_time);
-    if (response.ok() && !is_still_slow) {
-      peer.is_usable = runtime_.Now() >= peer.resume_time;
+    // The first probe of a link includes the handshake.
+    const bool is_slow = (peer.is_usable || peer.slow_response_count > 0) && IsSlow(runtime_.Now() - start_time);
+    if (is_slow && response.ok()) {
+      peer.slow_response_count = std::max(peer.slow_response_count, 1);
+      if (peer.is_usable) ProbeGroup();
+    }
+    if (response.ok() && !is_slow) {
+      SetUsable(peer, runtime_.Now() >= peer.resume_time);
     } else {
       SuspendPeer(peer, kMinSuspension);
     }

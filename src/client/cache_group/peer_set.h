@@ -18,6 +18,7 @@ class PeerSet {
   void SetMembership(const Membership& membership, std::string_view public_key);
   // The member id of the owner by rendezvous hashing, which may be this host. Empty if no peer is usable.
   std::optional<uint64_t> FindOwner(uint64_t placement_hash) const;
+  bool HasUsablePeer() const { return !usable_ids_.empty(); }
   // The result has verified data (I20), or none.
   Task<SharedPages> ReadPages(uint64_t member_id, ReadSharedPagesRequest request);
 
@@ -39,6 +40,9 @@ class PeerSet {
 
   Task<> ProbeUntilUsable(Peer& peer);
   void SuspendPeer(Peer& peer, Duration min_duration);
+  void SetUsable(Peer& peer, bool is_usable);
+  void ListUsablePeers();
+  void ProbeGroup();
   void StartProbe(Peer& peer);
   bool IsSlow(Duration response_time) const;
   void RecordResponse(Peer& peer, TimePoint start_time, bool has_failed);
@@ -48,6 +52,8 @@ class PeerSet {
   std::unique_ptr<ProofVerifier> verifier_;
   Semaphore probe_permits_;
   std::map<uint64_t, std::shared_ptr<Peer>> peers_;
+  // The keys of the usable peers, which each read scans.
+  std::vector<uint64_t> usable_ids_;
   // A running estimate, over all peers.
   Duration median_response_time_ = 5ms;
   TimePoint next_group_probe_time_ = TimePoint::min();

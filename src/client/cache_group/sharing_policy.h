@@ -1,8 +1,12 @@
 // Decides which blocks a host asks its cache group for. A peer costs a hop and a verification, which pay only if the
-// site is short of capacity and the members read the same bytes (journal/cache-groups.md).
+// site is short of capacity or the members read the same bytes (journal/cache-groups.md).
+//
+// The shared blocks are those whose placement hash is below a threshold, so hosts with similar thresholds agree on
+// them. The threshold rises while the group has nearly all that is asked for, or answers sooner than the site.
 #pragma once
 
-#include "base/lru_cache.h"
+#include <cstdint>
+
 #include "base/units.h"
 
 namespace rowan {
@@ -15,31 +19,32 @@ class SharingPolicy {
   // So many hosts saturate their site when they start together, before any of them could measure it.
   static constexpr uint64_t kCrowdedSiteMemberCount = 32;
 
+  // Whether the site is crowded or has lately been congested. Otherwise the host uses no peer.
+  bool IsActive(TimePoint now) const { return is_site_crowded_ || now < congestion_end_time_; }
   // `placement_hash` is the same on all hosts.
   bool ShouldShare(uint64_t placement_hash, TimePoint now) const;
-  // Whether to ask the group for a block that no reader waits for. That costs CPU time on two hosts, so busy hosts do
-  // it only where their misses have already cost as much.
-  bool ShouldGuess(uint64_t placement_hash, bool is_small_file);
+  // Whether to fetch blocks that no reader waits for. They cost CPU time on two hosts, which delays other members'
+  // reads.
+  bool ShouldGuess() const;
 
   void SetSiteMemberCount(uint64_t count) { is_site_crowded_ = count >= kCrowdedSiteMemberCount; }
+  // These are only for reads that are not guesses. `is_hit` says that the read has caused no fetch from the site.
   void RecordSiteRead(Duration response_time, Duration round_trip_time, TimePoint now);
-  // Only for reads that are not guesses.
-  void RecordMiss(uint64_t placement_hash);
-  void RecordPeerRead(Duration response_time, Duration round_trip_time);
-  // The host has received `received_bytes`, for which the site has sent `fetched_bytes` to the owner.
-  void RecordSharedRead(uint64_t received_bytes, uint64_t fetched_bytes);
+  void RecordPeerRead(Duration response_time, Duration round_trip_time, bool is_hit);
 
  private:
-  // A cold group saves nothing at first. This lets each member spend four times as many bytes on filling it.
-  static constexpr int64_t kMaxBalanceBytes = 8 * kMiB;
-  static constexpr size_t kMaxMissRecordCount = 16 * 1024;
+  static constexpr uint64_t kMaxThreshold = 128;
+
+  void UpdateThreshold();
 
   bool is_site_crowded_ = false;
   int slow_read_count_ = 0;
   TimePoint congestion_end_time_ = TimePoint::min();
-  // What the group has lately saved the site, beyond the least that is worth its costs.
-  int64_t balance_bytes_ = kMaxBalanceBytes;
-  LruCache<uint64_t, uint64_t> miss_counts_{kMaxMissRecordCount};  // By placement hash.
+  uint64_t threshold_ = kMaxThreshold;
+  // Moving averages.
+  Duration site_response_time_{};
+  Duration peer_response_time_{};
+  double hit_ratio_ = 1;
   uint64_t consecutive_fast_read_count_ = 0;
 };
 

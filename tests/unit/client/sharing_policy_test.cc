@@ -1,40 +1,51 @@
 #include "client/cache_group/sharing_policy.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace rowan {
 namespace {
 
 int CountSharedBlocks(const SharingPolicy& policy) {
   int count = 0;
-  for (uint64_t hash = 0; hash < 160; ++hash) count += policy.ShouldShare(hash, TimePoint()) ? 1 : 0;
+  for (uint64_t hash = 0; hash < 128; ++hash) count += policy.ShouldShare(hash, TimePoint()) ? 1 : 0;
   return count;
 }
 
-TEST(SharingPolicyTest, SharesOnlyASampleWhileTheGroupSavesNothing) {
+// Each `miss_interval`th read from the group causes a fetch.
+void RecordReads(SharingPolicy& policy, Duration peer_time, Duration site_time, int miss_interval) {
+  for (int index = 0; index < 1000; ++index) {
+    policy.RecordPeerRead(peer_time, 1ms, /*is_hit=*/index % miss_interval != 0);
+    policy.RecordSiteRead(site_time, 1ms, TimePoint());
+  }
+}
+
+TEST(SharingPolicyTest, GroupWithFewHitsIsUsedOnlyWhileItIsFasterThanTheSite) {
   SharingPolicy policy;
   EXPECT_EQ(CountSharedBlocks(policy), 0);
   policy.SetSiteMemberCount(160);
-  for (int count = 0; count < 16; ++count) policy.RecordSharedRead(kMiB, kMiB);
-  EXPECT_EQ(CountSharedBlocks(policy), 160);
-  for (int count = 0; count < 1000; ++count) policy.RecordSharedRead(kMiB, kMiB);
-  EXPECT_EQ(CountSharedBlocks(policy), 10);
-  for (int count = 0; count < 2; ++count) policy.RecordSharedRead(kMiB, 0);
-  EXPECT_EQ(CountSharedBlocks(policy), 160);
+  EXPECT_EQ(CountSharedBlocks(policy), 128);
+  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/3);
+  EXPECT_EQ(CountSharedBlocks(policy), 8);
+  RecordReads(policy, 3ms, 4ms, /*miss_interval=*/3);
+  EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(119, 120));
 }
 
-TEST(SharingPolicyTest, BusyHostsGuessOnlyAfterRepeatedMisses) {
+TEST(SharingPolicyTest, GroupWithManyHitsIsUsedEvenIfItIsSlower) {
   SharingPolicy policy;
-  for (int count = 0; count < 2; ++count) policy.RecordMiss(1);
-  EXPECT_TRUE(policy.ShouldGuess(1, /*is_small_file=*/true));
-  EXPECT_FALSE(policy.ShouldGuess(1, /*is_small_file=*/false));
-  for (int count = 0; count < 4; ++count) policy.RecordMiss(1);
-  EXPECT_TRUE(policy.ShouldGuess(1, /*is_small_file=*/false));
+  policy.SetSiteMemberCount(160);
+  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/1);
+  EXPECT_EQ(CountSharedBlocks(policy), 8);
+  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/20);
+  EXPECT_EQ(CountSharedBlocks(policy), 128);
+}
 
-  for (int count = 0; count < 64; ++count) policy.RecordPeerRead(1ms, 1ms);
-  EXPECT_TRUE(policy.ShouldGuess(2, /*is_small_file=*/false));
-  policy.RecordPeerRead(5ms, 1ms);
-  EXPECT_FALSE(policy.ShouldGuess(2, /*is_small_file=*/false));
+TEST(SharingPolicyTest, HostsGuessOnlyWhileTheGroupAnswersAtOnce) {
+  SharingPolicy policy;
+  EXPECT_FALSE(policy.ShouldGuess());
+  for (int count = 0; count < 64; ++count) policy.RecordPeerRead(1ms, 1ms, /*is_hit=*/true);
+  EXPECT_TRUE(policy.ShouldGuess());
+  policy.RecordPeerRead(5ms, 1ms, /*is_hit=*/true);
+  EXPECT_FALSE(policy.ShouldGuess());
 }
 
 }  // namespace

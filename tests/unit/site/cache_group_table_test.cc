@@ -21,14 +21,14 @@ class CacheGroupTableTest : public testing::Test {
 };
 
 TEST_F(CacheGroupTableTest, GroupsSplitEvenlyAndMergeWhenHostsLeave) {
-  JoinHosts(160);
-  EXPECT_EQ(JoinHosts(160), std::set<size_t>{80});
+  JoinHosts(320);
+  EXPECT_EQ(JoinHosts(320), std::set<size_t>{160});
   for (int count = 0; count < 4; ++count) {
     now_ += JoinCacheGroupRequest::kMaxRenewalInterval;
-    JoinHosts(70);
+    JoinHosts(140);
   }
-  EXPECT_EQ(JoinHosts(70), std::set<size_t>{70});
-  EXPECT_EQ(table_.CountMembers(), 70);
+  EXPECT_EQ(JoinHosts(140), std::set<size_t>{140});
+  EXPECT_EQ(table_.CountMembers(), 140);
 }
 
 TEST_F(CacheGroupTableTest, ChannelsHaveSeparateGroups) {
