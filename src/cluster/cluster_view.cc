@@ -433,13 +433,17 @@ Status ClusterView::CheckAccess(const PeerIdentity& peer, GrantScope scope, cons
 
 bool ClusterView::IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const {
   if (peer.role != Role::kClient) return false;
-  const Grant* grant = state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name);
+  const Grant* grant = FindVolumeGrant(peer, volume_name);
   return grant == nullptr || grant->squashes_root;
 }
 
 bool ClusterView::HasVolumeRight(const PeerIdentity& peer, const std::string& volume_name, bool Grant::* right) const {
   const Grant* grant = state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name);
   return grant != nullptr && grant->*right;
+}
+
+const Grant* ClusterView::FindVolumeGrant(const PeerIdentity& peer, const std::string& volume_name) const {
+  return peer.role == Role::kClient ? state_->grants.FindGrant(peer.name, GrantScope::kVolume, volume_name) : nullptr;
 }
 
 void ClusterView::ObserveCommitPoint(GroupId group, CommitPoint commit_point) {

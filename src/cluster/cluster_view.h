@@ -99,6 +99,8 @@ class ClusterView {
   Status CheckAccess(const PeerIdentity& peer, GrantScope scope, const std::string& target_name, Access access) const;
   bool IsRootSquashed(const PeerIdentity& peer, const std::string& volume_name) const;
   bool HasVolumeRight(const PeerIdentity& peer, const std::string& volume_name, bool Grant::* right) const;
+  // Null if there is none, and for a peer that is not a client. Valid until the topology changes.
+  const Grant* FindVolumeGrant(const PeerIdentity& peer, const std::string& volume_name) const;
 
   // Raises the witness record, which is flushed within 100 ms.
   void ObserveCommitPoint(GroupId group, CommitPoint commit_point);

@@ -18,14 +18,7 @@ constexpr Duration kAttachRetryInterval = 5s;
 
 PrincipalId GetPrincipal(const PeerIdentity& peer) { return PrincipalId(ComputeChecksum(peer.name)); }
 
-bool IsMirrorClientWrite(ClusterView& cluster, const PeerIdentity& peer, const Mutation& mutation) {
-  if (peer.role != Role::kClient || !std::holds_alternative<WriteData>(mutation.operation)) return false;
-  const VolumeInfo* volume = cluster.FindCachedVolume(mutation.volume);
-  return volume != nullptr && cluster.HasVolumeRight(peer, volume->name, &Grant::may_mirror);
-}
-
 Access GetRequiredAccess(const Mutation& mutation) {
-  if (mutation.needs_mirror_round) return Access::kRead;
   return GetProperties(mutation.operation).grant == RequiredGrant::kWrite ? Access::kWrite : Access::kRead;
 }
 
@@ -223,12 +216,11 @@ Task<Result<MutationResult>> GatewayWorker::HandleMutate(const PeerIdentity& pee
   if (request.uploaded_range) {
     context_.cluster.client_throttle().ChargeBytes(peer, current_task_user_id, request.uploaded_range->length);
   }
-  if (peer.role == Role::kClient && !context_.cluster.FindCachedVolume(mutation.volume)) {
-    ROWAN_CO_RETURN_IF_ERROR(co_await ResolveRoute(peer, mutation.volume, Access::kRead));
-  }
-  mutation.needs_mirror_round = IsMirrorClientWrite(context_.cluster, peer, mutation);
-  ROWAN_CO_ASSIGN_OR_RETURN(const VolumeRoute route,
-                            co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation)));
+  const bool is_write = std::holds_alternative<WriteData>(mutation.operation);
+  ROWAN_CO_ASSIGN_OR_RETURN(
+      const VolumeRoute route,
+      co_await ResolveRoute(peer, mutation.volume, GetRequiredAccess(mutation), /*accepts_mirror_grant=*/is_write));
+  mutation.needs_mirror_round = is_write && route.may_mirror;
   mutation.principal = GetPrincipal(peer);
   const bool is_audited =
       IsAudited(mutation.operation) && context_.cluster.topology().HasFeatureVersion(kFeatureVersion3);
@@ -291,18 +283,24 @@ Task<Result<RecallState>> GatewayWorker::HandleRecall(const PeerIdentity& peer, 
 }
 
 Task<Result<GatewayWorker::VolumeRoute>> GatewayWorker::ResolveRoute(const PeerIdentity& peer, VolumeId volume_id,
-                                                                     Access access) {
+                                                                     Access access, bool accepts_mirror_grant) {
   if (const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id)) {
-    co_return GetRoute(peer, *volume, access);
+    co_return GetRoute(peer, *volume, access, accepts_mirror_grant);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo volume, co_await context_.cluster.FindVolume(volume_id));
-  co_return GetRoute(peer, volume, access);
+  co_return GetRoute(peer, volume, access, accepts_mirror_grant);
 }
 
 Result<GatewayWorker::VolumeRoute> GatewayWorker::GetRoute(const PeerIdentity& peer, const VolumeInfo& volume,
-                                                           Access access) {
-  ROWAN_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
-  return VolumeRoute{&GetLink(volume.group), !volume.is_block && context_.cluster.IsRootSquashed(peer, volume.name)};
+                                                           Access access, bool accepts_mirror_grant) {
+  const Grant* grant = context_.cluster.FindVolumeGrant(peer, volume.name);
+  if (grant == nullptr ||
+      !(access == Access::kRead || grant->is_writable || (accepts_mirror_grant && grant->may_mirror))) {
+    // It passes only for a server or an administrator, which needs no grant.
+    ROWAN_RETURN_IF_ERROR(context_.cluster.CheckAccess(peer, GrantScope::kVolume, volume.name, access));
+    return VolumeRoute{&GetLink(volume.group)};
+  }
+  return VolumeRoute{&GetLink(volume.group), !volume.is_block && grant->squashes_root, grant->may_mirror};
 }
 
 }  // namespace rowan

@@ -55,8 +55,9 @@ class GatewayWorker final : public Worker {
 
   struct VolumeRoute {
     ShardLink* link = nullptr;
-    // Decided together with the grant, because a volume that was just looked up need not be in the cache.
+    // Both are decided together with the grant, because a volume that was just looked up need not be in the cache.
     bool is_root_squashed = false;
+    bool may_mirror = false;
   };
 
   Task<Result<Generation>> HandleGetGeneration(const PeerIdentity& peer, GetGenerationRequest request);
@@ -75,9 +76,11 @@ class GatewayWorker final : public Worker {
   Attachment::AttachFunction GetAttachFunction(GroupId group);
   Task<> ReportFailureUntilAttached(Attachment& attachment);
   Task<Result<LeaseUpdate>> HandleForwardedSync(GroupId group, LeaseSync sync);
-  // Both check the peer's grant, and find the volume's shard.
-  Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access);
-  Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access);
+  // Both check the peer's grant, and find the volume's shard. With `accepts_mirror_grant`, that grant permits `access`.
+  Task<Result<VolumeRoute>> ResolveRoute(const PeerIdentity& peer, VolumeId volume_id, Access access,
+                                         bool accepts_mirror_grant = false);
+  Result<VolumeRoute> GetRoute(const PeerIdentity& peer, const VolumeInfo& volume, Access access,
+                               bool accepts_mirror_grant = false);
   Task<Result<ReadResponse>> ResolveRouteAndRead(const PeerIdentity& peer, ReadRequest request,
                                                  const FileReader::Delegate* delegate = nullptr);
   bool KnowsAllRevocations(uint64_t known_count) const;
