@@ -1,7 +1,9 @@
 #include "runtime/posix/posix_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -15,10 +17,16 @@ namespace {
 // A longer copy would delay the loop by more than the hop to a worker costs.
 constexpr size_t kMaxInlineReadSize = 2 * kMiB;
 
+bool IsInMemory(int descriptor) {
+  struct statfs file_system{};
+  return fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
 // The blocking calls on one descriptor, shared with the jobs that may outlive the File. Thread-safe.
 class OpenFile {
  public:
-  OpenFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  OpenFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)), is_in_memory_(IsInMemory(descriptor_.get())) {}
 
   int descriptor() const { return descriptor_.get(); }
 
@@ -42,7 +50,9 @@ class OpenFile {
   // Returns the length of the prefix that was cached. It does not block, and leaves errors to Read.
   size_t ReadCached(uint64_t offset, std::span<char> destination) const {
     const iovec vector{destination.data(), destination.size()};
-    return std::max<ssize_t>(preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT), 0);
+    // tmpfs refuses RWF_NOWAIT, which would send each of its reads to another thread.
+    const int flags = is_in_memory_ ? 0 : RWF_NOWAIT;
+    return std::max<ssize_t>(preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), flags), 0);
   }
 
   // The first `filled_size` bytes of `buffer` have been read already.
@@ -116,6 +126,7 @@ class OpenFile {
  private:
   const FileDescriptor descriptor_;
   const std::string path_;
+  const bool is_in_memory_;
   std::atomic<uint64_t> last_size_ = 0;
   std::atomic<int> size_error_number_ = 0;
   std::once_flag direct_open_flag_;
