@@ -1,6 +1,7 @@
 // Counts and times the client requests of a gateway or site, at two clock reads and four lookups per request.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "rpc/rpc_server.h"
@@ -40,6 +41,8 @@ class LoadMeter {
 
   void Record(const PeerIdentity& peer, const Sample& sample, ErrorCode outcome, Duration latency);
   LoadReport CreateReport() const;
+  // The metered requests in progress.
+  const size_t& active_request_count() const { return active_request_count_; }
 
  private:
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
@@ -56,6 +59,8 @@ class LoadMeter {
   template <typename Response>
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
+    ++active_request_count_;
+    const absl::Cleanup end_request = [this] { --active_request_count_; };
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
       if constexpr (requires { response->data; }) {
         sample.byte_count = response.ok() ? response->data.size() : 0;
@@ -70,6 +75,7 @@ class LoadMeter {
 
   Runtime& runtime_;
   TimePoint start_time_;
+  size_t active_request_count_ = 0;
   LoadCounters total_;
   std::vector<LatencyCounts> latencies_;
   absl::flat_hash_map<VolumeId, LoadCounters> volumes_;

@@ -111,7 +111,7 @@ ObjectPacker& WritePipeline::GetPacker(VolumeId volume_id) {
   const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id);
   PackingOptions packing = packing_;
   if (volume != nullptr && volume->is_block) packing.max_cached_write_bytes = kMaxIoBytes;
-  return packers_.try_emplace(volume_id, context_.runtime, payload_, attachment_, volume_id, packing).first->second;
+  return packers_.try_emplace(volume_id, context_, payload_, attachment_, volume_id, packing).first->second;
 }
 
 }  // namespace rowan
