@@ -87,6 +87,7 @@ Status RunServe(const GlobalOptions& /*options*/, const ServeArguments& argument
   ROWAN_ASSIGN_OR_RETURN(const auto runtime, RetryWhileBusy([&] { return PosixRuntime::Create(runtime_options); }));
   ROWAN_RETURN_IF_ERROR(CheckOwnCertificate(config));
   if (config.is_polling_enabled) runtime->EnablePolling();
+  runtime->SetBatchDelay(config.batch_delay);
   return runtime->Run(ServeNode(*runtime, config));
 }
 

@@ -45,6 +45,9 @@ class LoadMeter {
   const size_t& active_request_count() const { return active_request_count_; }
 
  private:
+  // With fewer requests in progress, each wake-up delays a large share of them, and polling pays.
+  static constexpr size_t kMinLoadedRequestCount = 16;
+
   static Sample Describe(const ReadRequest& request) { return {LoadKind::kRead, request.view.volume}; }
   static Sample Describe(const PlanReadRequest& request) { return Describe(request.read); }
   static Sample Describe(const ReadProvenPagesRequest& request) { return {LoadKind::kRead, request.block.volume}; }
@@ -59,7 +62,7 @@ class LoadMeter {
   template <typename Response>
   Task<Result<Response>> Measure(const PeerIdentity& peer, Sample sample, Task<Result<Response>> call) {
     const TimePoint start_time = runtime_.Now();
-    ++active_request_count_;
+    if (++active_request_count_ >= kMinLoadedRequestCount) runtime_.RaiseLoadLevel(Runtime::kMaxLoadLevel, start_time);
     const absl::Cleanup end_request = [this] { --active_request_count_; };
     const auto record = [&](Result<Response>& response) -> Result<Response>&& {
       if constexpr (requires { response->data; }) {

@@ -20,7 +20,7 @@ struct PackingOptions {
   // A store has one flush in progress, so further small objects in flight would only be smaller, and each costs
   // records on three stores and three meta servers. Short writes have the same limits, and under load they also wait
   // for each other (journal/small-operations.md).
-  BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB, .max_fill_delay = 2500us};
+  BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB, .max_fill_delay = 5ms};
   BatcherOptions large_writes{.max_in_flight = 16, .max_batch_cost = kMiB};
   // Writes of up to this size also enter the payload cache.
   size_t max_cached_write_bytes = kMaxSmallWriteBytes;

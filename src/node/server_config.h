@@ -18,6 +18,9 @@ struct ServerConfig {
   LogLevel log_level = LogLevel::kInfo;
   bool has_json_logs = false;
   bool is_polling_enabled = true;
+  // See PosixRuntime::SetBatchDelay. At moderate load, 1 ms halves the CPU time per operation but triples the latency,
+  // so it is off. Set it where servers share their cores with other work (journal/small-operations.md).
+  Duration batch_delay{};
   Address http_address;  // If empty, the node serves no HTTP.
 };
 

@@ -18,6 +18,8 @@ constexpr uint32_t kMaxWorkerCount = 64;
 constexpr Duration kMinSessionTimeout = 10s;
 // The rest is for buffers in flight, clients, and the kernel's page cache, on which the stores rely.
 constexpr uint64_t kMemoryToCacheRatio = 3;
+// Far below the 100 ms after which a silent server is pinged.
+constexpr Duration kMaxBatchDelay = 5ms;
 
 uint64_t GetMachineMemoryBytes() {
   const uint64_t physical_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
@@ -82,6 +84,11 @@ void ReadSettings(const ConfigTable& table, ServerConfig& config) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown format {:?}: expected text or json", name);
   });
   table.Read("polling", config.is_polling_enabled);
+  table.Read("batch_delay", config.batch_delay);
+  if (config.batch_delay > kMaxBatchDelay) {
+    table.Fail(fmt::format("batch_delay of {:g} s exceeds {:g} s", ConvertToSeconds(config.batch_delay),
+                           ConvertToSeconds(kMaxBatchDelay)));
+  }
   table.Read("http_address", config.http_address);
   table.Read("meta.max_mirror_lag", node.meta.catalog.max_mirror_lag);
   table.Read("meta.shards_per_cell", node.meta.catalog.shards_per_cell);

@@ -336,6 +336,7 @@ void ClientChannel::CloseLink(LinkIterator link, const Status& cause) {
 void ClientChannel::PrepareWrite(Link& link, Lane lane) {
   if (&link != active_link_) return;
   std::vector<QueuedRequest>& queue = GetQueue(lane);
+  const uint8_t load_level = queue.empty() ? 0 : runtime_.GetLoadLevel();
   for (const auto& [request, call, is_one_way] : queue) {
     const bool is_permitted = identity_error_.ok() || request.method.kind == MethodKind::kDiscovery;
     if (call != nullptr && !is_permitted) CompleteCall(*call, identity_error_);
@@ -343,6 +344,7 @@ void ClientChannel::PrepareWrite(Link& link, Lane lane) {
     if (!is_permitted || (call == nullptr && !is_one_way)) continue;
 
     FrameHeader header{.type = is_one_way ? FrameType::kMessage : FrameType::kRequest, .method_id = request.method.id};
+    header.load_level = load_level;
     if (call != nullptr) {
       call->link_ = &link;
       call->needs_cancellation_ = request.method.kind == MethodKind::kHostIo;

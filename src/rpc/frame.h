@@ -23,8 +23,12 @@ enum class FrameType : uint8_t {
 struct FrameHeader {
   uint32_t body_size = 0;
   FrameType type = FrameType::kRequest;
-  // Unless it is kOk, the body of a response is the error message, or with kNotLeader the leader's address.
-  ErrorCode error = ErrorCode::kOk;
+  union {
+    // Unless it is kOk, the body of a response is the error message, or with kNotLeader the leader's address.
+    ErrorCode error = ErrorCode::kOk;
+    // From the client: its Runtime::GetLoadLevel. Release 0.2 sends 0 and ignores it.
+    uint8_t load_level;
+  };
   uint16_t method_id = 0;
   uint64_t call_id = 0;
   // A reading of the server's clock (rpc/server_clock.h): the deadline of a request, or when the server sent the frame.

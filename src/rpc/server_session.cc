@@ -286,6 +286,9 @@ Status ServerSession::AcceptRequest(Frame frame) {
                      peer().name, used_bytes_);
   }
   const TimePoint now = context_.runtime.Now();
+  if (const uint8_t level = frame.header.load_level; level > 1 && peer().role == Role::kServer) {
+    context_.runtime.RaiseLoadLevel(std::min(level, Runtime::kMaxLoadLevel) - 1, now);
+  }
   const TimePoint deadline = std::max(DecodeDeadline(frame.header.time, now), min_deadline_);
   if (deadline < now) return CountExpiredRequest(context_.runtime.metrics());
   ROWAN_ASSIGN_OR_RETURN(auto* const method, context_.FindPermittedMethod(peer(), frame.header.method_id));

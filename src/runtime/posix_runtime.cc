@@ -73,6 +73,8 @@ class LinuxRuntime final : public PosixRuntime {
   std::shared_ptr<Mailbox> mailbox() const override { return loop_->mailbox(); }
   size_t GetCoreCount() override { return CountUsableCores(); }
   Duration GetBusyTime() override { return loop_->GetBusyTime(); }
+  void RaiseLoadLevel(uint8_t level, TimePoint now) override { loop_->load_hint()->RaiseLevel(level, now); }
+  uint8_t GetLoadLevel() override { return loop_->load_hint()->GetLevel(Now()); }
 
   TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return loop_->StartTimer(deadline, std::move(callback));
@@ -87,6 +89,7 @@ class LinuxRuntime final : public PosixRuntime {
     is_polling_enabled_ = true;
     loop_->EnablePolling();
   }
+  void SetBatchDelay(Duration delay) override { loop_->SetBatchDelay(batch_delay_ = delay); }
   std::unique_ptr<DescriptorWatcher> Watch(int descriptor) override { return loop_->Watch(descriptor); }
   Task<int> WaitForTerminationSignal() override { return loop_->WaitForTerminationSignal(); }
 
@@ -108,6 +111,7 @@ class LinuxRuntime final : public PosixRuntime {
   Metrics metrics_;
   std::list<Child> children_;
   bool is_polling_enabled_ = false;
+  Duration batch_delay_{};
   RandomGenerator random_generator_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
@@ -153,13 +157,14 @@ class LinuxRuntime::LoopThread final : public ChildLoop {
 };
 
 Result<std::unique_ptr<ChildLoop>> LinuxRuntime::StartLoop(const std::string& thread_name) {
-  ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
+  ROWAN_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create(loop_->load_hint()));
   auto child = std::make_unique<LinuxRuntime>(std::move(loop));
   if (network_ != nullptr) child->network_ = SharePosixNetwork(*child->loop_, *network_);
   if (disk_ != nullptr) {
     ROWAN_ASSIGN_OR_RETURN(child->disk_, SharePosixDisk(*child->loop_, *disk_));
   }
   if (is_polling_enabled_) child->EnablePolling();
+  child->SetBatchDelay(batch_delay_);
   Child& entry = children_.emplace_back(child->receiver_.remote());
   auto thread = std::make_unique<LoopThread>(std::move(child), entry);
   if (const Status status = thread->Start(thread_name); !status.ok()) {

@@ -53,6 +53,9 @@ class PosixRuntime : public Runtime {
   // spends CPU time to spare its peers a wake-up (journal/polling.md).
   virtual void EnablePolling() = 0;
   virtual bool is_polling_enabled() const = 0;
+  // While the load level is above 0, the loop looks for events at most once per `delay`, so that it finds them in
+  // batches. Like EnablePolling, it also applies to the loops that start later.
+  virtual void SetBatchDelay(Duration delay) = 0;
 
   // The sums over this loop and those that it has started. A loop that has ended, or that does not answer within 1 s,
   // contributes the values of its last answer.

@@ -26,6 +26,7 @@ class Network;
 class Runtime {
  public:
   using TimerId = uint64_t;
+  static constexpr uint8_t kMaxLoadLevel = 3;
 
   virtual ~Runtime() = default;
 
@@ -49,6 +50,11 @@ class Runtime {
   virtual size_t GetCoreCount() = 0;
   // The CPU time that this loop has spent on work, which excludes polling for events.
   virtual Duration GetBusyTime() = 0;
+  // A process with a load level above 0 does not poll (journal/small-operations.md). A node with many requests of hosts
+  // in progress has kMaxLoadLevel, and its requests raise their receiver's level to one less than its own. So the level
+  // reaches stores, leaders and followers, and cannot sustain itself. It ends 50 ms after it was last raised.
+  virtual void RaiseLoadLevel(uint8_t level, TimePoint now) = 0;
+  virtual uint8_t GetLoadLevel() = 0;
 
   // Prefer Timer. CancelTimer ignores a timer that has fired.
   virtual TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;

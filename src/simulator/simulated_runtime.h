@@ -1,6 +1,7 @@
 // The Runtime of one event loop of a simulated host. It aborts if another loop of the host uses it.
 #pragma once
 
+#include "runtime/load_hint.h"
 #include "runtime/runtime.h"
 #include "simulator/host_clock.h"
 
@@ -31,6 +32,8 @@ class SimulatedRuntime final : public Runtime {
   std::shared_ptr<Mailbox> mailbox() const override { return loop_; }
   size_t GetCoreCount() override { return kCoreCount; }
   Duration GetBusyTime() override { return GetLoop().busy_time(); }
+  void RaiseLoadLevel(uint8_t level, TimePoint now) override { load_hint_.RaiseLevel(level, now); }
+  uint8_t GetLoadLevel() override { return load_hint_.GetLevel(Now()); }
 
   TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return host_.clock.StartTimer(GetLoop(), deadline, std::move(callback));
@@ -51,6 +54,7 @@ class SimulatedRuntime final : public Runtime {
 
   const HostResources host_;
   const std::shared_ptr<SimulatedLoop> loop_;
+  LoadHint load_hint_;
 };
 
 }  // namespace rowan::simulator

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <ctime>
 #include <span>
+#include <thread>
 #include <tuple>
 
 #include "runtime/file_descriptor.h"
@@ -52,6 +53,7 @@ Duration ReadClock(clockid_t clock) {
 
 class EpollEventLoop final : public EventLoop {
  public:
+  explicit EpollEventLoop(std::shared_ptr<LoadHint> load_hint) : load_hint_(std::move(load_hint)) {}
   ~EpollEventLoop() override {
     if (signal_watcher_) SetTerminationHandler(SIG_DFL);
     mailbox_->Close();
@@ -77,6 +79,8 @@ class EpollEventLoop final : public EventLoop {
   }
 
   void EnablePolling() override { poll_policy_.Enable(CountUsableCores()); }
+  void SetBatchDelay(Duration delay) override { batch_delay_ = delay; }
+  const std::shared_ptr<LoadHint>& load_hint() const override { return load_hint_; }
 
   Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) override {
     return timers_.Add(deadline, std::move(callback));
@@ -188,7 +192,7 @@ class EpollEventLoop final : public EventLoop {
     internal::IntrusiveList<Waiter> yielded;
     yielded.swap(yielded_);
     if (yielded.empty()) {
-      WaitForEvents();
+      batch_delay_ > Duration::zero() ? WaitForEventBatch() : WaitForEvents();
     } else {
       CollectEvents(0);
     }
@@ -225,6 +229,14 @@ class EpollEventLoop final : public EventLoop {
     return event_count_ > 0 || mailbox_->has_callbacks();
   }
 
+  void WaitForEventBatch() {
+    if (const TimePoint now = Now(); load_hint_->GetLevel(now) > 0) {
+      std::this_thread::sleep_for(last_batch_time_ + batch_delay_ - now);
+    }
+    WaitForEvents();
+    last_batch_time_ = Now();
+  }
+
   void WaitForEvents() {
     const TimePoint start_time = Now();
     const TimePoint deadline = timers_.GetEarliestDeadline();
@@ -233,7 +245,8 @@ class EpollEventLoop final : public EventLoop {
       return;
     }
     idle_monitor_.RecordWait(start_time);
-    if (!poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
+    if (load_hint_->GetLevel(start_time) > 0 ||
+        !poll_policy_.Poll(start_time, [&](TimePoint now) { return CollectEvents(0) || now >= deadline; })) {
       ArmSystemTimer(start_time, deadline);
       mailbox_->SetSleeping(true);
       CollectEvents(mailbox_->has_callbacks() ? 0 : -1);
@@ -279,6 +292,9 @@ class EpollEventLoop final : public EventLoop {
   size_t inline_byte_count_ = 0;
   PollPolicy poll_policy_{Now, CountRunnableThreads};
   IdleMonitor idle_monitor_{Now()};
+  const std::shared_ptr<LoadHint> load_hint_;
+  Duration batch_delay_{};
+  TimePoint last_batch_time_;
 
   TimerQueue timers_;
   TimePoint armed_deadline_ = TimePoint::max();
@@ -291,8 +307,8 @@ class EpollEventLoop final : public EventLoop {
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
-  auto loop = std::make_unique<EpollEventLoop>();
+Result<std::unique_ptr<EventLoop>> EventLoop::Create(std::shared_ptr<LoadHint> load_hint) {
+  auto loop = std::make_unique<EpollEventLoop>(std::move(load_hint));
   ROWAN_RETURN_IF_ERROR(loop->Initialize());
   return std::unique_ptr<EventLoop>(std::move(loop));
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "runtime/load_hint.h"
 #include "runtime/loop.h"
 #include "runtime/posix_runtime.h"
 
@@ -13,13 +14,15 @@ namespace rowan {
 // Methods without a comment are as in PosixRuntime.
 class EventLoop {
  public:
-  static Result<std::unique_ptr<EventLoop>> Create();
+  static Result<std::unique_ptr<EventLoop>> Create(std::shared_ptr<LoadHint> load_hint = std::make_shared<LoadHint>());
   static TimePoint Now();
 
   virtual ~EventLoop() = default;
 
   virtual void Run(Task<> task) = 0;
   virtual void EnablePolling() = 0;
+  virtual void SetBatchDelay(Duration delay) = 0;
+  virtual const std::shared_ptr<LoadHint>& load_hint() const = 0;
   virtual Runtime::TimerId StartTimer(TimePoint deadline, std::function<void()> callback) = 0;
   virtual void CancelTimer(Runtime::TimerId id) = 0;
   virtual Task<> Yield() = 0;

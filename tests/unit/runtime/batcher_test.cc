@@ -30,11 +30,11 @@ class BatcherFillTest : public testing::Test {
 
   Task<> SubmitAfter(Duration delay) {
     co_await runtime_.Sleep(delay);
-    const Status status = co_await batcher_.Submit({});
+    const Status status = co_await batcher_.Submit(0);
     EXPECT_TRUE(status.ok());
   }
 
-  Task<Result<std::vector<Status>>> SendBatch(std::vector<Empty> items, Duration /*timeout*/) {
+  Task<Result<std::vector<Status>>> SendBatch(std::vector<int> items, Duration /*timeout*/) {
     sent_batches_.emplace_back(
         std::chrono::round<std::chrono::duration<int, std::ratio<1, 10'000>>>(runtime_.Now() - start_time_),
         items.size());
@@ -45,10 +45,10 @@ class BatcherFillTest : public testing::Test {
   Runtime& runtime_ = simulator_.runtime();
   const TimePoint start_time_ = runtime_.Now();
   SentBatches sent_batches_;
-  Batcher<Empty, Status> batcher_{runtime_,
-                                  {.max_batch_cost = 4, .max_fill_delay = kFillDelay},
-                                  std::bind_front(&BatcherFillTest::SendBatch, this),
-                                  &active_request_count_};
+  Batcher<int, Status> batcher_{runtime_,
+                                {.max_batch_cost = 4, .max_fill_delay = kFillDelay},
+                                std::bind_front(&BatcherFillTest::SendBatch, this),
+                                &active_request_count_};
 };
 
 TEST_F(BatcherFillTest, FewRequestsInProgressAddNoDelay) {
