@@ -1,7 +1,5 @@
 #include "commit/object_packer.h"
 
-#include "cluster/load_meter.h"
-
 namespace rowan {
 namespace {
 
@@ -9,17 +7,17 @@ constexpr size_t kMaxPutAttempts = 3;
 
 }  // namespace
 
-ObjectPacker::ObjectPacker(NodeContext context, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-                           const PackingOptions& options)
-    : runtime_(context.runtime),
+ObjectPacker::ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
+                           const PackingOptions& options, BatchGate& short_write_gate)
+    : runtime_(runtime),
       payload_client_(payload_client),
       attachment_(attachment),
       volume_(volume),
       max_cached_write_bytes_(options.max_cached_write_bytes),
-      short_writes_(runtime_, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this),
-                    &context.cluster.load_meter().active_request_count()),
-      small_writes_(runtime_, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
-      large_writes_(runtime_, options.large_writes, std::bind_front(&ObjectPacker::StoreObject, this)) {}
+      short_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this),
+                    &short_write_gate),
+      small_writes_(runtime, options.small_writes, std::bind_front(&ObjectPacker::StoreObject, this)),
+      large_writes_(runtime, options.large_writes, std::bind_front(&ObjectPacker::StoreObject, this)) {}
 
 Task<Result<PackedData>> ObjectPacker::Store(BufferList data) {
   const size_t size = data.size();

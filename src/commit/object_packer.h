@@ -18,9 +18,10 @@ inline constexpr size_t kMaxSmallWriteBytes = 64 * kKiB;
 
 struct PackingOptions {
   // A store has one flush in progress, so further small objects in flight would only be smaller, and each costs
-  // records on three stores and three meta servers. Short writes have the same limits, and under load they also wait
-  // for each other (journal/small-operations.md).
-  BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB, .max_fill_delay = 5ms};
+  // records on three stores and three meta servers. Short writes have the same limits.
+  BatcherOptions small_writes{.max_in_flight = 2, .max_batch_cost = kMiB};
+  // Of the BatchGate at which the short writes of all volumes wait for each other under load.
+  Duration max_short_write_delay = 5ms;
   BatcherOptions large_writes{.max_in_flight = 16, .max_batch_cost = kMiB};
   // Writes of up to this size also enter the payload cache.
   size_t max_cached_write_bytes = kMaxSmallWriteBytes;
@@ -28,8 +29,8 @@ struct PackingOptions {
 
 class ObjectPacker {
  public:
-  ObjectPacker(NodeContext context, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
-               const PackingOptions& options);
+  ObjectPacker(Runtime& runtime, PayloadClient& payload_client, Attachment& attachment, VolumeId volume,
+               const PackingOptions& options, BatchGate& short_write_gate);
 
   // From 1 to kMaxObjectBytes bytes. Errors: kUnavailable, kNoSpace.
   Task<Result<PackedData>> Store(BufferList data);

@@ -79,7 +79,7 @@ GatewayWorker::ShardLink::ShardLink(GatewayWorker& worker, GroupId group)
       attachment(worker.context_, group, worker.shared_.options.attachment, worker.shared_.GetGenerationState(group),
                  worker.GetAttachFunction(group)),
       writes(worker.context_, worker.payload_, attachment, validator.leases(), worker.shared_.uploads,
-             worker.shared_.options.packing, worker.write_counters_),
+             worker.shared_.options.packing, worker.short_write_gate_, worker.write_counters_),
       recalls(worker.context_, group) {}
 
 GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
@@ -87,6 +87,8 @@ GatewayWorker::GatewayWorker(NodeContext context, Shared& shared, size_t index)
       shared_(shared),
       main_worker_(shared.main_worker),
       query_count_(context.runtime.metrics().GetValue("gateway_queries_total")),
+      short_write_gate_(context.runtime, shared.options.packing.max_short_write_delay,
+                        context.cluster.load_meter().active_request_count()),
       payload_(context, shared.options.payload, shared.block_cache),
       answers_(GetMapCacheBytes(shared.options, index) / 4),
       file_reader_(context.runtime, payload_, GetMapCacheBytes(shared.options, index) / 4 * 3, "gateway") {

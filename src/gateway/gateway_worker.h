@@ -91,6 +91,7 @@ class GatewayWorker final : public Worker {
   const std::optional<Remote<GatewayWorker>> main_worker_;
   uint64_t& query_count_;
   WriteCounters write_counters_{context_.runtime.metrics()};
+  BatchGate short_write_gate_;
   PayloadClient payload_;
   AnswerCache answers_;
   FileReader file_reader_;

@@ -9,13 +9,15 @@ constexpr uint64_t kMinAvailableBytesForUploads = 2 * kGiB;
 }  // namespace
 
 WritePipeline::WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                             UploadTable& uploads, const PackingOptions& packing, WriteCounters counters)
+                             UploadTable& uploads, const PackingOptions& packing, BatchGate& short_write_gate,
+                             WriteCounters counters)
     : context_(context),
       payload_(payload),
       attachment_(attachment),
       leases_(leases),
       uploads_(uploads),
       packing_(packing),
+      short_write_gate_(short_write_gate),
       counters_(counters) {
   attachment.SetLeaseReturnSource([&leases] { return leases.TakeReturn(); });
 }
@@ -111,7 +113,8 @@ ObjectPacker& WritePipeline::GetPacker(VolumeId volume_id) {
   const VolumeInfo* volume = context_.cluster.FindCachedVolume(volume_id);
   PackingOptions packing = packing_;
   if (volume != nullptr && volume->is_block) packing.max_cached_write_bytes = kMaxIoBytes;
-  return packers_.try_emplace(volume_id, context_, payload_, attachment_, volume_id, packing).first->second;
+  return packers_.try_emplace(volume_id, context_.runtime, payload_, attachment_, volume_id, packing, short_write_gate_)
+      .first->second;
 }
 
 }  // namespace rowan

@@ -26,7 +26,8 @@ struct WriteCounters {
 class WritePipeline {
  public:
   WritePipeline(NodeContext context, PayloadClient& payload, Attachment& attachment, LeaseRelay& leases,
-                UploadTable& uploads, const PackingOptions& packing, WriteCounters counters);
+                UploadTable& uploads, const PackingOptions& packing, BatchGate& short_write_gate,
+                WriteCounters counters);
 
   // The caller has checked the client's grant, and has set the mutation's principal and privilege.
   Task<Result<MutationResult>> Apply(const PeerIdentity& peer, MutateRequest request);
@@ -47,6 +48,7 @@ class WritePipeline {
   LeaseRelay& leases_;
   UploadTable& uploads_;
   const PackingOptions& packing_;
+  BatchGate& short_write_gate_;
   std::map<VolumeId, ObjectPacker> packers_;
   WriteCounters counters_;
   TaskGroup expiries_;

@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "runtime/synchronization.h"
+#include "runtime/batch_gate.h"
 
 namespace rowan {
 
@@ -23,10 +23,6 @@ struct BatcherOptions {
   // If not zero, a batch that has been in flight for this long no longer counts against `max_in_flight`. So batches
   // that wait for something of their own do not stop the others, and the message rate stays bounded.
   Duration slot_timeout{};
-  // For up to this long after the previous batch's start, a batch waits until it has 1 / `fill_divisor` of the
-  // `active_request_count`. So the wait grows with the load, and holds back only that share of a closed loop.
-  Duration max_fill_delay{};
-  size_t fill_divisor = 4;
 };
 
 // `Outcome` is constructible from the Status with which a whole batch fails.
@@ -36,13 +32,9 @@ class Batcher {
   // Returns one outcome per item, within the given time.
   using Sender = std::function<Task<Result<std::vector<Outcome>>>(std::vector<Item>, Duration)>;
 
-  // `active_request_count` counts all requests in progress on this loop. Without it, no batch waits to fill.
-  Batcher(Runtime& runtime, BatcherOptions options, Sender sender, const size_t* active_request_count = nullptr)
-      : runtime_(runtime),
-        options_(options),
-        sender_(std::move(sender)),
-        active_request_count_(active_request_count),
-        slots_(options.max_in_flight) {}
+  // With a `gate`, a batch that is not full waits until that releases its first item.
+  Batcher(Runtime& runtime, BatcherOptions options, Sender sender, BatchGate* gate = nullptr)
+      : runtime_(runtime), options_(options), sender_(std::move(sender)), gate_(gate), slots_(options.max_in_flight) {}
 
   // Cancelling the task does not withdraw the item.
   Task<Outcome> Submit(Item item, size_t cost = 1) {
@@ -65,29 +57,23 @@ class Batcher {
 
   // Returns the item's index in the open batch.
   size_t AddItem(Item&& item, size_t cost) {
-    if (open_batch_ == nullptr || open_batch_->cost + cost > options_.max_batch_cost) {
+    const bool is_full = open_batch_ != nullptr && open_batch_->cost + cost > options_.max_batch_cost;
+    if (gate_ != nullptr && is_full) gate_->Open();
+    const uint64_t opening_number = gate_ != nullptr ? gate_->AddItem() : 0;
+    if (open_batch_ == nullptr || is_full) {
       open_batch_ = std::make_shared<Batch>();
       open_batch_->items.reserve(last_item_count_);
-      tasks_.Spawn(SendBatch(open_batch_, runtime_.Now() + options_.timeout));
+      tasks_.Spawn(SendBatch(open_batch_, runtime_.Now() + options_.timeout, opening_number));
     }
     open_batch_->items.push_back(std::move(item));
     open_batch_->cost += cost;
-    if (open_batch_->items.size() == 1 || !ShouldFill(*open_batch_)) fill_ended_.NotifyAll();
     return open_batch_->items.size() - 1;
   }
 
-  bool ShouldFill(const Batch& batch) const {
-    return open_batch_.get() == &batch && active_request_count_ != nullptr &&
-           batch.items.size() < *active_request_count_ / options_.fill_divisor;
-  }
-
-  Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline) {
+  Task<> SendBatch(std::shared_ptr<Batch> batch, TimePoint deadline, uint64_t opening_number) {
+    if (gate_ != nullptr) co_await gate_->WaitForOpening(opening_number);
     co_await runtime_.WaitForEndOfTurn();
     Semaphore::Permit slot = co_await slots_.Acquire();
-    while (ShouldFill(*batch) && runtime_.Now() < last_start_time_ + options_.max_fill_delay) {
-      co_await WaitUntil(runtime_, fill_ended_, last_start_time_ + options_.max_fill_delay);
-      co_await runtime_.WaitForEndOfTurn();
-    }
     // A full batch does not wait, so that the interval cannot limit the throughput.
     while (open_batch_ == batch && runtime_.Now() < last_start_time_ + options_.min_interval) {
       co_await runtime_.Sleep(last_start_time_ + options_.min_interval - runtime_.Now());
@@ -117,9 +103,8 @@ class Batcher {
   Runtime& runtime_;
   BatcherOptions options_;
   Sender sender_;
-  const size_t* const active_request_count_;
+  BatchGate* const gate_;
   Semaphore slots_;
-  WaitQueue fill_ended_;
   std::shared_ptr<Batch> open_batch_;
   size_t last_item_count_ = 0;
   TimePoint last_start_time_ = TimePoint::min();
