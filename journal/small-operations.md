@@ -67,3 +67,73 @@ They had gone from 88 to 133 µs. Only writes, closed loop, in memory:
 
 Coding was the first suspect, and wrong. Without polling the cost is near that of 0.1. The likely reason is that a store of 0.2 has several
 loops, which pass each large put between them in short steps, so each takes its load for a serial chain and polls. 0.1 itself was not run again.
+
+## What was built
+
+The figures are from idle machines with 32 vCPUs and AVX2, one run of 10 s on 512 MiB for each row. Other guests shared the host, and
+closed-loop rates of one binary differed by up to a third between runs. So the counts are more reliable than the rates.
+
+| `--rate 69000 --gateways 4 --stores 7` | CPU, µs | Of that in gateways, stores, meta servers | Puts/s | Disk bytes per byte | Read p50, p99, ms | Write p50, p99, ms |
+|---|---|---|---|---|---|---|
+| Unchanged | 142 | 51, 57, 34 | 10.5k | 18.7 | 1.8, 7.2 | 5.0, 11.7 |
+| No polling while several requests arrive in one read (failed) | 147 | 52, 53, 42 | 13.3k | 23.0 | 1.4, 4.4 | 3.4, 6.5 |
+| That, and objects wait up to 2.5 ms | 134 | 52, 39, 43 | 5.2k | 13.7 | 1.2, 2.5 | 3.6, 6.1 |
+| **The load level, and objects wait up to 5 ms** | 106 | 48, 31, 26 | 3.5k | 11.3 | 1.4, 2.5 | 3.9, 7.6 |
+| That with `batch_delay = "1ms"` | 59 | 27, 20, 12 | 2.2k | 9.0 | 3.5, 7.6 | 10.2, 14.7 |
+| That with 2 ms | 48 | 22, 17, 9 | 1.9k | 8.6 | 8.3, 15.5 | 16.3, 22.3 |
+
+### The load level
+
+The first rule was local: stop polling while a read returns several requests. A store or follower mostly gets one at a time even
+at this rate, exactly as in a serial chain, so they kept polling. Only a gateway or site knows the concurrency. Requests therefore
+carry a level in a header byte that only responses used, and each hop lowers it, so that leader and follower cannot keep each other loaded.
+
+| One gateway | Operations/s with polling, without under load | CPU, µs | Read p50, write p50, ms |
+|---|---|---|---|
+| Depth 1, 10 reads per write | 3,285, 3,350 | 2,160, 2,119 | 0.18, 1.29 and 0.18, 1.25 |
+| Depth 32, 2 reads per write | 23.6k, 21.3k | 341, 142 | 0.74, 2.56 and 0.79, 2.82 |
+
+So one caller loses nothing, and a lone deep queue on an otherwise idle cluster loses a tenth.
+
+### The wait for small writes
+
+A fixed interval would hold a closed loop of depth 8 to 8 writes per interval, and a threshold on the rate would oscillate around it.
+Waiting for a quarter of the requests in progress needs neither. At depth 32 it halved the puts, from 6.4k to 3.2k per second,
+and cost 2% of the rate.
+
+| Closed loop, 8 gateways, 5 stores, in memory | Reads/s | CPU, µs | Puts/s |
+|---|---|---|---|
+| No wait | 187k | 53.1 | 10.9k |
+| Up to 2.5 ms | 210k | 48.7 | 6.5k |
+| Up to 6 ms | 253k | 42.1 | 3.5k |
+
+These rows read tmpfs on the loop, and stores took 17 µs without a wait against 26 in the earlier runs. That change was not run by itself.
+
+The wait was first per volume. `BatchGate` is per worker, so the objects of all volumes leave in one turn, to the same placement
+group. They share a socket write and a flush without a new message type. Likewise, the reads of one turn already share a socket write,
+and frame handling has no symbol above 1% of a profile, so a request with many reads was not built.
+
+### Rejected
+
+| Option | Result |
+|---|---|
+| `batch_delay` by default | It reaches the CPU target only at six times the read latency. A render task waits for each read, and at this load the cores are idle anyway. When saturated, 1 ms gave 39.4 µs against 40.5, and 241k reads/s against 320k. |
+| Validations wait 1 ms for half of the requests, and `meta.max_batch_rate = 3000` | 102 µs against 134 while followers still polled, but twice the read latency. Saturated: 40.5 against 42.1. |
+| 12 gateways instead of 8 | 313k reads/s at 48.8 µs, against 331k at 38.9 |
+| Two workers per gateway | 296k at 49.4 µs |
+| 12 gateways and 3 volumes on 3 leaders | 284k at 63.8 µs |
+
+### What remains
+
+When saturated, an operation costs 39 µs: 21 in gateways, 13 in stores and 5 in meta servers. The gateways' threads and the leader's are
+all busy, and more of them only make the batches smaller.
+
+| Share of the CPU time | Kernel | Cipher and OpenSSL | Copies | Rowan's code | Allocator |
+|---|---|---|---|---|---|
+| Gateway | 31% | 17% | 8% | 35% | 3% |
+| Store | 50% | 13% | 8% | 18% | 3% |
+
+Rowan's own code is 7 µs in gateways and 2 in stores, and no function of it has 3%. Without any of it, and without the meta servers,
+25 µs would remain. So that target needs fewer bytes through cipher, copies and sockets, not fewer steps. A record layer of our own
+gained 8% and was rejected ([tls-cipher.md](tls-cipher.md)). With AVX-512 and batches of about 20 operations per socket write, 2 gateways
+and 4 stores took 25.4 µs in memory on a busy machine, at a median latency of 39 ms.
