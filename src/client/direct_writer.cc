@@ -11,8 +11,6 @@ namespace {
 // The rest of a reservation's duration is for the mutation to reach the gateway.
 constexpr Duration kMaxReservationAge = kUploadReservationDuration * 4 / 5;
 constexpr Duration kRenewalAge = kUploadReservationDuration / 5;
-// The gateway may have started the put of the next id, for another write of the same size. That put times out.
-constexpr Duration kMaxStreamPause = 200ms;
 constexpr Duration kMaxReservationWait = 100ms;
 // Another group costs up to ten handshakes, which is a few percent of the CPU time for this much.
 constexpr uint64_t kGroupRotationBytes = 256 * kMiB;
@@ -34,7 +32,7 @@ Task<> DirectWriter::WaitForReservation() { co_await WaitUntil(pool_.runtime(), 
 
 std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
   if (!MayUpload(data.size())) return std::nullopt;
-  DropUnusableIds(data.size());
+  DropUnusableReservations();
   if (reservations_.empty()) {
     return std::nullopt;
   }
@@ -47,8 +45,6 @@ std::optional<ObjectRange> DirectWriter::TryUpload(const BufferList& data) {
   }
   const ObjectId object{volume_, generation, first_sequence + reservation.used_count++,
                         MakeCodedPlacement(placement_group, stores.size() - kParityFragmentCount, data.size())};
-  reservation.upload_bytes = data.size();
-  reservation.upload_time = last_write_time_;
   Result<std::vector<Buffer>> fragments = EncodeForMembers(object, data);
   if (!fragments.ok()) {
     return std::nullopt;
@@ -67,15 +63,8 @@ void DirectWriter::RecordFailure() {
   connected_group_ = {};
 }
 
-void DirectWriter::DropUnusableIds(size_t write_bytes) {
+void DirectWriter::DropUnusableReservations() {
   const TimePoint now = pool_.runtime().Now();
-  for (Reservation& reservation : reservations_) {
-    if (reservation.upload_bytes != 0 &&
-        (reservation.upload_bytes != write_bytes || now > reservation.upload_time + kMaxStreamPause)) {
-      reservation.upload_bytes = 0;
-      ++reservation.used_count;
-    }
-  }
   std::erase_if(reservations_, [&](const Reservation& reservation) {
     return reservation.used_count >= kObjectsPerUploadReservation || reservation.gateway != pool_.current_address() ||
            now > reservation.request_time + kMaxReservationAge;
@@ -90,7 +79,7 @@ void DirectWriter::RenewReservations(size_t write_bytes) {
   }
   stream_bytes_ += write_bytes;
   group_bytes_ += write_bytes;
-  DropUnusableIds(write_bytes);
+  DropUnusableReservations();
   const bool is_due = reservations_.empty() || reservations_.back().used_count >= kObjectsPerUploadReservation / 4 ||
                       now > reservations_.back().request_time + kRenewalAge;
   if (is_due && request_.size() == 0 && stream_bytes_ >= pool_.options().direct_path.min_stream_bytes) {

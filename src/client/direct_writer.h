@@ -29,15 +29,11 @@ class DirectWriter {
     Address gateway;
     TimePoint request_time;
     uint32_t used_count = 0;
-    // Of the last upload.
-    size_t upload_bytes = 0;
-    TimePoint upload_time;
   };
 
   // Requests the next reservation in time.
   void RenewReservations(size_t write_bytes);
-  // Skips the ids that a write of `write_bytes` cannot use, and drops the reservations that are of no more use.
-  void DropUnusableIds(size_t write_bytes);
+  void DropUnusableReservations();
   bool MayUpload(size_t write_bytes) const;
   Task<> RequestReservation();
 
