@@ -10,8 +10,9 @@ constexpr Duration kMaxSiteQueueingDelay = 10ms;
 constexpr int kCongestedReadCount = 4;
 // Sharing ends the congestion that has started it, so only stopping shows whether it is still needed.
 constexpr Duration kCongestionDuration = 1min;
-// From this ratio on, the group relieves the site so much that it is used even if it is slower.
-constexpr double kMinEfficientHitRatio = 0.85;
+// From this ratio on, the group relieves the site so much that it is used even if it is slower. While a cold group
+// fills, its ratio falls to 0.75 if all hosts render one shot, and to 0.5 with forty shots.
+constexpr double kMinEfficientHitRatio = 0.7;
 constexpr double kAveragedHitCount = 256;
 constexpr int kAveragedResponseCount = 16;
 // The group and the site each keep this much of kMaxThreshold, which keeps their averages current.

@@ -2,7 +2,7 @@
 // site is short of capacity or the members read the same bytes (journal/cache-groups.md).
 //
 // The shared blocks are those whose placement hash is below a threshold, so hosts with similar thresholds agree on
-// them. The threshold rises while the group has nearly all that is asked for, or answers sooner than the site.
+// them. The threshold rises while the group has most of what is asked for, or answers sooner than the site.
 #pragma once
 
 #include <cstdint>

@@ -35,7 +35,7 @@ TEST(SharingPolicyTest, GroupWithManyHitsIsUsedEvenIfItIsSlower) {
   policy.SetSiteMemberCount(160);
   RecordReads(policy, 3ms, 2ms, /*miss_interval=*/1);
   EXPECT_EQ(CountSharedBlocks(policy), 8);
-  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/20);
+  RecordReads(policy, 3ms, 2ms, /*miss_interval=*/4);
   EXPECT_EQ(CountSharedBlocks(policy), 128);
 }
 
