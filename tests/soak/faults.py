@@ -14,7 +14,7 @@ from harness import wait_until
 from soak.history import HistoryWriter, Window
 from soak.local_cluster import ADMINISTRATOR_HOST, CLIENT_HOSTS, LocalCluster, get_role
 from soak.machine import (BLOCK_VOLUME, FILE_VOLUME, MOUNTS, NO_FAILOVER_MOUNT, RELEASE_MOUNTS, RELEASE_VOLUMES,
-                          WRITE_BACK_MOUNTS, Machine, get_host_index)
+                          SHARING_MOUNTS, WRITE_BACK_MOUNTS, Machine, get_host_index)
 from soak.workloads.reverts import get_reverted_volume
 
 VOLUMES = (FILE_VOLUME, FILE_VOLUME, BLOCK_VOLUME, *RELEASE_VOLUMES)
@@ -28,6 +28,7 @@ CLIENT_RECOVERY_DURATION = 10
 WRITE_LEASE_EXPIRY_DURATION = 7
 # Well below --io-timeout, because no client can write meanwhile.
 MAX_FENCED_REPAIR_DURATION = 25
+SLOW_SITE_MEGABITS_PER_SECOND = 4
 STALL_COUNT = 15
 FLIPPED_BIT_COUNT = 20
 OVERLAPPING_FAULT_COUNT = 25
@@ -165,6 +166,16 @@ class FaultInjector:
     def slow_network(self) -> None:
         with self._cluster.limit_bandwidth(self._choose_node(), self._random.choice([2, 20])):
             self._sleep(max(FAULT_DURATIONS))
+
+    def fail_during_slow_sites(self) -> None:
+        """Release mounts turn to gateways and to each other, and then one of each fails."""
+        with contextlib.ExitStack() as limits:
+            for name in self._cluster.list_nodes("site"):
+                limits.enter_context(self._cluster.limit_bandwidth(name, SLOW_SITE_MEGABITS_PER_SECOND))
+            self._sleep(max(FAULT_DURATIONS))
+            self.pause_client(SHARING_MOUNTS)
+            self.kill_mount_server(self._random.choice(SHARING_MOUNTS))
+            self._interrupt_nodes([self._choose_node("gateway")], self._cluster.kill_nodes, self._cluster.start_node)
 
     def stall_disks(self) -> None:
         assert self._cluster.disk_image is not None
@@ -444,7 +455,7 @@ FAULT_WEIGHTS = {
     "collect_garbage": 2, "pause_client": 3, "kill_client": 3, "cut_power": 4, "overlap_faults": 4,
     "cut_link": 3, "stall_node_repeatedly": 2, "slow_network": 2, "stall_disks": 1, "wipe_two_stores": 2,
     "change_redundancy": 3, "pause_write_lease_holder": 3, "kill_mount_server": 5, "take_over_mount": 5,
-    "kill_mount_server_during_pause": 4, "misroute_address": 2, "cut_direct_path": 3,
+    "kill_mount_server_during_pause": 4, "misroute_address": 2, "cut_direct_path": 3, "fail_during_slow_sites": 5,
 }
 DISK_IMAGE_FAULTS = {"cut_power", "stall_disks"}
 

@@ -15,9 +15,10 @@ from harness.disk_image import DiskImage
 from soak.machine import HOST_COUNT, Machine
 
 NODE_COUNTS = {"meta": 3, "store": 7, "gateway": 3, "site": 3}
+HTTP_PORT = 7001
 # With the default recoding age and worker count, this load would neither recode nor start a second worker.
 SETTINGS = {"cache_size": "32M", "store.capacity": "1100M", "site.capacity": "128M", "meta.recoding_age": "10s",
-            "min_workers": 2}
+            "min_workers": 2, "http_address": f"127.0.0.1:{HTTP_PORT}"}
 PORT = 7000
 MAX_CLOCK_OFFSET = 1_000_000
 ADMINISTRATOR_HOST = "administrator"

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness import ROWAN_BINARY
 from harness.cluster import CRASH_PATTERN
+from soak.activity import ActivityMonitor
 from soak.checker import check_history
 from soak.faults import FaultInjector, log_step
 from soak.history import FINAL_MACHINE
@@ -50,6 +51,7 @@ def run_phases(cluster: LocalCluster, output_directory: Path, options: RunOption
     prepare_volumes(machine, 1)
     injector = FaultInjector(cluster, machine, history_directory, options.seed)
     fault_counts: Counter[str] = Counter()
+    activity = ActivityMonitor(cluster)
     with record_workloads(machine, history_directory, options.seed):
         load = start_load(machine, output_directory / "logs/load.log", options) if options.load_rate else None
         deadline = time.monotonic() + options.duration
@@ -65,7 +67,9 @@ def run_phases(cluster: LocalCluster, output_directory: Path, options: RunOption
             except Exception:
                 log_step(f"failed; the status is:\n{cluster.run('status', check=False).stdout}")
                 raise
+            activity.sample_nodes()
     log_step(f"{fault_counts.total()} faults: {dict(fault_counts)}")
+    log_step(f"activity: {dict(activity.totals)}")
     # The final reads must come from the disks.
     injector.kill_all_nodes()
     cluster.wait_until_repaired()

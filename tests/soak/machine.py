@@ -16,7 +16,9 @@ RELEASE_VOLUMES = ("soak-textures", "soak-geometry")
 # Clients with default failover and --io-timeout. The suffix is the index of their host and of their first server.
 MOUNTS = ("mount-0", "mount-1", "mount-2")
 NBD_SERVERS = ("nbd-0", "nbd-1", "nbd-2")
-RELEASE_MOUNTS = ("release-0", "release-1", "release-2")
+# These use the first site, so that they form one cache group.
+SHARING_MOUNTS = ("sharing-0", "sharing-1", "sharing-2")
+RELEASE_MOUNTS = ("release-0", "release-1", "release-2", *SHARING_MOUNTS)
 SOURCE_MOUNTS = ("textures-0", "geometry-1")
 WRITE_BACK_MOUNT = "write-back-2"
 # It also writes the files that other mounts write at the same time.
@@ -90,9 +92,10 @@ class Machine:
 
     def start_clients(self) -> None:
         self.start_live_clients()
-        for index, name in enumerate(RELEASE_MOUNTS):
-            site = self.sites[index % len(self.sites)]
-            self._start_client(name, ["release", "mount", "--site", site, "--disk-cache-size", "64M", CHANNEL], True)
+        for name in RELEASE_MOUNTS:
+            options = (["--site", self.sites[0], "--share-cache"] if name in SHARING_MOUNTS
+                       else ["--site", self.sites[get_host_index(name) % len(self.sites)]])
+            self._start_client(name, ["release", "mount", *options, "--disk-cache-size", "64M", CHANNEL], True)
 
     def stop_clients(self) -> None:
         while self.clients:

@@ -99,6 +99,12 @@ def create_histories():
             "remote increment": create_call("write", 0, 3, [1, 4], machine=1),
             "final": create_final_call("read", 3),
         },
+        "audits": {
+            "chmod": create_call("write", 0, "chmod /a"),
+            "rename": create_call("write", 2, "rename /a"),
+            "failed remove": create_call("write", 4, "remove /b", client=NO_FAILOVER_MOUNT, error="EIO"),
+            "final": create_final_call("list", ["chmod /a", "rename /a"]),
+        },
         "names": {
             "winner": create_call("claim", 0, True, 1),
             "loser": create_call("claim", 0, False, 1),
@@ -177,6 +183,10 @@ def test_correct_history_is_accepted(workload):
     ("appends", "final", {"value": [1, 2, 8]}, "exactly once"),
     ("appends", "final", {"value": [1, 2, 9]}, "fencing"),
     ("appends", "final", {"value": [1, 2, INVALID_VALUE]}, "atomicity"),
+    ("audits", "final", {"value": ["chmod /a"]}, "exactly once"),
+    ("audits", "final", {"value": ["chmod /a", "rename /a", "remove /b", "remove /b"]}, "exactly once"),
+    ("audits", "final", {"value": ["chmod /a", "rename /a", "remove /c"]}, "exactly once"),
+    ("audits", "final", {"value": ["rename /a", "chmod /a"]}, "freshness"),
     ("buffers", "read", {"value": []}, "durability"),
     ("buffers", "read", {"value": [1, 0, 3]}, "atomicity"),
     ("buffers", "close", {"error": ""}, "durability"),

@@ -1,6 +1,7 @@
 """The workloads, by the name of their history files."""
 
 from soak.workloads.appends import AppendWorkload
+from soak.workloads.audits import AuditWorkload
 from soak.workloads.base import Workload
 from soak.workloads.buffers import BufferWorkload
 from soak.workloads.counters import CounterWorkload
@@ -16,6 +17,7 @@ from soak.workloads.takeovers import TakeoverWorkload
 
 WORKLOADS: dict[str, Workload] = {
     "appends": AppendWorkload(),
+    "audits": AuditWorkload(),
     "buffers": BufferWorkload(),
     "counters": CounterWorkload(),
     "directories": DirectoryWorkload(),

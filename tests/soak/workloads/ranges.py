@@ -29,6 +29,8 @@ MAX_LENGTHS = (100, 4096, 70_000, 1 << 20, MAX_CONTENT_SIZE)
 MAX_LENGTH_WEIGHTS = (30, 35, 27, 7, 1)
 # Longer than the 15 s after which the space of overwritten data returns.
 MAX_SNAPSHOT_AGE = 30
+# Deleted snapshots keep their space until `gc`. Each takes up to a tenth of the stores.
+MAX_DELETED_SNAPSHOT_COUNT = 5
 
 
 @dataclass
@@ -111,8 +113,14 @@ def run_exporter(target: Target, worker: Worker) -> None:
             call.value = export_file(worker.machine, f"{FILE_VOLUME}:{target.key}")
 
 
+def delete_snapshot(worker: Worker, name: str, *options: str) -> None:
+    with worker.record(ADMINISTRATOR, name, "delete-snapshot"):
+        worker.machine.run("snapshot", "delete", FILE_VOLUME, name, *options)
+
+
 def run_snapshots(target: Target, worker: Worker) -> None:
     """The export of a snapshot is a read that takes effect during the call that created the snapshot."""
+    deleted_names: list[str] = []
     while worker.sleep(1):
         name = f"snapshot-{worker.create_unique_value()}"
         with worker.record(ADMINISTRATOR, name, "create-snapshot") as creation:
@@ -122,10 +130,13 @@ def run_snapshots(target: Target, worker: Worker) -> None:
             arguments = [0, REGION_SIZE, creation.start, creation.end]
             with worker.record("export", target.key, "read-snapshot", arguments=arguments) as call:
                 call.value = export_file(worker.machine, f"{FILE_VOLUME}@{name}:{target.key}")
-        with worker.record(ADMINISTRATOR, name, "delete-snapshot"):
-            # Deleted snapshots keep their space until `gc`, and all of them would fill the stores.
-            options = ["--purge"] if worker.random.random() < 0.8 else []
-            worker.machine.run("snapshot", "delete", FILE_VOLUME, name, *options)
+        if worker.random.random() < 0.8:
+            delete_snapshot(worker, name, "--purge")
+        else:
+            delete_snapshot(worker, name)
+            deleted_names.append(name)
+        if len(deleted_names) > MAX_DELETED_SNAPSHOT_COUNT:
+            delete_snapshot(worker, deleted_names.pop(0), "--purge")
 
 
 def apply_change(content: bytearray, write: Call) -> None:
