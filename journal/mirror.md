@@ -81,7 +81,10 @@ can be read and the old one then fails again.
 
 A resync is a revert of the old source to the last common snapshot, after which it is an ordinary mirror. A demotion is a revert
 to the volume's own content, because that already saves buffered writes and stops later ones. Neither needed a new copy path. In
-the drill, 200,000 changed bytes of more than 20 MB sent exactly 200,000 bytes of data. Larger sizes have not been timed.
+the drill, 200,000 changed bytes of more than 20 MB sent exactly 200,000 bytes of data.
+On the link, a resync of 1% costs 1.01% to 1.34% of a full copy (`docs/backup.md`). The first benchmark ran it after the old source
+had deleted and restored all 100,000 files: the same 1.2% of the bytes, but 39 s instead of 2.7 s, because the revert follows the
+unsent changes.
 
 A mirror uses its source's inode numbers, and both sides allocate after they diverge. A host with an unsent file open would then
 read another file. Only the last option was built.

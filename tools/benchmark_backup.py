@@ -21,8 +21,8 @@ from harness.long_link import ADDRESSES, create_long_link
 from harness.network import Namespace
 
 NODE_COUNTS = {"meta": 3, "store": 7, "gateway": 3}
-STEPS = ["First mirror, s", "Unchanged, s", "1% replaced, s", "Revert of 1%, s", "Revert of all, s",
-         "Scheduled snapshot, s", "Promote, s", "Resync of 1%, s", "Resync on the link, % of the first mirror"]
+STEPS = ["First mirror, s", "Unchanged, s", "1% replaced, s", "Promote, s", "Resync of 1%, s",
+         "Resync's bytes, % of the first mirror's", "Revert of 1%, s", "Revert of all, s", "Scheduled snapshot, s"]
 
 
 @contextlib.contextmanager
@@ -83,24 +83,26 @@ def time_steps(source: Cluster, target: Cluster, file_count: int, file_bytes: in
     source.run("snapshot", "create", "assets", "full")
     time_command(source, "import", change, "assets")
     yield time_command(source, *mirror_arguments)
-    yield time_command(source, "volume", "revert", "assets", "full")
-    time_command(source, "volume", "revert", "assets", "empty")
-    time_command(source, "gc")
-    yield time_command(source, "volume", "revert", "assets", "full")
-    yield time_scheduled_snapshot(source)
     yield time_command(target, "volume", "promote", "assets")
     shutil.copytree(change, tree, dirs_exist_ok=True)
     compare_volume(target, tree)
 
-    # The source has the reverts as unsent changes, and the promoted mirror replaces 1% of the files again.
-    shutil.rmtree(change)
-    create_tree(change, max(file_count // 100, 1), file_bytes)
-    time_command(target, "import", change, "assets")
+    # Both sides replace 1% of the files. The source's changes are never sent.
+    for cluster in (source, target):
+        shutil.rmtree(change)
+        create_tree(change, max(file_count // 100, 1), file_bytes)
+        time_command(cluster, "import", change, "assets")
     initial_bytes = count_link_bytes(source)
     yield time_command(target, "mirror", "assets", "--to", source.config, "--resync")
     yield 100 * (count_link_bytes(source) - initial_bytes) / full_copy_bytes
     shutil.copytree(change, tree, dirs_exist_ok=True)
     compare_volume(source, tree)
+
+    yield time_command(target, "volume", "revert", "assets", "full")
+    time_command(target, "volume", "revert", "assets", "empty")
+    time_command(target, "gc")
+    yield time_command(target, "volume", "revert", "assets", "full")
+    yield time_scheduled_snapshot(target)
 
 
 def main() -> None:

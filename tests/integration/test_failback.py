@@ -5,6 +5,7 @@ import errno
 import hashlib
 import itertools
 import os
+import random
 import re
 import signal
 import threading
@@ -172,6 +173,20 @@ def test_planned_switches_lose_nothing(clusters, fuse):
     assert [cluster.run_json("volume", "show", "assets")["snapshot_count"] for cluster in clusters] == [1, 0]
     for cluster in clusters:
         cluster.run("fsck")
+
+
+def test_resync_of_scattered_overwrites_sends_at_most_twice_their_bytes(clusters, fuse):
+    primary, standby = clusters
+    block_bytes, block_count = 4096, 12_800
+    import_file(primary, "assets:cache", os.urandom(block_count * block_bytes))
+    run_mirror(primary, standby)
+    standby.run("volume", "promote", "assets")
+    with (standby.mount("assets").path / "cache").open("r+b", buffering=0) as file:
+        for index in random.Random(1).sample(range(block_count), block_count // 100):
+            os.pwrite(file.fileno(), os.urandom(block_bytes), index * block_bytes)
+    copied_bytes = run_mirror(standby, primary, "assets", "--resync")["copied_bytes"]
+    assert 0.01 <= copied_bytes / (block_count * block_bytes) <= 0.02
+    assert export_file(primary, "assets:cache") == export_file(standby, "assets:cache")
 
 
 def test_resync_falls_back_to_a_named_snapshot(clusters):
