@@ -212,6 +212,13 @@ TEST_F(CacheGroupTest, FewHostsShareOnlyWhileTheirSiteIsCongested) {
   EXPECT_GE(CountSiteCopies(), 8);
 }
 
+TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesAtTheSite) {
+  AddHosts(kCrowdSize);
+  for (const char* site : {"site-0", "site-1"}) cluster_.simulator().SetHostLink(site, {.bits_per_second = 16'000'000});
+  EXPECT_LT(CountSiteCopies(), 1.1);
+  EXPECT_EQ(cluster_.GetMetric("cache_group_suspensions_total"), 0);
+}
+
 TEST_F(CacheGroupTest, HostsOfOneNamespaceDoNotServeEachOther) {
   AddHosts(kCrowdSize, /*namespace_id=*/0);
   EXPECT_GE(CountSiteCopies(kCrowdSize - 3), 3);

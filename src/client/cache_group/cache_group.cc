@@ -12,6 +12,8 @@ constexpr Duration kJoinTimeout = 2s;
 constexpr Duration kMinRenewalInterval = 100ms;
 // Hosts tend to start together, so one change of the members predicts more.
 constexpr Duration kRenewalIntervalAfterChange = 500ms;
+// Each takes up to ReadSharedPagesRequest::kMaxWait, and is repeated only while the owner's site is still sending.
+constexpr int kMaxReadAttemptCount = 3;
 // Adjacent blocks have one owner, and so have small files that were created together. The guesses around a miss then
 // share messages and signatures, and a hot file or directory still spreads over several hosts.
 constexpr uint64_t kBlocksPerOwner = 4;
@@ -175,12 +177,19 @@ Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bo
 
 Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range) {
   const TimePoint start_time = runtime_.Now();
-  const SharedPages response =
-      co_await (owner_id == request.caller.member_id ? ReadOwnedPages(request) : peers_.ReadPages(owner_id, request));
+  SharedPages response;
+  bool is_hit = true;
+  for (int attempt = 1; attempt <= kMaxReadAttemptCount; ++attempt) {
+    const bool is_last_attempt = attempt == kMaxReadAttemptCount;
+    response = co_await (owner_id == request.caller.member_id ? ReadOwnedPages(request)
+                                                              : peers_.ReadPages(owner_id, request, is_last_attempt));
+    is_hit &= response.fetched_bytes == 0;
+    if (!response.is_fetching || !response.pages.data.empty()) break;
+  }
   // A failure is one member's, which is then suspended, and says nothing about the group.
   if (!request.is_guess && !response.pages.data.empty()) {
     policy_.RecordPeerRead(runtime_.Now() - start_time, sites_.rpc_client().GetRoundTripTime(membership_->site),
-                           response.fetched_bytes == 0);
+                           is_hit);
   }
   const BufferList& data = response.pages.data;
   if (data.empty()) {

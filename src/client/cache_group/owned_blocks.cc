@@ -56,7 +56,9 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
       const bool needs_proof = block->present_pages == 0;
       fetches_.Spawn(FetchPages({channel_, request.snapshot, request.block, pages, needs_proof, key_id_}, block));
     }
-    if (!co_await WaitUntil(runtime_, block->fetch_ended, deadline)) co_return SharedPages();
+    response.has_waited = true;
+    response.is_fetching = !co_await WaitUntil(runtime_, block->fetch_ended, deadline);
+    if (response.is_fetching) co_return response;
   }
   for (PageMask remaining = request.pages; remaining != 0; remaining &= remaining - 1) {
     response.pages.data.Append(block->pages[std::countr_zero(remaining)]);

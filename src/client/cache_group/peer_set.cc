@@ -62,8 +62,9 @@ void PeerSet::SetMembership(const Membership& membership, std::string_view publi
 std::optional<uint64_t> PeerSet::FindOwner(uint64_t placement_hash) const {
   if (usable_ids_.empty()) return std::nullopt;
   std::pair best(ComputeRank(self_.member_id, placement_hash), self_.member_id);
-  for (const uint64_t member_id : usable_ids_)
+  for (const uint64_t member_id : usable_ids_) {
     best = std::max(best, {ComputeRank(member_id, placement_hash), member_id});
+  }
   return best.second;
 }
 
@@ -79,7 +80,7 @@ void PeerSet::ListUsablePeers() {
   }
 }
 
-Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest request) {
+Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest request, bool is_last_attempt) {
   const auto found = peers_.find(member_id);
   if (found == peers_.end()) co_return {};
   const std::shared_ptr<Peer> peer = found->second;
@@ -105,7 +106,12 @@ Task<SharedPages> PeerSet::ReadPages(uint64_t member_id, ReadSharedPagesRequest 
     co_return {};
   }
   received_bytes_ += response->pages.data.size();
-  RecordResponse(*peer, start_time, /*has_failed=*/!has_data && !request.is_guess);
+  if (response->has_waited && (has_data || !is_last_attempt)) {
+    // The delay may be the site's, so only a probe can show that the peer is slow.
+    if (IsSlow(runtime_.Now() - start_time)) StartProbe(*peer);
+  } else {
+    RecordResponse(*peer, start_time, /*has_failed=*/!has_data && !request.is_guess);
+  }
   co_return *std::move(response);
 }
 

@@ -19,8 +19,8 @@ class PeerSet {
   // The member id of the owner by rendezvous hashing, which may be this host. Empty if no peer is usable.
   std::optional<uint64_t> FindOwner(uint64_t placement_hash) const;
   bool HasUsablePeer() const { return !usable_ids_.empty(); }
-  // The result has verified data (I20), or none.
-  Task<SharedPages> ReadPages(uint64_t member_id, ReadSharedPagesRequest request);
+  // The result has verified data (I20), or none. An owner that is still fetching has failed only if `is_last_attempt`.
+  Task<SharedPages> ReadPages(uint64_t member_id, ReadSharedPagesRequest request, bool is_last_attempt);
 
  private:
   struct Peer {

@@ -140,6 +140,10 @@ struct SharedPages {
   ProvenPages pages;
   // What the site has sent because of this request.
   uint64_t fetched_bytes = 0;
+  // The owner has waited for the site, which explains a late response.
+  bool has_waited = false;
+  // There is no data because that fetch is still in progress. Asking the site would only lengthen its queue.
+  bool is_fetching = false;
 };
 
 // From a member to the owner of `block`.
