@@ -14,7 +14,7 @@ constexpr size_t kMaxBufferBytes = 4 * kMaxObjectBytes;
 constexpr Duration kFillRefreshInterval = 500ms;
 constexpr Duration kCatalogTimeout = 2s;
 // Above kLazyStoreFill, the pause between two periodic passes.
-constexpr Duration kMinPassInterval = 500ms;
+constexpr Duration kMinPassInterval = 1s;
 // When space is short, dead objects are deleted after this time, although some reads must then restart.
 constexpr Duration kShortGracePeriod = 500ms;
 // Candidates wait at most this long for others to fill the window, because their sources may die meanwhile.
@@ -113,7 +113,10 @@ Task<> Compactor::Run() {
 Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
   Runtime& runtime = context_.runtime;
   const auto find_candidates = [&](ShardState& state) {
-    return state.garbage().FindPeriodicCandidates({pacer_.GetSettledFill(runtime.Now()), is_regular});
+    const bool may_duplicate = pacer_.has_fills() && context_.cluster.topology().HasFeatureVersion(kFeatureVersion3) &&
+                               !shard_.group().IsSpaceLow();
+    return state.garbage().FindPeriodicCandidates(
+        {pacer_.GetSettledFill(runtime.Now()), is_regular, may_duplicate, rewriter_.attachment().generation()});
   };
   Candidates candidates;
   size_t candidate_bytes = 0;

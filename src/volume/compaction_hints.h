@@ -12,14 +12,18 @@ namespace rowan::volume {
 inline constexpr uint64_t kChunksPerSlice = 4;
 inline constexpr uint64_t kChunksPerRegion = 64;
 
-// A bounded set of regions, each named by its inode and the index of its first chunk.
-class RegionSet {
+// A bounded set of slices or regions, each named by its inode and the index of its first chunk.
+template <uint64_t kChunkCount>
+class ChunkRangeSet {
  public:
   static constexpr size_t kMaxSize = 1 << 16;
 
-  // Adds the region that contains the chunk `chunk_index`, unless the set is full.
+  // Adds the range that contains the chunk `chunk_index`, unless the set is full.
   void Add(InodeId inode, uint64_t chunk_index) {
-    if (!IsFull()) ranges_.insert({inode, chunk_index - chunk_index % kChunksPerRegion});
+    if (!IsFull()) ranges_.insert({inode, chunk_index - chunk_index % kChunkCount});
+  }
+  bool Contains(InodeId inode, uint64_t chunk_index) const {
+    return ranges_.contains({inode, chunk_index - chunk_index % kChunkCount});
   }
   bool IsFull() const { return ranges_.size() == kMaxSize; }
   auto begin() const { return ranges_.begin(); }
@@ -29,6 +33,9 @@ class RegionSet {
   absl::btree_set<std::pair<InodeId, uint64_t>> ranges_;
 };
 
+using SliceSet = ChunkRangeSet<kChunksPerSlice>;
+using RegionSet = ChunkRangeSet<kChunksPerRegion>;
+
 struct CompactionHints {
   // For a chunk that has lost an extent or is fragmented. The rest of that extent's object is usually near it.
   void RecordChange(InodeId inode, uint64_t chunk_index) {
@@ -37,7 +44,20 @@ struct CompactionHints {
     changed_regions.Add(inode, chunk_index + kChunksPerObject);
   }
 
+  // `extents` answer one read of the live volume. Only a large read of small extents is recorded.
+  void RecordRead(InodeId inode, std::span<const Extent> extents) {
+    if (extents.size() < kMinStreamedExtentCount) return;
+    const uint64_t begin = extents.front().file_offset;
+    const uint64_t end = extents.back().GetEndOffset();
+    if (end - begin < kMinStreamedReadBytes) return;
+    for (uint64_t index = begin / kChunkBytes; index * kChunkBytes < end; ++index) streamed_slices.Add(inode, index);
+  }
+
+  static constexpr uint64_t kMinStreamedReadBytes = 128 * kKiB;
+  static constexpr size_t kMinStreamedExtentCount = 5;
+
   RegionSet changed_regions;
+  SliceSet streamed_slices;
 };
 
 }  // namespace rowan::volume

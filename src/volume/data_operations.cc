@@ -163,16 +163,17 @@ Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, Feature
   const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
   if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
   Inode& inode = (*file)->value;
-  // Before feature version 3, a relocation applies whole or not at all.
+  // Before feature version 3, a relocation applies whole or not at all, and moves nothing that a snapshot holds.
   const bool may_apply_partly = feature_version >= kFeatureVersion3;
+  const bool may_move_covered = feature_version >= kFeatureVersion3 && volume.MayRelocateCoveredExtents();
   std::vector<Extent> moved_extents;
   ObjectRange copy = relocation.payload.range;
   for (const Extent& expected : relocation.expected_extents) {
     const std::vector<Extent> present =
         volume.GetReader().ListExtents(inode, {expected.file_offset, expected.source.length});
-    // Moving what a snapshot covers would free nothing, and would add unchanged payload to the next difference.
     if ((!may_apply_partly && present != std::vector{expected}) ||
-        volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp)) {
+        (!may_move_covered &&
+         volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp))) {
       return MakeError(ErrorCode::kConflict, "extent at offset {} of inode {} has changed or is in a snapshot",
                        expected.file_offset, inode.id());
     }

@@ -78,6 +78,8 @@ struct LiveVolume {
     const Usage* usage = snapshot ? map.Find<Usage>(snapshot, InodeId()) : nullptr;
     return usage != nullptr ? *usage : header.usage;
   }
+  // False for a mirror or a demoted volume, whose clients read a snapshot that a relocation would not change.
+  bool MayRelocateCoveredExtents() const { return !header.backup.visible_snapshot && !header.backup.is_demoted; }
   template <typename... Parts>
   Key MakeKey(VolumeTable table, const Parts&... parts) const {
     return MakeVolumeKey(map.volume(), table, parts...);

@@ -15,7 +15,8 @@ class PeriodicScanner {
   explicit PeriodicScanner(size_t page_record_count) : page_record_count_(std::max<size_t>(page_record_count, 1)) {}
 
   // As ShardGarbage::FindPeriodicCandidates.
-  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes, CompactionPolicy policy);
+  std::optional<std::vector<CompactionCandidate>> FindCandidates(LiveVolumes& volumes, CompactionPolicy policy,
+                                                                 const SealPoint& seal_point);
   void ForgetVolume(VolumeId volume);
 
  private:
@@ -28,8 +29,12 @@ class PeriodicScanner {
     RegionSet deferred_regions;
     int64_t garbage_growth_bytes = 0;  // ObjectTable::garbage_growth_bytes when the last pass began.
     Version newest_snapshot;           // At the same time.
+    Version oldest_snapshot;           // At the same time.
+    Version last_expired_snapshot;     // The last one that was deleted while it was the oldest of several.
     std::optional<RecordKey> sweep_cursor;
     bool needs_sweep = true;  // Another sweep must follow the current one.
+    // The relocated bytes that snapshots still hold, by the newest snapshot at that time.
+    std::map<Version, uint64_t> duplicated_bytes;
   };
 
   struct Pass {
@@ -38,12 +43,14 @@ class PeriodicScanner {
     bool is_busy = false;
     absl::btree_set<std::pair<InodeId, uint64_t>> regions;
     absl::btree_set<std::pair<InodeId, uint64_t>> examined_regions;  // The sweep skips these.
-    size_t sweep_budget = 0;                                         // In chunks and extents.
+    SliceSet streamed_slices;
+    size_t sweep_budget = 0;  // In chunks and extents.
   };
 
   // The result of examining up to kChunksPerRegion chunks. It is void if a read has missed.
   struct Step {
     std::vector<CompactionCandidate> candidates;
+    uint64_t duplication_budget_bytes = 0;
     size_t work_count = 1;
     std::optional<RecordKey> next_key;
   };
@@ -52,12 +59,17 @@ class PeriodicScanner {
   void PlanSweep(LiveVolume& volume, VolumeState& state);
   // Sets `candidates`, and returns the work done. Advances the pass unless a read has missed.
   size_t AdvancePass(LiveVolume& volume, std::vector<CompactionCandidate>& candidates);
+  // How many more bytes that snapshots hold may be relocated.
+  uint64_t GetDuplicationBudget(LiveVolume& volume);
   void ExamineChunks(LiveVolume& volume, const RecordKey& begin, const RecordKey& end, Step& step);
   // `keys` are the stored chunks of one slice.
   void ExamineSlice(LiveVolume& volume, std::span<const RecordKey> keys, Step& step);
 
   size_t page_record_count_;
   CompactionPolicy policy_;
+  // When the last two passes over the shard began.
+  SealPoint seal_point_;
+  SealPoint previous_seal_point_;
   std::map<VolumeId, VolumeState> states_;
   std::optional<VolumeId> current_volume_;
   Pass pass_;

@@ -134,7 +134,7 @@ std::optional<std::vector<CompactionCandidate>> ShardGarbage::FindCompactionCand
 
 std::optional<std::vector<CompactionCandidate>> ShardGarbage::FindPeriodicCandidates(CompactionPolicy policy) {
   shard_.cache.Trim();
-  return shard_.periodic_scanner.FindCandidates(shard_.volumes, policy);
+  return shard_.periodic_scanner.FindCandidates(shard_.volumes, policy, GetSealPoint());
 }
 
 }  // namespace rowan::volume

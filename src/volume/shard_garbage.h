@@ -34,9 +34,12 @@ struct CompactionPolicy {
   double store_fill = 0;
   // False for the additional passes above kLazyStoreFill, which examine only what has changed since the last pass.
   bool is_regular_pass = true;
+  // Whether extents that snapshots hold may be relocated. Requires feature version 3.
+  bool may_duplicate = false;
+  Generation own_generation;  // Of the objects that relocations write.
 };
 
-// Extents of one inode that are worth rewriting together: at most kMaxObjectBytes, and covered by no snapshot.
+// Extents of one inode that are worth rewriting together: at most kMaxObjectBytes.
 struct CompactionCandidate {
   InodeId inode;
   std::vector<Extent> extents;

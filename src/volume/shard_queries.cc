@@ -89,7 +89,11 @@ VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
   }
   if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
   if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
-  return {version, AnswerLiveQuery(volume, query.query)};
+  Result<Answer> answer = AnswerLiveQuery(volume, query.query);
+  if (const auto* read = std::get_if<GetExtentsQuery>(&query.query); read != nullptr && answer.ok()) {
+    volume.compaction_hints.RecordRead(read->inode, std::get<ExtentMap>(*answer).extents);
+  }
+  return {version, std::move(answer)};
 }
 
 Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest& request) {

@@ -7,6 +7,8 @@ namespace {
 
 class PeriodicCompactionTest : public ScenarioTest {
  protected:
+  static constexpr uint64_t kBlockBytes = 4096;
+
   void CreateFile(uint64_t size) {
     client_ = &MountVolume();
     file_ = *Run(client_->CreateFile("cache"));
@@ -41,6 +43,24 @@ TEST_F(PeriodicCompactionTest, OverwritesNeverFindHalfFullStoresFull) {
   }
   CheckContent();
   EXPECT_EQ(cluster_->GetMetric("shard_space_reclamations_total"), 0U);
+}
+
+TEST_F(PeriodicCompactionTest, DefragmentsAStreamedFileThatAPinHolds) {
+  StartCluster();
+  CreateFile(2 * kMiB);
+  for (int index = 0; index < 60; ++index) OverwriteAtRandom(kBlockBytes);
+  const Version pin = Run(client_->volume().Mutate(CreatePin()))->version;
+  const auto count_extents = [&] {
+    return Run(MountVolume().reader().RunQuery(GetExtentsQuery{file_, {0, 2 * kMiB}}))->extents.size();
+  };
+  EXPECT_GT(count_extents(), 60U);
+  CheckContent();
+  cluster_->RunFor(35s);
+  EXPECT_EQ(count_extents(), 2U);
+  CheckContent();
+  ASSERT_THAT(Run(client_->volume().Mutate(DeletePin{pin})), IsOk());
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+  CheckContent();
 }
 
 }  // namespace

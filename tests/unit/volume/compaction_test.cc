@@ -28,7 +28,8 @@ class CompactionTest : public testing::Test, public TestShard {
   uint64_t RunPass() {
     return RelocateAll([&] { return state->garbage().FindCompactionCandidates(CompactionMode::kBackground); });
   }
-  uint64_t RunPeriodicPass(CompactionPolicy policy = {}) {
+  uint64_t RunPeriodicPass(CompactionPolicy policy = {.may_duplicate = true}) {
+    SealObjects();
     return RelocateAll([&] { return state->garbage().FindPeriodicCandidates(policy); });
   }
   uint64_t RelocateAll(auto find_candidates) {
@@ -86,12 +87,34 @@ TEST_F(CompactionTest, BusyVolumeTakesUpToTwiceItsSizeUntilItIsIdle) {
 TEST_F(CompactionTest, ToleratedGarbageFallsAsTheStoresFill) {
   constexpr uint64_t kSize = 16 * kMiB;
   Fill(kSize);
-  OverwriteAtRandom(kSize, 64);
+  OverwriteAtRandom(kSize, 80);
+  RunPeriodicPass({.store_fill = 0.65, .is_regular_pass = false});
+  OverwriteAtRandom(kSize, 1);
   EXPECT_EQ(RunPeriodicPass({.store_fill = 0.65, .is_regular_pass = false}), 0u);
   OverwriteAtRandom(kSize, 1);
   EXPECT_EQ(RunPeriodicPass({.store_fill = kEagerStoreFill, .is_regular_pass = false}), kSize);
   EXPECT_EQ(GetStoredBytes(), kSize);
   EXPECT_EQ(RunPeriodicPass({.store_fill = 1}), 0u);
+}
+
+TEST_F(CompactionTest, SparseObjectIsSparedForOnePassAndThenMovesWithoutItsNeighbors) {
+  const CompactionPolicy policy{.store_fill = kEagerStoreFill, .is_regular_pass = false};
+  Fill(kMiB);
+  RunPeriodicPass(policy);
+  for (const uint32_t block_count : {16, 12}) Write(file_, 0, block_count * kBlockBytes);
+  EXPECT_EQ(RunPeriodicPass(policy), 0u);
+  Write(file_, kMiB - kBlockBytes, kBlockBytes);
+  EXPECT_EQ(RunPeriodicPass(policy), 4 * kBlockBytes);
+}
+
+TEST_F(CompactionTest, CopiesBesideCodedDataMoveOnlyIfAnotherGenerationWroteThem) {
+  StoredRange coded_payload = MakePayload(kMiB);
+  coded_payload.range.object.placement = Placement(PlacementGroupId(6), 4, kMiB / 4 / kChecksumBlockBytes);
+  ASSERT_TRUE(Mutate(WriteData{file_, 0, false, coded_payload}).ok());
+  Write(file_, 0, kBlockBytes);
+  EXPECT_EQ(RunPeriodicPass({.store_fill = 0.95, .own_generation = generation}), 0u);
+  Write(file_, 0, kBlockBytes);
+  EXPECT_EQ(RunPeriodicPass({.store_fill = 0.95}), kBlockBytes);
 }
 
 TEST_F(CompactionTest, PeriodicPassReadsInProportionToTheChange) {
@@ -130,6 +153,50 @@ TEST_F(CompactionTest, SweepFindsTheOtherFileOfAPackedObject) {
   EXPECT_EQ(GetStoredBytes(), 2 * kBlockBytes);
 }
 
+TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithinItsBudget) {
+  constexpr uint64_t kSize = 4 * kMiB;
+  Fill(kSize);
+  OverwriteAtRandom(kSize, 16);
+  const Version snapshot = CreateSnapshot("first");
+  const std::vector<Extent> snapshot_extents = GetView(snapshot).ListExtents(file_);
+  EXPECT_EQ(RunPeriodicPass() + RunPeriodicPass(), 0u);
+  for (const CompactionPolicy policy : {CompactionPolicy(), {.store_fill = 0.7, .may_duplicate = true}}) {
+    GetView().ListExtents(file_);
+    EXPECT_EQ(RunPeriodicPass(policy), 0u);
+  }
+  GetView().ListExtents(file_);
+  EXPECT_EQ(RunPeriodicPass(), kSize);
+  EXPECT_EQ(GetView().ListExtents(file_).size(), kSize / kMiB);
+  EXPECT_EQ(GetView(snapshot).ListExtents(file_), snapshot_extents);
+
+  OverwriteAtRandom(kSize, 16);
+  CreateSnapshot("second");
+  GetView().ListExtents(file_);
+  EXPECT_EQ(RunPeriodicPass() + RunPeriodicPass(), 0u);
+  DeleteSnapshot("first");
+  ReclaimAll();
+  GetView().ListExtents(file_);
+  EXPECT_EQ(RunPeriodicPass(), kSize);
+}
+
+TEST_F(CompactionTest, RotatingSnapshotsDoNotKeepAnAlmostDeadObject) {
+  Fill(kMiB);
+  Write(file_, 0, kMiB - kBlockBytes);
+  CreateSnapshot("first");
+  // Without a deletion, a copy would never free anything.
+  EXPECT_EQ(RunPeriodicPass(), 0u);
+  const auto rotate_snapshots = [&](const std::string& old_name, const std::string& new_name) {
+    Write(file_, kMiB, 1);
+    CreateSnapshot(new_name);
+    DeleteSnapshot(old_name);
+    ReclaimAll();
+  };
+  rotate_snapshots("first", "second");
+  EXPECT_EQ(RunPeriodicPass(), kBlockBytes);
+  rotate_snapshots("second", "third");
+  EXPECT_EQ(GetStoredBytes(), kMiB + 1);
+}
+
 TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {
   for (uint64_t offset = 0; offset < 10'000; offset += 100) Write(file_, offset, 100);
   EXPECT_EQ(RunPass(), 0u);
@@ -138,6 +205,7 @@ TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {
 }
 
 TEST_F(CompactionTest, PayloadInASnapshotStaysUntilTheSnapshotIsDeleted) {
+  feature_version = kFeatureVersion2;
   Fill(kMiB);
   Write(file_, 0, kMiB / 2 + 1);
   const CompactionCandidate candidate = state->garbage().FindCompactionCandidates(CompactionMode::kBackground)->at(0);

@@ -202,8 +202,9 @@ class RandomModelTest : public testing::TestWithParam<int> {
     volume::ShardGarbage garbage = shard_.state->garbage();
     // A counter selects the scanner, so that it does not shift the other draws.
     const uint64_t choice = compaction_count_++ % 4;
-    const auto candidates = choice == 0 ? garbage.FindCompactionCandidates(CompactionMode::kBackground)
-                                        : garbage.FindPeriodicCandidates({.store_fill = choice == 1 ? 0.9 : 0});
+    const auto candidates =
+        choice == 0 ? garbage.FindCompactionCandidates(CompactionMode::kBackground)
+                    : garbage.FindPeriodicCandidates({.store_fill = choice == 1 ? 0.9 : 0, .may_duplicate = true});
     for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
       ASSERT_EQ(shard_.Relocate(candidate), Status());
       if (!model_.inodes.contains(candidate.inode)) continue;
