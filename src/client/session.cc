@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "rpc/schema/error_messages.h"
 #include "rpc/schema/session_limits.h"
 
 namespace rowan {
@@ -231,6 +232,7 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (is_outcome_unknown && BypassesDeduplication(error.code)) {
       co_return MakeError(ErrorCode::kOutcomeUnknown, "outcome unknown: {}", error);
     }
+    if (error.message.ends_with(kFreeingSpaceMessage)) co_return Status{ErrorCode::kNoSpace, error.message};
     co_return IsRetryable(error.code) ? Status{ErrorCode::kUnavailable, error.ToString()} : error;
   }
 }

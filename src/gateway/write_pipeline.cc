@@ -1,5 +1,7 @@
 #include "gateway/write_pipeline.h"
 
+#include "rpc/schema/error_messages.h"
+
 namespace rowan {
 namespace {
 
@@ -64,7 +66,7 @@ Task<Result<PackedData>> WritePipeline::StoreData(const PeerIdentity& peer, Muta
   if (stored.code() == ErrorCode::kNoSpace) {
     uploads_.RemoveAllReservations();
     if ((co_await attachment_.ReclaimSpace()).code != ErrorCode::kNoSpace) {
-      co_return MakeError(ErrorCode::kUnavailable, "the stores are full, and space is being freed");
+      co_return MakeError(ErrorCode::kUnavailable, "{}", kFreeingSpaceMessage);
     }
   }
   co_return stored;

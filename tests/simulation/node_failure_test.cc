@@ -298,6 +298,18 @@ TEST_F(FullDiskTest, FullStoresRefuseWritesServeReadsAndRecoverByDeletion) {
   EXPECT_THAT(Run(client.WritePattern(kept_file, {0, kMiB}, 2)), IsOk());
 }
 
+TEST_F(FullDiskTest, WriteThatTimesOutWhileSpaceIsFreedReportsNoSpace) {
+  SimulatedClient& client = MountVolume();
+  SimulatedClient& short_timeout_client = MountVolume({.io_timeout = 1s});
+  const InodeId file = *Run(client.CreateFile("large"));
+  uint64_t size = 0;
+  while (Run(client.WritePattern(file, {size, kBlockBytes}, 1)).ok()) size += kBlockBytes;
+  ASSERT_THAT(Run(client.volume().Mutate(SetAttributes{.inode = file, .size = size - kBlockBytes})), IsOk());
+  const Status status = Run(short_timeout_client.WritePattern(file, {size, kMiB}, 2)).status();
+  EXPECT_THAT(status, HasCode(ErrorCode::kNoSpace));
+  EXPECT_THAT(status.message, testing::HasSubstr("space is being freed"));
+}
+
 TEST_F(FullDiskTest, OverwritingAtEightyPercentReachesASteadyState) {
   SimulatedClient& client = MountVolume();
   const InodeId file = *Run(client.CreateFile("large"));
