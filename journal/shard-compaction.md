@@ -98,3 +98,6 @@ the idle machine. The builds also differ in their read paths, and why the first 
 
 Commits note the regions of 16 MiB that lose an extent. A pass examines those, and sweeps 16,384 further records, plus one per KiB of new
 garbage. A reverse index from objects to extents would need no sweep, but would double the writes of the hot path.
+
+`tools/measure_compaction.py map 1024 10240`, in memory on a machine with a load average above 100: the busiest meta server took 0.064 cores
+at 1 TiB and 0.060 at 10 TiB. In a profile the shard's loop had 0.023 cores, and the server's three idle groups about as much.

@@ -90,3 +90,14 @@ presumably because recovery drops a bad record in the log's tail and repair repl
 
 At `18c10b4`, ten times the files took 18, 14 and 19 times as long to replace, so the target of linear growth is missed between 10,000
 and 100,000. These runs were not profiled. `gc` of 100,000 files took 16 to 20 s, against 6.7 s in one run of 0.1 on another machine.
+
+A later profile of the leader, in memory on a busy machine, explains the growth. Ten times the files took 13 times as long on an idle
+machine (0.77 and 10.0 s), and on the busy one a file took 80 µs among 30,000 and 187 µs among 300,000. No step is quadratic:
+
+- A small import ends before the shard has freed the replaced files. In a large one that takes a quarter of the shard's loop, for one
+  range scan per file.
+- A small volume stays in RocksDB's memtable and in the caches. In the large one, point reads take nearly half of the loop, and RocksDB's
+  compaction takes as much CPU as the loop does.
+
+Marking a table for compaction only when half of it is tombstones halved that compaction (353 to 153 µs per file on three servers), but
+not the import's time (63 and 62 s). More background jobs changed nothing (61 s). Neither was adopted, so the growth remains.
