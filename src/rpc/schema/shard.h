@@ -28,8 +28,8 @@ struct AttachRequest {
   NodeId GetSender() const { return node; }
 };
 
-// Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. It fails with
-// kConflict unless the live map still has exactly those mappings.
+// Compaction: points `expected_extents` of an inode at `payload`, which holds their bytes back to back. From feature
+// version 3 it moves the parts that are still so mapped, and before that all or none. It fails with kConflict if none.
 struct Relocation {
   using Format = FrozenValueFormat;
   InodeId inode;
