@@ -43,5 +43,37 @@ the directory's lock. Not built:
 
 - Acknowledgements out of order, so that one slow client delays only its own keys. It needs a new message.
 - Splitting a commit at the leader, so that only the mutation with a lease waits. Its batch still waits with it.
-- 1.2 to 2.8 MB of a task's 8.4 pass the gateways in spite of the direct path. By the code, a burst of writes goes there while its
-  upload reservation is being renewed; that was not measured.
+
+## Bursts that passed the gateways
+
+1.2 to 2.8 MB of a task's 8.4 passed the gateways in spite of the direct path. A reservation lasts 1.5 s, and a write-back burst is over before
+the next one arrives. A write that resumes a stream now waits up to 100 ms for the reservation and its links.
+
+| `farm_wave.py local`, 4 hosts, `--shape light`, one run each | MB that gateways receive per task, before | After |
+|---|---|---|
+| A frame every 0.1 s | 0.12 | 0.12 |
+| A frame every 1.8 s (`--log-lines 500`, which itself sends gateways data) | 2.28 | 1.12 |
+
+That run did not yet wait for links, which the simulator showed to matter: a small cluster gives each reservation another group. On half a slice,
+gateways receive 0.5 MB per task with one task per host, as before. With 8 tasks per host they still receive 1.8 to 2.9 MB. The cause of that was
+not measured; an `fsync` then takes 300 to 700 ms, so the 100 ms, or a store's silence timeout of 300 ms, may pass.
+
+## Why a create is slower than in 0.2
+
+Version 0.2 answered the lookup of a new name without a validation, which was wrong ([inferences.md](inferences.md)). In a directory that
+another mount changes, a create and a rename now each need a validation and then a commit, both under the kernel's lock of the directory.
+
+| Median ms; 2 hosts of 32 tasks on one busy machine, frames of 256 KiB, two runs | Create in 0.2 | Create now | One validation (`log.open`), in 0.2 and now |
+|---|---|---|---|
+| A directory per task | 10.2; 12.3 | 22.0; 17.3 | 9.4; 10.8 and 12.6; 11.0 |
+| A directory per host | 88 to 96 | 94 to 105 | 1.9 to 2.4 |
+
+With a directory per task, a create costs 1.1 validations in 0.2, and 1.6 to 1.7 now, close to the reference cluster's 13 ms against 9. With a
+directory per host it is the queue for that lock, which a network's round trips lengthen further.
+
+At the highest rate on half a slice (40 hosts of 8 tasks), the lock is not the cause: the median was 62 ms with a directory per task, and 63 ms with
+one per host (26 of the 40 machines). A validation took 25 to 37 ms and an `unlink`, mostly a commit, 39 to 60 ms, so a create is roughly their sum. The
+gateways' VMs carried 170 to 230 MB/s each and lost a fifth of their CPU time to other guests.
+
+Not built: a lease on the *absence* of names in a directory, which only another host's create or rename would revoke. The benchmark's other mount
+only unlinks, so it would remove the validation without an inference. It needs a new kind of lease.

@@ -97,3 +97,8 @@ apparently for each of the 128 possible arenas. There are now 8.
 
 A meta server's four groups each have a loop with its own Raft ticks, messages and pings, which one loop shared before. Rarer pings
 would save about a quarter of that, but delay the replacement of a dead connection.
+
+## Crowded sites
+
+A site with 32 or more sessions uses all its workers, and keeps the sessions off its main loop until the others are busy.
+[cache-groups.md](cache-groups.md) has the profile that led to that.
