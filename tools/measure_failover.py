@@ -1,4 +1,4 @@
-"""Kills, pauses or starves one node of a local cluster at 70% of its peak load.
+"""Kills, pauses or starves one node of a local cluster at 70% of its sustained rate.
 
 Latency counts from an operation's scheduled arrival, so it includes any backlog. A stall is the longest latency.
 """
@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from harness import Cluster, wait_until
-from measure_overload import format_report, get_rate, run_load, start_cluster
+from measure_overload import add_aging_argument, measure_sustained_rate, run_load, start_cluster
 
 LOAD_OPTIONS = ("--threads=6", "--sessions=48", "--size=2G")
 LOAD_FRACTION = 0.7
@@ -70,16 +70,16 @@ def main() -> None:
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--gateways", type=int, default=8)
-    parser.add_argument("--rate", type=int, help="operations per second (default: 70%% of the measured peak)")
+    parser.add_argument("--rate", type=int, help="operations per second (default: 70%% of the sustained rate)")
+    add_aging_argument(parser)
     arguments = parser.parse_args()
     with start_cluster(arguments.gateways) as cluster:
-        peak = run_load(cluster, *LOAD_OPTIONS, "--depth=4096", "--warmup=1", "--duration=5")
-        print(f"peak: {format_report(peak)}, CPU {peak['cpu_us_per_operation']['machine']:.1f} us", flush=True)
+        sustained_rate = measure_sustained_rate(cluster, arguments.aging, *LOAD_OPTIONS, "--depth=4096")
+        rate = arguments.rate or int(LOAD_FRACTION * sustained_rate)
         for role in arguments.roles:
             for fault in arguments.faults:
                 cluster.wait_until_healthy()
                 wait_until(lambda: is_leadership_balanced(cluster), "each meta server leads a shard")
-                rate = arguments.rate or int(LOAD_FRACTION * get_rate(peak))
                 print(f"{role}: {measure_fault(cluster, choose_node(cluster, role), fault, rate)}", flush=True)
 
 

@@ -19,7 +19,7 @@ import benchmark
 from harness import Cluster, CommandError, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
-LIGHT_HOST = ("--threads=1", "--sessions=1", "--rate=200")
+LIGHT_HOST = ("--size=2G", "--threads=1", "--sessions=1", "--rate=200")
 
 
 @contextmanager
@@ -49,17 +49,31 @@ def format_report(report: Any) -> str:
             f"{report['errors']} errors, {report['wrong_answers']} wrong")
 
 
+def measure_sustained_rate(cluster: Cluster, seconds: int, *options: object) -> int:
+    """Returns the rate in the last third of a closed loop. A new cluster is faster, until its compaction starts."""
+    report = run_load(cluster, *options, "--warmup=0", f"--duration={seconds}")
+    rates = [interval["reads"] + interval["writes"] for interval in report["timeline"]]
+    rate = int(statistics.mean(rates[2 * seconds // 3:]))
+    print(f"closed loop: {format_report(report)}; sustained {rate}/s", flush=True)
+    return rate
+
+
+def add_aging_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--aging", type=int, default=60,
+                        help="seconds of the closed loop that finds the sustained rate (default: 60)")
+
+
 def measure_overload(arguments: argparse.Namespace) -> Iterator[str]:
     thread_count = max(2, arguments.gateways)
-    common = ("--size=2G", f"--duration={arguments.duration}")
-    heavy = (*common, f"--threads={thread_count}", f"--sessions={thread_count * arguments.gateways}")
+    duration = f"--duration={arguments.duration}"
+    heavy = ("--size=2G", f"--threads={thread_count}", f"--sessions={thread_count * arguments.gateways}")
     with start_cluster(arguments.gateways) as cluster, ThreadPoolExecutor() as executor:
-        peak = run_load(cluster, *heavy, f"--depth={512 * arguments.gateways}")
-        yield f"peak: {format_report(peak)}"
-        yield f"light host, idle: {format_report(run_load(cluster, *common, *LIGHT_HOST, '--warmup=0'))}"
+        rate = measure_sustained_rate(cluster, arguments.aging, *heavy, f"--depth={512 * arguments.gateways}")
+        yield f"light host, idle: {format_report(run_load(cluster, duration, *LIGHT_HOST))}"
         for factor in (2, 10):
-            light = executor.submit(run_load, cluster, *common, *LIGHT_HOST)
-            yield f"{factor}x: {format_report(run_load(cluster, *heavy, f'--rate={factor * get_rate(peak)}'))}"
+            light = executor.submit(run_load, cluster, duration, *LIGHT_HOST)
+            report = run_load(cluster, duration, *heavy, f"--rate={factor * rate}")
+            yield f"{factor}x: {get_rate(report) / rate:.0%} of the sustained rate, {format_report(report)}"
             yield f"light host, {factor}x: {format_report(light.result())}"
 
 
@@ -111,6 +125,7 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", choices=measurements, default=list(measurements))
     parser.add_argument("--duration", type=int, default=4, help="seconds of each measurement (default: 4)")
     parser.add_argument("--gateways", type=int, default=max(1, len(CORES) // 5))
+    add_aging_argument(parser)
     parser.add_argument("--connections", type=int, default=3000)
     arguments = parser.parse_args()
     for name in arguments.only:
