@@ -38,7 +38,8 @@ class Diagnosis {
     for (const NodeStatus& node : status_.nodes) CheckNode(node);
     for (const GroupOverview& group : status_.groups) CheckGroup(group);
     CheckPlacementGroups();
-    CheckLinks();
+    CheckLinks(&NodeCheck::unreachable_nodes, "cannot reach");
+    CheckLinks(&NodeCheck::lossy_nodes, "lost packets to");
     CheckRoundTripTimes();
     CheckUpgrade();
     CheckCapacity();
@@ -232,15 +233,15 @@ class Diagnosis {
     }
   }
 
-  void CheckLinks() {
+  void CheckLinks(std::set<NodeId> NodeCheck::* nodes, std::string_view finding) {
     std::map<NodeId, std::vector<std::string>> reporter_names;
     for (const auto& [reporter, check] : observations_.checks) {
-      for (const NodeId node : check.unreachable_nodes) {
+      for (const NodeId node : check.*nodes) {
         if (observations_.checks.contains(node)) reporter_names[node].push_back(GetNode(reporter).name);
       }
     }
     for (const auto& [node, names] : reporter_names) {
-      AddProblem(kDegraded, "{} cannot reach {}; check the network path to {}", JoinNames(names), GetNode(node).name,
+      AddProblem(kDegraded, "{} {} {}; check the network path to {}", JoinNames(names), finding, GetNode(node).name,
                  GetNode(node).address);
     }
   }

@@ -245,6 +245,11 @@ void ServerPool::SuspectServer(const Address& address) {
   if (!options_.allows_failover) return;
   suspected_address_ = address;
   if (slowness_check_.size() == 0) slowness_check_.Spawn(CheckSuspectedServers());
+  // A congested link loses packets to every server.
+  if (loss_test_.size() == 0 && address == current_address_ && !rpc_client_.IsCongested() &&
+      rpc_client_.GetLastStallTime(address) > last_loss_test_time_) {
+    loss_test_.Spawn(LeaveServerIfLosingPackets(address));
+  }
 }
 
 Task<> ServerPool::CheckSuspectedServers() {
@@ -262,10 +267,8 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
     comparison_backoff_.Reset();
     co_return co_await runtime().Sleep(kSlownessProbeInterval);
   }
-  const auto found = std::ranges::find_if(
-      servers_, [&](const Endpoint& server) { return server.address != address && !IsAvoided(server.address); });
-  if (found == servers_.end()) co_return co_await comparison_backoff_.Wait();
-  const Address alternative = found->address;
+  const Address alternative = FindAlternative(address);
+  if (alternative.empty()) co_return co_await comparison_backoff_.Wait();
   // On a link of their own, the probes do not wait behind this client's backlog.
   if (!co_await IsMuchSlower(rpc_client_, AddRouteKey(address, 0), alternative)) {
     // If all servers are overloaded, comparisons must become rare.
@@ -275,6 +278,29 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
     co_return;
   }
   LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
+  LeaveServer(address, alternative);
+}
+
+Task<> ServerPool::LeaveServerIfLosingPackets(Address address) {
+  const TimePoint now = runtime().Now();
+  if (std::exchange(last_loss_test_time_, now) + kAvoidanceDuration < now) loss_test_backoff_.Reset();
+  const Address alternative = FindAlternative(address);
+  if (alternative.empty() || !co_await HasPacketLoss(rpc_client_, address, alternative)) {
+    co_return co_await loss_test_backoff_.Wait();
+  }
+  LogInfo("leaving {}, which loses packets while {} does not", address, alternative);
+  LeaveServer(address, alternative);
+}
+
+Address ServerPool::FindAlternative(const Address& address) const {
+  const auto found = std::ranges::find_if(
+      servers_, [&](const Endpoint& server) { return server.address != address && !IsAvoided(server.address); });
+  return found != servers_.end() ? found->address : Address();
+}
+
+void ServerPool::LeaveServer(const Address& address, const Address& alternative) {
+  // Several tests may find the same fault.
+  if (address != current_address_ && IsAvoided(address)) return;
   ++runtime().metrics().GetValue("client_slow_servers_total");
   AvoidServer(address);
   if (current_address_ == address) {

@@ -144,6 +144,10 @@ class ServerPool {
   void SuspectServer(const Address& address);
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
+  void LeaveServer(const Address& address, const Address& alternative);
+  Task<> LeaveServerIfLosingPackets(Address address);
+  // A server other than `address` that is not avoided; empty if there is none.
+  Address FindAlternative(const Address& address) const;
   Task<> RunBalancing(VolumeId volume);
   Task<> FollowAdvice(ChooseGatewayRequest request);
   void ReportFailure(const Address& address, bool was_slow);
@@ -173,9 +177,12 @@ class ServerPool {
   // When a read, query or mutation last ended without a retryable error.
   TimePoint last_completion_time_ = TimePoint::min();
   Backoff comparison_backoff_{runtime(), 1s, 16s};
+  TimePoint last_loss_test_time_;
+  Backoff loss_test_backoff_{runtime(), 1s, 16s};
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
   TaskGroup slowness_check_;
+  TaskGroup loss_test_;
   TaskGroup balancing_;
   TaskGroup tasks_;
 };

@@ -17,8 +17,10 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
                                    Duration timeout = kProbeTimeout);
 // Probes both servers at the same times for 0.2 to 0.5 s, so that a slow client or uplink affects both.
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
-// As IsMuchSlower, but two slow probes suffice. A move to `address` is optional, and so needs more evidence than a
-// stay.
+// As IsMuchSlower, but a smaller difference, two slow probes or packet loss suffice. A move to `address` is optional,
+// and so needs more evidence than a stay.
 Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
+// See rpc/packet_loss.h.
+Task<bool> HasPacketLoss(RpcClient& rpc_client, Address address, Address reference_address);
 
 }  // namespace rowan

@@ -1,6 +1,7 @@
 #include "cluster/node_checker.h"
 
 #include "cluster/slow_nodes.h"
+#include "rpc/packet_loss.h"
 #include "rpc/schema/relay.h"
 #include "runtime/disk.h"
 
@@ -10,6 +11,8 @@ namespace {
 constexpr char kProbePath[] = "disk_probe";
 constexpr Duration kDiskCheckInterval = 10s;
 constexpr Duration kStallThreshold = 1500ms;
+// The test for packet loss takes 100 probes, so it runs only for a link that has stalled within this time.
+constexpr Duration kMaxStallAge = 1min;
 // The probe overwrites its file, which succeeds on a full disk.
 constexpr uint64_t kMinAvailableBytes = 64 * kKiB;
 
@@ -84,9 +87,19 @@ Task<> NodeChecker::ProbeLink(NodeInfo node, NodeCheck& check) {
     if (context_.cluster.topology().feature_version < kFeatureVersion3) co_return;
     const Duration time = co_await MeasureShortestRoundTrip(node.address, start_time + kNodeCheckDuration);
     if (time < kNodeCheckDuration) check.round_trip_times[node.id] = time;
+    if (co_await HasPacketLoss(node.address, start_time + kNodeCheckDuration)) check.lossy_nodes.insert(node.id);
     co_return;
   }
   check.unreachable_nodes.insert(node.id);
+}
+
+Task<bool> NodeChecker::HasPacketLoss(Address address, TimePoint deadline) {
+  const TimePoint now = context_.runtime.Now();
+  const TimePoint stall_time = context_.rpc_client.GetLastStallTime(address);
+  if (stall_time == TimePoint() || now > stall_time + kMaxStallAge || now >= deadline) co_return false;
+  const Result<size_t> lost_count = co_await CountLostProbes(
+      context_.rpc_client, std::move(address), context_.rpc_client.EncodeRequest(ProbeRequest{}), deadline - now);
+  co_return lost_count.ok() && *lost_count >= kMinLostProbeCount;
 }
 
 Task<Duration> NodeChecker::MeasureShortestRoundTrip(Address address, TimePoint deadline) {

@@ -23,6 +23,7 @@ class NodeChecker {
   Task<Result<NodeCheck>> HandleCheck(const PeerIdentity& peer, CheckNodeRequest request);
   Task<> ProbeLink(NodeInfo node, NodeCheck& check);
   // The shortest of a few probes; kNodeCheckDuration if none succeeds before `deadline`.
+  Task<bool> HasPacketLoss(Address address, TimePoint deadline);
   Task<Duration> MeasureShortestRoundTrip(Address address, TimePoint deadline);
   Task<> CheckDisk();
 

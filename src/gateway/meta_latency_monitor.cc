@@ -1,6 +1,7 @@
 #include "gateway/meta_latency_monitor.h"
 
 #include "cluster/slow_nodes.h"
+#include "rpc/packet_loss.h"
 #include "rpc/schema/relay.h"
 
 namespace rowan {
@@ -46,15 +47,36 @@ void MetaLatencyMonitor::ReportSlowServers(const RoundTripTimes& times) {
     }
     for (const auto& [time, member] : members_by_time) {
       const auto& [best_time, fastest_member] = *members_by_time.begin();
+      TimePoint& loss_test_time = loss_test_times_[member->node];
+      if (members_by_time.size() > 1 && context_.rpc_client.GetLastStallTime(member->address) > loss_test_time) {
+        loss_test_time = TimePoint::max();
+        const GroupMember* reference = std::next(members_by_time.begin(), member == fastest_member ? 1 : 0)->second;
+        tasks_.Spawn(ReportWhileLosingPackets(id, *member, reference->address));
+      }
       // One report reaches all groups of the server.
       if (!IsRoundTripSlow(time, best_time) || slow_counts_.contains(member->node)) continue;
       const size_t slow_count = slow_counts_[member->node] = previous_counts[member->node] + 1;
-      if (slow_count < kMinSlowRoundTripCount) continue;
-      ++context_.runtime.metrics().GetValue("gateway_slow_meta_reports_total");
-      context_.rpc_client.Send(AddRouteKey(fastest_member->address, id.value()),
-                               UnreachableReport{id, member->address});
+      if (slow_count >= kMinSlowRoundTripCount) SendReport(id, member->address, fastest_member->address);
     }
   }
+}
+
+Task<> MetaLatencyMonitor::ReportWhileLosingPackets(GroupId group, GroupMember member, Address reference_address) {
+  RpcClient& client = context_.rpc_client;
+  TimePoint start_time;
+  do {
+    start_time = context_.runtime.Now();
+    if (co_await LosesMorePackets(client, member.address, reference_address, client.EncodeRequest(ProbeRequest{}))) {
+      SendReport(group, member.address, reference_address);
+    }
+    co_await context_.runtime.Sleep(kComparisonInterval);
+  } while (client.GetLastStallTime(member.address) > start_time);
+  loss_test_times_[member.node] = start_time;
+}
+
+void MetaLatencyMonitor::SendReport(GroupId group, const Address& member_address, const Address& receiver_address) {
+  ++context_.runtime.metrics().GetValue("gateway_slow_meta_reports_total");
+  context_.rpc_client.Send(AddRouteKey(receiver_address, group.value()), UnreachableReport{group, member_address});
 }
 
 }  // namespace rowan

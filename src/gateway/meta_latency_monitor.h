@@ -1,5 +1,6 @@
 // Compares this gateway's round trips to the meta servers of each cell, and reports one that stays much slower than
-// another as it would an unreachable one. That server hands over its groups if most gateways do so (meta/call_relay.h).
+// another, or that loses packets, as it would an unreachable one. That server hands over its groups if most gateways do
+// so (meta/call_relay.h).
 //
 // The probes go to the servers' main loops, which run no group, so a leader's load does not delay them.
 #pragma once
@@ -21,10 +22,15 @@ class MetaLatencyMonitor {
   // Omits the servers that do not answer.
   Task<RoundTripTimes> ProbeMetaServers();
   void ReportSlowServers(const RoundTripTimes& times);
+  // Tests `member` for as long as its links keep stalling.
+  Task<> ReportWhileLosingPackets(GroupId group, GroupMember member, Address reference_address);
+  void SendReport(GroupId group, const Address& member_address, const Address& receiver_address);
 
   NodeContext context_;
   // The number of consecutive comparisons, up to the last, in which each server was slow.
   std::map<NodeId, size_t> slow_counts_;
+  // Stalls before these times have been examined. TimePoint::max() during a test.
+  std::map<NodeId, TimePoint> loss_test_times_;
   TaskGroup tasks_;
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kScanDelay = 1ms;
 // After this many calls, only one in as many is timed, which saves clock readings.
 constexpr uint64_t kCallsPerRoundTripSample = 32;
 constexpr Duration kSilenceCheckInterval = 20ms;
+// TCP repeats a lost packet 100 ms after the ping that its loss has caused.
+constexpr Duration kLatePongDelay = 3 * kSilenceCheckInterval;
 constexpr Duration kMaxUnwatchedSilence = 500ms;
 constexpr Duration kMaxExpectedSilence = 2s;
 // A link to an unexpected server is replaced this often, in case that the address has been corrected.
@@ -461,6 +463,9 @@ Task<bool> ClientChannel::WaitForReceive(Duration initial_silence, Duration max_
     co_await WaitUntil(runtime_, input_received_, runtime_.Now() + kSilenceCheckInterval);
     if (last_receive_time_ != receive_time) co_return true;
     silence += kSilenceCheckInterval;
+    if (has_unanswered_ping_ && silence == initial_silence + kLatePongDelay) {
+      context_.stall_times[address_] = runtime_.Now();
+    }
     const Duration min_timeout = GetMinSilenceTimeout();
     if (silence < min_timeout) continue;
     const TimePoint now = runtime_.Now();

@@ -30,6 +30,8 @@ struct ClientContext {
   RpcClientOptions options;
   std::shared_ptr<const PeerDirectory> peers = std::make_shared<PeerDirectory>();
   BulkPacer pacer{runtime};
+  // See RpcClient::GetLastStallTime. The addresses have no route key.
+  absl::flat_hash_map<Address, TimePoint> stall_times;
 };
 
 class ClientChannel final : private Link::Owner {

@@ -112,6 +112,13 @@ TimePoint RpcClient::GetLastReceiveTime(const Address& address) const {
   return channel == state_->channels_by_address.end() ? TimePoint() : channel->second->GetLastReceiveTime();
 }
 
+TimePoint RpcClient::GetLastStallTime(const Address& address) const {
+  const auto found = state_->context.stall_times.find(address);
+  return found == state_->context.stall_times.end() ? TimePoint() : found->second;
+}
+
+void RpcClient::RecordStall(const Address& address) { state_->context.stall_times[address] = runtime().Now(); }
+
 Duration RpcClient::GetQueueingDelay(const Address& address) const {
   const auto channel = state_->channels_by_address.find(address);
   return channel == state_->channels_by_address.end() ? Duration() : channel->second->server_queueing_delay();

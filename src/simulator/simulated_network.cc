@@ -9,6 +9,7 @@
 namespace rowan::simulator {
 namespace {
 
+constexpr Duration kLostSegmentDelay = 200ms;
 constexpr Duration kInitialRetransmissionDelay = 200ms;
 constexpr Duration kMaxRetransmissionDelay = 120s;
 constexpr size_t kMinWindowBytes = 128 * kKiB;
@@ -164,7 +165,10 @@ class SimulatedNetwork::Socket {
   }
 
   void Propagate(SegmentKind kind, BufferList data) {
-    const Duration link_delay = (host_.link_.round_trip_time + peer_->host_.link_.round_trip_time) / 2;
+    Duration link_delay = (host_.link_.round_trip_time + peer_->host_.link_.round_trip_time) / 2;
+    if (host_.link_.loss_percent > 0 && scheduler_.GetRandomBelow(100) < host_.link_.loss_percent) {
+      link_delay += kLostSegmentDelay;
+    }
     outgoing_.push_back({kind, scheduler_.now() + link_delay + host_.DrawLatency(), std::move(data)});
     if (!is_delivery_scheduled_) ScheduleDelivery(outgoing_.front().arrival_time);
   }

@@ -59,6 +59,8 @@ using ConnectionObserver = std::function<WriteObserver(const std::string& server
 struct HostLink {
   uint64_t bits_per_second = 0;  // 0 is unlimited.
   Duration round_trip_time{};
+  // Of the segments that the host sends. A lost one arrives after TCP's retransmission timeout, and delays later ones.
+  uint32_t loss_percent = 0;
 };
 
 class Simulator {

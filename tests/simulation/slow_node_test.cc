@@ -45,13 +45,20 @@ class SlowNodeTest : public ScenarioTest {
 
   std::vector<std::string> ListSlowNodes() {
     std::vector<std::string> names;
-    const Result<ClusterStatus> status = Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
-    for (const std::string& problem : status->problems) {
+    for (const std::string& problem : ListProblems()) {
       if (const size_t end = problem.find(" is slow"); end != std::string::npos) {
         names.push_back(problem.substr(0, end));
       }
     }
     return names;
+  }
+
+  void SetPacketLoss(const std::string& name, uint32_t percent) {
+    cluster_->simulator().SetHostLink(name, {.loss_percent = percent});
+  }
+
+  std::vector<std::string> ListProblems() {
+    return Run(cluster_->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}))->problems;
   }
 
   std::string FindLeader() { return cluster_->FindLeader(volume_.group); }
@@ -120,6 +127,38 @@ TEST_F(SlowNodeTest, SlowGatewayOrStoreLosesItsRequestsAndMovesNoLeader) {
     EXPECT_EQ(cluster_->GetMetric("raft_elections_total"), election_count);
     EXPECT_THAT(ListSlowNodes(), testing::ElementsAre(name));
   }
+}
+
+TEST_F(SlowNodeTest, LeaderThatLosesPacketsHandsOverUntilItRecovers) {
+  StartLoad();
+  const std::string leader = FindLeader();
+  SetPacketLoss(leader, 5);
+  EXPECT_LT(MeasureAfter(5s, 20s).max_latency_ms, 50);
+  EXPECT_NE(FindLeader(), leader);
+  EXPECT_THAT(ListProblems(), testing::ElementsAre(testing::HasSubstr("lost packets to " + leader)));
+  SetPacketLoss(leader, 0);
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return FindLeader() == leader; }));
+  cluster_->RunFor(5s);  // The catalog has a new leader too.
+  EXPECT_THAT(ListProblems(), testing::IsEmpty());
+}
+
+TEST_F(SlowNodeTest, GatewayThatLosesPacketsLosesItsSessionsAndMovesNoLeader) {
+  StartLoad();
+  const uint64_t election_count = cluster_->GetMetric("raft_elections_total");
+  SetPacketLoss("gateway-0", 5);
+  EXPECT_LT(MeasureAfter(5s, 40s).max_latency_ms, 50);
+  EXPECT_EQ(cluster_->GetMetric("raft_elections_total"), election_count);
+  EXPECT_THAT(ListProblems(), testing::AllOf(testing::Not(testing::IsEmpty()),
+                                             testing::Each(testing::StartsWith("gateway-0 lost packets to "))));
+}
+
+TEST_F(SlowNodeTest, PacketLossAtAllGatewaysMovesNoLeaderOrSession) {
+  StartLoad();
+  const uint64_t election_count = cluster_->GetMetric("raft_elections_total");
+  for (const std::string& name : cluster_->ListNodes(NodeKind::kGateway)) SetPacketLoss(name, 5);
+  MeasureAfter(0s, 20s);
+  EXPECT_EQ(cluster_->GetMetric("raft_elections_total"), election_count);
+  EXPECT_EQ(cluster_->GetMetric("client_slow_servers_total"), 0);
 }
 
 TEST_F(SlowNodeTest, DeepQueueBehindADelayedWriteStaysWithinTheShardsResults) {

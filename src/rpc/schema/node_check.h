@@ -20,6 +20,8 @@ struct NodeCheck {
   static constexpr size_t kBaseFieldCount = 2;
   // Of a gateway or site: the shortest of a few calls to each meta server and store that answered.
   std::map<NodeId, Duration> round_trip_times;
+  // Of those nodes: the ones whose links have lately stalled, and whose probes are now lost (rpc/packet_loss.h).
+  std::set<NodeId> lossy_nodes;
 };
 
 // Makes the node test its disk and its links, and a shard's leader sample its objects.

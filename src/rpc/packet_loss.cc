@@ -1,0 +1,59 @@
+#include "rpc/packet_loss.h"
+
+#include "runtime/synchronization.h"
+
+namespace rowan {
+namespace {
+
+constexpr Duration kMinRetransmissionDelay = 150ms;
+// A path on which more probes in a row are not fast has a delay, in which a loss would not stand out.
+constexpr Duration kMaxFastProbeTime = 50ms;
+constexpr size_t kMaxConsecutiveSlowCount = 3;
+// With a loss of 5%, such a series has a probability of 0.6%.
+constexpr size_t kLosslessSeriesLength = 100;
+
+}  // namespace
+
+Task<Result<size_t>> CountLostProbes(RpcClient& rpc_client, Address address, EncodedRequest probe,
+                                     Duration max_duration) {
+  Runtime& runtime = rpc_client.runtime();
+  // Other traffic on the connection would make TCP repeat a lost packet at once.
+  RpcClient prober(runtime, rpc_client.options());
+  prober.SetPeerDirectory(rpc_client.SharePeerDirectory());
+  const TimePoint deadline = runtime.Now() + max_duration;
+  size_t lost_count = 0;
+  // The first probe includes the handshake, so it counts as following a slow one.
+  size_t consecutive_slow_count = 1;
+  for (size_t series_length = 0; series_length < kLosslessSeriesLength && lost_count < kMinLostProbeCount;) {
+    const TimePoint start_time = runtime.Now();
+    const Result<Buffer> response = co_await prober.CallEncoded(address, probe, deadline - start_time);
+    const Duration time = runtime.Now() - start_time;
+    const bool has_expired = runtime.Now() >= deadline;
+    if (!response.ok() && (!has_expired || series_length + lost_count == 0)) co_return response.status();
+    ++series_length;
+    if (consecutive_slow_count == 0 && time >= kMinRetransmissionDelay) {
+      ++lost_count;
+      series_length = 0;
+      rpc_client.RecordStall(address);
+    }
+    if (has_expired) break;
+    consecutive_slow_count = time < kMaxFastProbeTime ? 0 : consecutive_slow_count + 1;
+    if (consecutive_slow_count > kMaxConsecutiveSlowCount) {
+      co_return MakeError(ErrorCode::kUnavailable, "{} answers too slowly for a test of packet loss", address);
+    }
+  }
+  co_return lost_count;
+}
+
+Task<bool> LosesMorePackets(RpcClient& rpc_client, Address address, Address reference_address, EncodedRequest probe) {
+  std::optional<Result<size_t>> reference_count;
+  TaskGroup reference_test;
+  reference_test.Spawn(
+      internal::StoreResult(CountLostProbes(rpc_client, std::move(reference_address), probe), reference_count));
+  const Result<size_t> lost_count = co_await CountLostProbes(rpc_client, std::move(address), probe);
+  if (!lost_count.ok() || *lost_count < kMinLostProbeCount) co_return false;
+  co_await reference_test.Join();
+  co_return reference_count->ok() && **reference_count == 0;
+}
+
+}  // namespace rowan
