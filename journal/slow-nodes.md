@@ -1,9 +1,6 @@
 # Slow nodes, and admission by measured queues
 
-The election fix, the bound on results and the handling of slow nodes are in the product. All figures are from the simulator.
-
-Admission by measured queues is not, nor is the change that keeps sessions on a gateway that is only overloaded. Commit `ce2b1e4`
-has their code, and the next commit reverts it. Neither has been measured on real processes, and sites give no pressure signal.
+Figures are from the simulator unless they say otherwise.
 
 ## Elections on slow disks
 
@@ -29,14 +26,20 @@ mutation needs too. A client now waits until a sequence is within the bound. The
 
 ## Admission
 
-The present limit (`admission.md`) takes all latency above a learned baseline for a queue, and one limit serves all shards.
+The earlier limit (`admission.md`) took all latency above a learned baseline for a queue, and one limit served all shards.
 
 | Option | Verdict |
 |---|---|
 | Lower the limit, and see whether the latency falls | Reasoned: one gateway of many cannot shorten a shared queue, so each would take it for a delay. |
 | Include the gateway's own loop | Reasoned: the bound on starts per turn covers it, and reading excess requests does not shrink with the limit. |
-| Leaders and stores announce the queues of their loops, disks and sockets, and each shard and payload path has a limit | Drafted. In the simulator, 7,500 operations/s hold with 100 ms at all meta servers, and none takes 1 s. |
+| Leaders and stores announce the queues of their loops, disks and sockets, and each shard and payload path has a limit | Kept. In the simulator, 7,500 operations/s hold with 100 ms at all meta servers, and none takes 1 s. |
 | Let the limit grow only when requests complete | Failed: 2,000 stalled requests left another host no request at all. |
+
+The first draft (`ce2b1e4`) failed five simulation tests. Unchanged on top of the fixes in the last section, it passed all.
+A site follows only the stores' queues. Its own disk gives no signal, so there the limit ends at a mean latency of 1 s.
+
+Sessions left an overloaded gateway in two ways, each of which `ServerPoolTest` reproduces. A refusal after 2 s counted as a failure,
+although other calls completed. And the probes waited behind the client's own backlog, so every other gateway looked faster.
 
 ## Slow nodes
 
@@ -45,7 +48,21 @@ times a peer's plus 25 ms, it reports that server as it would an unreachable one
 Stores are compared in the same way, and `status` names slow nodes. In the simulator, with 100 ms at a leader, gateway or store, no
 call takes 50 ms from 5 s on. The first version compared a store only after a read of 150 ms, and so never saw a delay of 100 ms.
 
-Packet loss is not detected, since it delays too few probes. A cluster with one gateway never hands over.
+A cluster with one gateway never hands over.
+
+## Packet loss
+
+Loss delays too few probes to move a median. In network namespaces with 5% loss at one node and 10,000 operations/s, the rate held,
+but the p99 rose from 35 ms to 220 ms at the leader, and to 840 ms at a gateway. At a store, hedged reads hid most of it.
+
+| Option | Verdict |
+|---|---|
+| A shorter retransmission timeout | Reasoned: the socket option needs a much newer kernel than the farm's, and the congestion window still collapses. |
+| The kernel's count of retransmissions | Reasoned: only the sender sees it, so it needs a new message for each pair of roles. |
+| Count late probes among the periodic ones | Reasoned: one probe per second needs a minute for three losses. |
+| A late ping starts a series of consecutive probes | Kept. It costs nothing without a stall, and sees both directions. |
+| Test the reference after the suspect | Between machines, the handover took 5.3 s. With both at once it took about 3 s. |
+| Send the series over a link that other probes share | Failed twice. Sessions of one process hid each other's losses, probably by fast retransmission, and left after up to 10 s. In the simulator, the series delayed the latency probes, and sessions left although all gateways lost packets. |
 
 ## What the new schedules found
 
