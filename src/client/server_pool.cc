@@ -72,8 +72,11 @@ Task<> ServerPool::Attempts::SuspectSilentServer() {
   Runtime& runtime = pool_.runtime();
   while (true) {
     co_await runtime.Sleep(kMinSuspectedSilence);
-    if (runtime.Now() >= pool_.rpc_client_.GetLastReceiveTime(address_) + kMinSuspectedSilence) {
-      pool_.SuspectServer(address_);
+    const Duration silence = runtime.Now() - std::max(pool_.rpc_client_.GetLastReceiveTime(address_), start_time_);
+    if (silence < kMinSuspectedSilence || !pool_.rpc_client_.IsCongested()) continue;
+    pool_.SuspectServer(address_);
+    if (silence >= kSilenceTimeout && pool_.options_.kind == NodeKind::kSite && pool_.silent_site_check_.size() == 0) {
+      pool_.silent_site_check_.Spawn(pool_.LeaveSiteIfSilent(address_));
     }
   }
 }
@@ -279,6 +282,23 @@ Task<> ServerPool::LeaveServerIfSlow(Address address) {
   }
   LogInfo("leaving {}, which answers much more slowly than {}", address, alternative);
   LeaveServer(address, alternative);
+}
+
+// Unlike LeaveServerIfSlow, this does not back off: overload before a failure must not delay its detection. A request
+// to a site is cheap to repeat, so one answer from another site is enough evidence.
+Task<> ServerPool::LeaveSiteIfSilent(Address address) {
+  const TimePoint receive_time = rpc_client_.GetLastReceiveTime(address);
+  std::vector<Endpoint> others = servers_;
+  std::erase_if(others, [&](const Endpoint& server) { return server.address == address; });
+  if (others.empty() || !options_.allows_failover) co_return;
+  const Address alternative =
+      std::ranges::min(others, {}, [&](const Endpoint& server) { return IsAvoided(server.address); }).address;
+  if (co_await MeasureResponseTime(rpc_client_, alternative) >= kProbeTimeout) co_return AvoidServer(alternative);
+  if (rpc_client_.GetLastReceiveTime(address) != receive_time) co_return;
+  LogInfo("leaving {}, which is silent while {} answers", address, alternative);
+  LeaveServer(address, alternative);
+  // Also if the failure of another call has already made this client leave.
+  transfer_paths_.AbandonCalls(address);
 }
 
 Task<> ServerPool::LeaveServerIfLosingPackets(Address address) {

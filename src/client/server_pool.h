@@ -59,7 +59,8 @@ class ServerPool {
     template <typename Request>
     Task<Result<typename Request::Response>> Call(const Request& request) {
       has_host_io_ |= Request::kMethod.kind == MethodKind::kHostIo;
-      if (pool_.rpc_client_.IsCongested() && silence_check_.size() == 0) silence_check_.Spawn(SuspectSilentServer());
+      const bool checks_silence = pool_.rpc_client_.IsCongested() || pool_.options_.kind == NodeKind::kSite;
+      if (checks_silence && silence_check_.size() == 0) silence_check_.Spawn(SuspectSilentServer());
       return path_.Call(address_, request, kAttemptTimeout, kSilenceTimeout);
     }
     // Moves to another server and backs off. Returns false, at once, if `error` is final or io_timeout has passed.
@@ -144,6 +145,7 @@ class ServerPool {
   void SuspectServer(const Address& address);
   Task<> CheckSuspectedServers();
   Task<> LeaveServerIfSlow(Address address);
+  Task<> LeaveSiteIfSilent(Address address);
   void LeaveServer(const Address& address, const Address& alternative);
   Task<> LeaveServerIfLosingPackets(Address address);
   // A server other than `address` that is not avoided; empty if there is none.
@@ -182,6 +184,7 @@ class ServerPool {
   RetryBudget retry_budget_{runtime()};
   TaskGroup failover_search_;
   TaskGroup slowness_check_;
+  TaskGroup silent_site_check_;
   TaskGroup loss_test_;
   TaskGroup balancing_;
   TaskGroup tasks_;

@@ -188,6 +188,18 @@ TEST_F(GatewayOverflowTest, FailedStoresLeaveReadsToTheSite) {
   EXPECT_LT(result.longest_read_time, 600ms);
 }
 
+// Slow frames extend the silence timeout, and the comparisons of equally slow sites have backed off.
+TEST_F(GatewayOverflowTest, PausedSiteIsLeftSoonAfterCongestion) {
+  SetLinks(NodeKind::kGateway, {0, 5ms});
+  AddHosts(kHostCount, "site-0");
+  AddHosts(kHostCount, "site-1");
+  SetLinks(NodeKind::kSite, {.bits_per_second = 400'000'000});
+  tile_bytes_ = kMiB;
+  RunWave(20s);
+  const WaveResult result = RunWave(3s, [&] { cluster_.GetHost("site-0").Pause(/*freezes_clock=*/false); });
+  EXPECT_LT(result.longest_read_time, 2s);
+}
+
 TEST_F(GatewayOverflowTest, GatewayServesOnlyReleasesOfAGrantedChannel) {
   cluster_.CreateVolume("secret");
   const PublishedFile secret_file = PublishFile("secret");
