@@ -17,6 +17,9 @@ constexpr Duration kMinBacklog = 8ms;
 constexpr double kThroughputHalfLifeSeconds = 4;
 // Bounds a queue that no server measures. Calls between servers time out at 1.5 times this mean latency.
 constexpr Duration kMaxLatency = 1s;
+// While too few requests complete for kMaxLatency, the limit grows quickly only up to this multiple of the initial one.
+// Otherwise the whole backlog of an election would reach the new leader at once.
+constexpr size_t kMaxStalledLimitFactor = 4;
 // An unused limit returns to the initial one by this fraction per interval.
 constexpr size_t kDecayDivisor = 32;
 
@@ -60,8 +63,12 @@ void ConcurrencyLimit::FinishInterval(TimePoint now) {
   const double factor = 1 / std::clamp(std::sqrt(pressure), 1 / kMaxStepFactor, 1 / kMinStepFactor);
   size_t limit = limit_;
   if (pressure <= 1) {
-    // The constant term evens out the limits of servers that wait for the same bottleneck.
-    limit = static_cast<size_t>(static_cast<double>(limit) * factor) + bounds_.min_limit / 16;
+    const bool is_stalled = interval.completed_cost < limit / (kMaxLatency / kInterval);
+    if (!is_stalled || limit < kMaxStalledLimitFactor * bounds_.initial_limit) {
+      limit = static_cast<size_t>(static_cast<double>(limit) * factor);
+    }
+    // This evens out the limits of servers that wait for the same bottleneck, and lets light hosts pass a stall.
+    limit += bounds_.min_limit / 16;
   } else {
     // Requests that are stalled, such as by a lease, add nothing to the queue. So the step is a share of the others.
     const double active_cost =

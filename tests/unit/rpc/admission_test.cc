@@ -148,6 +148,12 @@ TEST_F(AdmissionTest, StalledResourceTakesNoCapacityFromAnother) {
   EXPECT_GT(unaffected.success_count, 4000);
 }
 
+TEST_F(AdmissionTest, BacklogOfAStallWaitsForAdmission) {
+  AddHost(8000, {.stall = 5s});
+  simulator_.RunFor(1s);
+  EXPECT_GT(server_->GetWaitingRequestCount(), 5000);
+}
+
 TEST_F(AdmissionTest, ServerAnnouncesItsDiskQueueButNotItsDiskLatency) {
   RpcClient peer(simulator_.AddHost("gateway").runtime());
   const auto measure_delay = [&](int caller_count) {
