@@ -12,6 +12,7 @@ namespace {
 constexpr int kProbeCount = 5;
 // A majority of the probes must not fit into one burst of a starved server.
 constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kMaxStallAge = 30s;
 
 // A server is much slower if `slow_count` of its probes take `slowdown_factor` times as long as the reference's.
 struct Criterion {
@@ -61,7 +62,11 @@ Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Durat
 }
 
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {
-  return HasSlowProbes(rpc_client, std::move(address), std::move(reference_address), kLeavingCriterion);
+  if (!co_await HasSlowProbes(rpc_client, address, reference_address, kLeavingCriterion)) co_return false;
+  // One lost packet delays several probes. If the reference stalls too, that may be all the difference.
+  const TimePoint stall_time = rpc_client.GetLastStallTime(reference_address);
+  if (stall_time == TimePoint() || rpc_client.runtime().Now() > stall_time + kMaxStallAge) co_return true;
+  co_return co_await HasSlowProbes(rpc_client, address, reference_address, kLeavingCriterion);
 }
 
 Task<bool> MayBeMuchSlower(RpcClient& rpc_client, Address address, Address reference_address) {

@@ -15,7 +15,8 @@ inline constexpr Duration kProbeTimeout = 1s;
 // Sends one probe after `delay`. A failure counts as `timeout`.
 Task<Duration> MeasureResponseTime(RpcClient& rpc_client, Address address, Duration delay = {},
                                    Duration timeout = kProbeTimeout);
-// Probes both servers at the same times for 0.2 to 0.5 s, so that a slow client or uplink affects both.
+// Probes both servers at the same times for 0.2 to 0.5 s, so that a slow client or uplink affects both. It repeats a
+// positive comparison if the reference has lately stalled.
 Task<bool> IsMuchSlower(RpcClient& rpc_client, Address address, Address reference_address);
 // As IsMuchSlower, but a smaller difference, two slow probes or packet loss suffice. A move to `address` is optional,
 // and so needs more evidence than a stay.
