@@ -36,7 +36,7 @@ inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {
 }
 
 inline void ClearPrivilegeBits(Attributes& attributes) {
-  attributes.mode &= ~(S_ISUID | ((attributes.mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  attributes.mode &= ~GetPrivilegeBits(attributes.mode);
 }
 
 // namespace_operations.cc

@@ -3,8 +3,6 @@
 namespace rowan::volume {
 namespace {
 
-constexpr uint32_t kChangeEntryBits = S_IWOTH | S_IXOTH;
-
 class SquashPolicy {
  public:
   SquashPolicy(LiveVolume& volume, Privilege privilege) : volume_(volume), privilege_(privilege) {}
@@ -24,7 +22,7 @@ class SquashPolicy {
   // As with fs.protected_hardlinks.
   Status Restrict(CreateLink& link) {
     ROWAN_RETURN_IF_ERROR(CheckAccess(link.directory, kChangeEntryBits));
-    if (CheckOwner(link.inode).ok() || CheckAccess(link.inode, S_IROTH | S_IWOTH).ok()) return {};
+    if (CheckOwner(link.inode).ok() || CheckAccess(link.inode, kLinkSourceBits).ok()) return {};
     return MakeSquashError(ErrorCode::kNotPermitted, link.inode);
   }
 

@@ -44,8 +44,8 @@ bool Caller::MayKeepSetgid(const Attributes& inode) {
 }
 
 uint32_t GetRemovedPrivilegeBits(Caller& caller, const Attributes& file) {
-  const bool loses_setgid = (file.mode & S_ISGID) != 0 && ((file.mode & S_IXGRP) != 0 || !caller.MayKeepSetgid(file));
-  return (file.mode & S_ISUID) | (loses_setgid ? S_ISGID : 0);
+  const uint32_t bits = GetPrivilegeBits(file.mode);
+  return (file.mode & ~bits & S_ISGID) != 0 && !caller.MayKeepSetgid(file) ? bits | S_ISGID : bits;
 }
 
 uint32_t GetRequiredBits(int open_flags) {

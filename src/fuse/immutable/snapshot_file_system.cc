@@ -191,7 +191,7 @@ Task<Status> SnapshotFileSystem::Open(fuse_req_t request, fuse_ino_t node, fuse_
 }
 
 Task<Status> SnapshotFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::string name, size_t capacity) {
-  if (name.starts_with("user.")) {
+  if (IsGovernedByMode(name)) {
     ROWAN_CO_RETURN_IF_ERROR(co_await CheckAccess(request, node, S_IROTH));
   }
   co_return co_await FileSystem::GetXattr(request, node, std::move(name), capacity);

@@ -18,7 +18,6 @@ namespace {
 static_assert(kRootInode.value() == FUSE_ROOT_ID);
 
 constexpr auto kMutation = RequestKind::kMutation;
-constexpr std::string_view kAclNamePrefix = "system.posix_acl_";
 
 uint64_t GetDefaultMappingMemoryBytes() { return sysconf(_SC_PHYS_PAGES) * getpagesize() / 8; }
 
@@ -216,7 +215,7 @@ Task<Status> LiveFileSystem::GetXattr(fuse_req_t request, fuse_ino_t node, std::
   ROWAN_CO_RETURN_IF_ERROR(co_await permissions_.CheckReadXattr(caller, InodeId(node), name));
   const InodeId inode(node);
   // The kernel would keep an ACL without a timeout, but does not cache a reply that a notification has overtaken.
-  if (name.starts_with(kAclNamePrefix) && !kernel_cache_.TryKeepAcl(inode)) {
+  if (IsAclName(name) && !kernel_cache_.TryKeepAcl(inode)) {
     co_await kernel_permissions_.WaitForUpdate(inode);
     if (const std::optional<Attributes> file = page_cache_.FindLastAttributes(inode)) {
       co_await page_cache_.PreparePartialReply(*file);  // Waits until no short read depends on the attributes.
@@ -363,7 +362,7 @@ Task<Status> LiveFileSystem::WriteXattr(fuse_req_t request, fuse_ino_t node, std
 }
 
 Task<Status> LiveFileSystem::RemoveXattr(fuse_req_t request, fuse_ino_t node, std::string name) {
-  const bool is_acl = name.starts_with(kAclNamePrefix);
+  const bool is_acl = IsAclName(name);
   const auto result =
       co_await Mutate(request, SetXattr{.inode = InodeId(node), .name = std::move(name), .mode = XattrMode::kRemove});
   // As on a local file system, removing an absent ACL succeeds.

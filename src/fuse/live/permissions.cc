@@ -10,8 +10,6 @@
 namespace rowan {
 namespace {
 
-constexpr uint32_t kReadWriteBits = S_IROTH | S_IWOTH;
-constexpr uint32_t kChangeEntryBits = S_IWOTH | S_IXOTH;
 constexpr uint32_t kAllExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
 
 bool HasAllBits(uint32_t mode, uint32_t bits) { return (mode & bits) == bits; }
@@ -71,12 +69,6 @@ std::optional<uint32_t> GetRequiredOwner(const Caller& caller, const Attributes&
                                          FeatureVersion feature_version) {
   const bool needs_ownership = caller.user_id() != 0 && caller.user_id() == inode.user_id;
   return needs_ownership && feature_version >= kFeatureVersion3 ? std::optional(inode.user_id) : std::nullopt;
-}
-
-// The kernel decides alone who may use the others.
-bool IsGovernedByMode(std::string_view xattr_name) {
-  return !xattr_name.starts_with("security.") && !xattr_name.starts_with("trusted.") &&
-         !xattr_name.starts_with("system.");
 }
 
 Status RequirePrivilege(bool is_permitted) { return is_permitted ? Status{} : MakeError(ErrorCode::kNotPermitted); }
@@ -221,7 +213,7 @@ Task<Status> PermissionChecker::CheckCreation(Caller& caller, CreateInode& creat
 Task<Status> PermissionChecker::CheckLink(Caller& caller, const CreateLink& link) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes source, co_await GetCheckedPermissions(caller, link.inode));
   if (!CheckOwner(caller, source).ok() && caller.inspector().GetProtectionLevel("hardlinks") > 0) {
-    const Status status = co_await CheckBits(caller, source, kReadWriteBits);
+    const Status status = co_await CheckBits(caller, source, kLinkSourceBits);
     ROWAN_CO_RETURN_IF_ERROR(status.code == ErrorCode::kPermissionDenied ? RequirePrivilege(false) : status);
   }
   co_return co_await CheckAccess(caller, link.directory, kChangeEntryBits);

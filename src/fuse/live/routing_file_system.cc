@@ -61,9 +61,8 @@ fuse_lowlevel_ops RoutingFileSystem::GetOperations() const {
               : Forward<&Operations::open, kRead>(request, node, file);
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
-    const bool needs_permission = std::string_view(name).starts_with("user.");
-    needs_permission ? Forward<&Operations::getxattr, kRead>(request, node, name, capacity)
-                     : Forward<&Operations::getxattr, kInspection>(request, node, name, capacity);
+    IsGovernedByMode(name) ? Forward<&Operations::getxattr, kRead>(request, node, name, capacity)
+                           : Forward<&Operations::getxattr, kInspection>(request, node, name, capacity);
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory, const char* name) {
     if (const Route route = FromRequest(request).SelectRoute(request, directory, kChange); route.operations) {

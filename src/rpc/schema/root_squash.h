@@ -2,11 +2,8 @@
 // root has become. They confine a squashed host to what some other user could do; its mount confines root to nobody.
 #pragma once
 
-#include <sys/stat.h>
-
-#include <string_view>
-
 #include "rpc/schema/file_types.h"
+#include "rpc/schema/permission_rules.h"
 
 namespace rowan {
 
@@ -15,11 +12,6 @@ enum class Privilege : uint8_t { kUnrestricted, kAnyUserButRoot, kNobody };
 
 // The user id and the group id of nobody.
 inline constexpr uint32_t kNobodyId = 65534;
-
-inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
-inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
-
-inline bool IsAclName(std::string_view name) { return name == kAccessAclName || name == kDefaultAclName; }
 
 inline bool MayActAsOwner(Privilege privilege, const Attributes& attributes) {
   if (privilege == Privilege::kUnrestricted) return true;
