@@ -47,7 +47,8 @@ OPEN needs no server either, unless it truncates. FSYNC is answered with ENOSYS 
 sends no GETXATTR for `security.capability` (measured: two writes, two requests), but then the kernel does not clear
 setuid bits, so the mount asks the write's own commit to do it.
 
-pjdfstest passes as root on a live mount: 238 files, 8,798 checks.
+pjdfstest passes as root on a live mount: 238 files, 8,798 checks. For 0.3 it ran with default options, and with `--write-back` and 256
+pages per request. The `fsx` of xfstests passed 10,000 operations of up to 1.5 MB in each of the four combinations.
 
 ## Replies on helper threads
 

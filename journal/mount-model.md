@@ -25,3 +25,17 @@ The kernel needs its rename lock to move the old entry, and the rename holds it.
 | A second node id for the rename's own lookups | The second such rename failed, because that id then had an old entry. |
 | The same, with the parent as its generation | Failed when the directory returned to the same parent. |
 | The same, with a generation that changes at each rename | Chosen. It reads one kernel stack at a directory's first lookup. |
+
+## The handlers in the simulator
+
+| Where to cut | Outcome |
+|---|---|
+| Around `AttributeResolver` and the permission classes | Built first. The model repeated the handlers' order of calls, which is what goes wrong. |
+| Handlers that return a reply struct, without libfuse | Reasoned. Every handler would change, and the adapter would be new code without simulation. |
+| At the FUSE message | Chosen. libfuse decodes and encodes without a device, so the model sends real messages to unchanged handlers. |
+
+The model has no pages, so mappings and splices are still checked only on a real kernel.
+
+The aim of fewer lines in `src/fuse` than 0.2's 10,519 was missed. The fixes of wrong results since then added 1,700, and the deletions of
+[busy-hosts.md](busy-hosts.md) and the second probe removed about 450. Two more parts could go without a wrong result, and would
+still not suffice: the device threads (450 lines, twice the calls of 16 callers) and `--kernel-cache` (400, 90 times the rate of a deep `stat`).

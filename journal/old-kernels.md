@@ -68,3 +68,17 @@ RHEL 8.1 and 8.3, and run under a mock of that kernel.
 
 No file of `/proc` tells without that lock whether a thread is in `execve`. Polling whether the inspecting worker sleeps
 would, but is not needed while lookups inspect only the stack, with a timeout of 5 ms.
+
+## The cost of a short write
+
+A `writev` of 256 one-byte buffers fills a request, so every write of 256 bytes or more must look at its call. That was a hop to a
+worker and back, and a buffered 4 KiB write took 55 µs instead of 14.
+
+| Option | Outcome |
+|---|---|
+| Look only when another reader arrives before the thread's next request | Reasoned. Every reader, flush and recall would have to wait for it, and the first part could be committed alone. |
+| Count the request's pages by splicing it from the device | Reasoned. The kernel copies a caller's pages into full pipe buffers. |
+| Read `/proc/TID/syscall` on the loop, through a descriptor that stays open | Built. The count of buffers and the request's length usually prove that it is not full, without the caller's memory. |
+
+The read takes the lock of `execve`. From Linux 5.8 on, that is taken only after the process's other threads have exited, which one that
+waits for a WRITE cannot. Older kernels keep the hop, and so does a caller that has been preempted before it could sleep.

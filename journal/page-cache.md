@@ -118,8 +118,10 @@ A splice that races with a truncation to the middle of a page can see the zeroed
 An open kept nothing, so it emptied other processes' mappings. It now keeps the pages unless `content_version` has changed.
 `mmap` itself still drops them for a handle that bypasses the cache, inside the kernel.
 
-Mapped files are polled every 500 ms, which is free under a lease. Files that this host has open for writing are not: its own
-write-backs change the version too, and would empty a database's mapping twice a second.
+Mapped files are polled every 500 ms, which is free under a lease. Files that this host is writing are not: its own
+write-backs change the version too, and would empty a database's mapping twice a second. A writable handle alone was first taken for writing,
+which left `sendfile` through an `O_RDWR` descriptor stale without a bound. The size of a copy's source is polled too, because the
+kernel ends a copy there without a request.
 
 ## `RWF_APPEND`
 

@@ -282,6 +282,26 @@ def test_calls_end_no_earlier_than_a_previous_read(mounts):
         assert read_with_sendfile(file) == b"oldnew"
 
 
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_copy_at_the_end_follows_an_append_by_another_host(mounts, mode):
+    (mounts[0] / "log").write_bytes(b"a" * 100)
+    with open(mounts[1] / "log", mode) as source, open(mounts[1] / "copy", "wb") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), MIB) == 100
+        with open(mounts[0] / "log", "ab") as log:
+            log.write(b"b" * 50)
+        wait_until(lambda: os.copy_file_range(source.fileno(), target.fileno(), MIB) == 50, "the copy continues", 20)
+    assert (mounts[0] / "copy").read_bytes() == b"a" * 100 + b"b" * 50
+
+
+def test_mapping_of_a_writable_descriptor_follows_another_host_and_keeps_its_own_change(mounts):
+    (mounts[0] / "file").write_bytes(b"old old")
+    with open(mounts[1] / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:3] = b"own"
+        with open(mounts[0] / "file", "r+b", buffering=0) as other:
+            os.pwrite(other.fileno(), b"new", 4)
+        wait_until(lambda: mapping[:] == b"own new", "the mapping has both changes", 20)
+
+
 def test_sendfile_follows_a_truncation_by_another_host(mounts):
     for old_size in (200, 10 * PAGE):
         (mounts[1] / "file").write_bytes(b"x" * old_size)

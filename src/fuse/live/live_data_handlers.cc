@@ -136,6 +136,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
                                    fuse_file_info file) {
   const CallPart part{fuse_req_ctx(request)->pid, InodeId(node), file.fh, {static_cast<uint64_t>(offset), data.size()}};
   WriteData write{.inode = part.inode, .offset = part.range.offset};
+  page_cache_.RecordLocalWrite(part.inode);
   // `writepage` marks the pages of a shared mapping, which have their offsets whatever the handle's flags are.
   if (file.writepage) {
     const auto open_file = FindOpenFile(node);
@@ -234,6 +235,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
   }
   if (copy.clears_privilege_bits) ROWAN_CO_RETURN_IF_ERROR(co_await RemoveSetgid(request, copy.target_inode));
   // The kernel ends a copy at the size that it last saw, without a request.
+  page_cache_.RecordCopySource(copy.source_inode);
   if (result.range.length == length) std::ignore = co_await page_cache_.RefreshSize(copy.source_inode);
   fuse_reply_write(request, result.range.length);
   co_return Status{};

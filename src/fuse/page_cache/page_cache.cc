@@ -58,11 +58,13 @@ struct PageCache::File : KernelInode {
   }
   // A host's own writes change the version too, and must not keep dropping the pages of its mappings.
   bool NeedsPagePolling() const {
-    return started_read_count > 0 && !HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_RDONLY; });
+    const auto is_writable = [](int flags) { return (flags & O_ACCMODE) != O_RDONLY; };
+    return started_read_count > 0 && !(has_local_writes && HasHandleWithFlags(is_writable));
   }
-  // An asynchronous O_DIRECT read at the kernel's size returns 0 without a request.
+  // A copy or an asynchronous O_DIRECT read at the kernel's size returns 0 without a request.
   bool NeedsSizePolling() const {
-    return HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
+    return is_copy_source ||
+           HasHandleWithFlags([](int flags) { return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY; });
   }
   Task<> WaitForSplices(CallerInspector& inspector) const {
     if (HasHandleWithFlags([](int flags) { return (flags & O_ACCMODE) != O_WRONLY; })) {
@@ -87,6 +89,8 @@ struct PageCache::File : KernelInode {
   uint64_t raised_size = 0;          // While the kernel is notified of a growth.
   uint64_t lowering_read_count = 0;  // Of the short reads that were accepted below the kernel's size or `next_size`.
   bool was_readable = false;
+  bool is_copy_source = false;
+  bool has_local_writes = false;
   // No cached page is older.
   Version page_version;
   // No page from here on is cached or being read.
@@ -533,6 +537,15 @@ void PageCache::RecordExactSize(const Attributes& attributes) {
   file->min_size = attributes.size;
   file->retry_deadline = TimePoint::min();
   file->refused_ranges.clear();
+}
+
+void PageCache::RecordLocalWrite(InodeId inode) {
+  if (const auto file = FindFile(inode)) file->has_local_writes = true;
+}
+
+void PageCache::RecordCopySource(InodeId inode) {
+  if (const auto file = FindFile(inode)) file->is_copy_source = true;
+  StartPolling();
 }
 
 void PageCache::StartPolling() {

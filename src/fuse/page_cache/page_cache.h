@@ -60,6 +60,10 @@ class PageCache {
   Task<> PrepareTruncation(InodeId inode, uint64_t size);
   // For O_TRUNC and the reply to SETATTR, whose size the kernel takes unconditionally.
   void RecordExactSize(const Attributes& attributes);
+  // Call it before a write. Other hosts' writes then drop no pages without a request, while the file is writable.
+  void RecordLocalWrite(InodeId inode);
+  // From now until its close, the kernel's size of the file follows other hosts' appends.
+  void RecordCopySource(InodeId inode);
 
   // The newest attributes that the kernel has been told of an open file. Empty after RestoreHandle.
   std::optional<Attributes> FindLastAttributes(InodeId inode) const;
