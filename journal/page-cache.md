@@ -128,3 +128,13 @@ kernel ends a copy there without a request.
 The request does not carry the flag, so two hosts that took turns kept `135` of `012345`. Reading `/proc/TID/syscall` for
 every write would cost a thread hop. Instead, a write at the kernel's size is conditional on replacing no data, and only a
 conflict looks at the call.
+
+## A growth that never finished
+
+The test of copies beside page faults once hung for minutes, with every open and lookup of the file waiting. A growth repeats its drop
+after a fault has read a padded page. Another host had meanwhile truncated the file below the growth's size, so every fault did that,
+and one came during each search of `/proc`. The simulator reproduces it. Now only a page that ends below the new size causes a
+repetition, and the growth then continues to the file's current size.
+
+That is not possible where the kernel takes the size unconditionally: after this host's write, SETATTR, LINK or CREATE. These still wait
+for a pause in the faults, or for the file to grow again.

@@ -35,9 +35,7 @@ inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {
   return {.attributes = inode->attributes, .range = range};
 }
 
-inline void ClearPrivilegeBits(Attributes& attributes) {
-  attributes.mode &= ~GetPrivilegeBits(attributes.mode);
-}
+inline void ClearPrivilegeBits(Attributes& attributes) { attributes.mode &= ~GetPrivilegeBits(attributes.mode); }
 
 // namespace_operations.cc
 void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command);

@@ -161,6 +161,23 @@ TEST_P(InspectableCallerTest, KernelSizeIsLoweredAlthoughShortReadsAreIgnored) {
   }
 }
 
+TEST_P(InspectableCallerTest, PageFaultsDoNotStarveAGrowthThatATruncationHasOvertaken) {
+  const InodeId inode = CreateFile("cache");
+  MutateOnOtherHost(SetAttributes{.inode = inode, .size = 100});
+  const auto file = *Run(kernel_->Open(*thread_, "cache"));
+  ASSERT_THAT(Run(kernel_->ReadPages(*thread_, file, {0, 4096})), IsOk());
+  MutateOnOtherHost(SetAttributes{.inode = inode, .size = 9000});
+  const auto stat = Start(kernel_->Stat(*thread_, "cache"));
+  cluster_->RunFor(60ms);  // The growth is now searching for the users of the padded page.
+  MutateOnOtherHost(SetAttributes{.inode = inode, .size = 5000});
+  SimulatedThread& mapper = kernel_->inspector().AddThread({9, /*is_inspectable=*/true});
+  for (int count = 0; count < 1000 && !stat.is_set(); ++count) {
+    ASSERT_THAT(Run(kernel_->ReadPages(mapper, file, {4096, 4096}, CallKind::kUnknown)), IsOk());
+  }
+  ASSERT_TRUE(stat.is_set());
+  EXPECT_EQ(kernel_->GetCachedSize(file.node), 5000);
+}
+
 template <typename... Visibilities>
 auto CombineWithWriteBack(Visibilities... visibilities) {
   return testing::Combine(testing::Values(visibilities...), testing::Bool());

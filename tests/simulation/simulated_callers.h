@@ -20,6 +20,8 @@ struct SimulatedThread {
 
 class SimulatedCallers final : public CallerInspector {
  public:
+  explicit SimulatedCallers(Runtime& runtime) : runtime_(runtime) {}
+
   SimulatedThread& AddThread(const SimulatedThread& thread) { return threads_[thread.id] = thread; }
   size_t memory_read_count() const { return memory_read_count_; }
 
@@ -53,13 +55,14 @@ class SimulatedCallers final : public CallerInspector {
   std::optional<std::set<uint64_t>> ListSambaSockets(pid_t) override { return std::nullopt; }
   bool MayBeSambaCleanup(pid_t) override { return true; }
   Task<bool> MayHaveSharedWritableMapping(pid_t, uint64_t) override { co_return false; }
-  Task<> WaitForPreemptedFileUsers(uint64_t) override { co_return; }
+  Task<> WaitForPreemptedFileUsers(uint64_t) override { co_await runtime_.Sleep(100ms); }
   Task<bool> IsEntryBusy(EntryName) override { co_return false; }
 
   // Null unless the thread is inspectable.
   const SimulatedThread* Find(pid_t id) const { return threads_.at(id).is_inspectable ? &threads_.at(id) : nullptr; }
 
  private:
+  Runtime& runtime_;
   std::map<pid_t, SimulatedThread> threads_;
   size_t memory_read_count_ = 0;
 };

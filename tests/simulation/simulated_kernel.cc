@@ -214,8 +214,8 @@ Task<Status> SimulatedKernel::Write(Thread& thread, File file, uint64_t offset, 
   co_return Status{};
 }
 
-Task<Result<std::string>> SimulatedKernel::ReadPages(Thread& thread, File file, ByteRange range) {
-  thread.call = {CallKind::kSplice};
+Task<Result<std::string>> SimulatedKernel::ReadPages(Thread& thread, File file, ByteRange range, CallKind call) {
+  thread.call = {call};
   const std::string read = EncodeStruct(fuse_read_in{file.handle, range.offset, static_cast<uint32_t>(range.length)});
   const Result<std::string> reply = co_await SendRequest(thread, FUSE_READ, file.node, read);
   if (reply.code() != ErrorCode::kInterrupted) co_return reply;

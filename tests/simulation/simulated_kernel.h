@@ -37,8 +37,8 @@ class SimulatedKernel final : public FuseConnection {
   Task<Status> Rename(Thread& thread, std::string source, std::string target);
   // A pwritev whose buffers have `buffer_bytes` each, and lie in one page each.
   Task<Status> Write(Thread& thread, File file, uint64_t offset, std::string data, size_t buffer_bytes);
-  // As a splice does. The kernel ignores a short reply, as it does beside another call on the file.
-  Task<Result<std::string>> ReadPages(Thread& thread, File file, ByteRange range);
+  // A page fault has no `call`. The kernel ignores a short reply, as it does beside another call on the file.
+  Task<Result<std::string>> ReadPages(Thread& thread, File file, ByteRange range, CallKind call = CallKind::kSplice);
 
   uint64_t GetCachedSize(uint64_t node) const { return inodes_.at(node).attributes.size; }
   size_t discarded_reply_count() const { return discarded_reply_count_; }
@@ -89,7 +89,7 @@ class SimulatedKernel final : public FuseConnection {
   Task<Status> TryRename(Thread& thread, std::string source, std::string target);
 
   Runtime& runtime_;
-  SimulatedCallers callers_;
+  SimulatedCallers callers_{runtime_};
   Thread& refresh_thread_ = callers_.AddThread({.id = kRefreshThreadId, .is_inspectable = true});
   std::map<uint64_t, Request> requests_;
   uint64_t last_request_id_ = 0;

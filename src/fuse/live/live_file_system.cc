@@ -145,7 +145,7 @@ Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operat
 
 Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
-  co_await page_cache_.PrepareReply(attributes);
+  co_await page_cache_.PrepareBindingReply(attributes);
   co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
 }
 
@@ -286,7 +286,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
-  if (!change.size) co_await page_cache_.PrepareReply(attributes);
+  if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
   page_cache_.RecordExactSize(attributes);
   co_return ReplyAttributes(request, attributes, nodes_.GetNode(InodeId(node)), 0);
 }

@@ -84,10 +84,11 @@ struct PageCache::File : KernelInode {
   uint64_t node = 0;
   std::map<uint64_t, int> handle_flags;
   std::optional<Attributes> attributes;
-  uint64_t min_size = 0;             // Of the kernel's size, and of the data behind every cached page.
-  uint64_t next_size = 0;            // While pages are dropped before a growth.
-  uint64_t raised_size = 0;          // While the kernel is notified of a growth.
-  uint64_t lowering_read_count = 0;  // Of the short reads that were accepted below the kernel's size or `next_size`.
+  uint64_t min_size = 0;     // Of the kernel's size, and of the data behind every cached page.
+  uint64_t next_size = 0;    // While pages are dropped before a growth.
+  uint64_t raised_size = 0;  // While the kernel is notified of a growth.
+  // The lowest end of the short reads that were accepted below the kernel's size or `next_size`, since a drop began.
+  uint64_t lowered_size = UINT64_MAX;
   bool was_readable = false;
   bool is_copy_source = false;
   bool has_local_writes = false;
@@ -200,6 +201,11 @@ Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
                  : PrepareReplyOfClosedFile(attributes));
 }
 
+Task<> PageCache::PrepareBindingReply(Attributes attributes) {
+  const auto file = FindFile(attributes.inode);
+  co_await (file ? Synchronize(file, attributes, Purpose::kReply, /*is_binding=*/true) : PrepareReply(attributes));
+}
+
 Task<> PageCache::PrepareRefreshReply(Attributes& attributes) {
   const auto file = FindFile(attributes.inode);
   if (!file || file->probe_sizes.empty()) co_return co_await PrepareReply(attributes);
@@ -232,7 +238,7 @@ Task<bool> PageCache::PrepareOpen(Attributes attributes, uint64_t handle, int fl
   const auto file = FindOrAddFile(attributes);
   AddHandle(*file, handle, flags);
   file->replies.RecordRequest(thread_id);
-  co_await Synchronize(file, attributes, Purpose::kPageRefresh);
+  co_await Synchronize(file, attributes, Purpose::kPageRefresh, /*is_binding=*/(flags & O_CREAT) != 0);
   file->was_readable |= (flags & O_ACCMODE) != O_WRONLY;
   // Pages may remain from before the first handle. A read shows that an open has dropped them.
   co_return file->started_read_count > 0;
@@ -248,7 +254,7 @@ Task<Semaphore::Permit> PageCache::LockFile(File& file) {
   }
 }
 
-Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose) {
+Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding) {
   const bool is_for_reply = purpose == Purpose::kReply || purpose == Purpose::kSeekReply;
   const bool has_new_permissions = file->attributes && !HasSamePermissions(*file->attributes, attributes);
   const auto is_outdated = [&] {
@@ -285,7 +291,8 @@ Task<> PageCache::Synchronize(std::shared_ptr<File> file, Attributes attributes,
       attributes.size > file->size.bytes || (attributes.size == file->size.bytes && file->size.may_be_smaller);
   if (has_grown || (file->size.MayBeLarger() && file->data_end_offset > attributes.size) ||
       (purpose == Purpose::kPageRefresh && file->page_version < attributes.content_version)) {
-    co_await DropPages(*file, {}, attributes.size);
+    const uint64_t size = co_await DropPages(*file, {}, attributes.size, is_binding);
+    if (std::exchange(attributes.size, size) != size) kernel_.InvalidateAttributes(file->node);
     file->page_version = std::max(file->page_version, attributes.content_version);
   }
   if (has_grown) {
@@ -317,10 +324,10 @@ Task<> PageCache::RaiseSize(File& file, uint64_t size) {
 }
 
 // The kernel locks a page before it sends the read, so the invalidation also covers the reads in progress.
-Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
+Task<uint64_t> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size, bool is_binding) {
   const uint64_t read_count = file.started_read_count;
   const uint64_t short_read_count = file.short_read_count;
-  const uint64_t lowering_read_count = file.lowering_read_count;
+  file.lowered_size = UINT64_MAX;
   file.next_size = next_size;
   const absl::Cleanup finish = [&] { file.next_size = 0; };
   // The pages from before the first handle matter only to a smaller size, because the first open drops them.
@@ -347,9 +354,13 @@ Task<> PageCache::DropPages(File& file, ByteRange range, uint64_t next_size) {
     file.retired_short_read_count = short_read_count;
   }
   // A page fault cannot be refused, so it may have left another padded page.
-  if (next_size > file.min_size && file.lowering_read_count != lowering_read_count) {
-    co_await DropPages(file, {.offset = file.min_size}, next_size);
+  if (next_size <= file.lowered_size) co_return next_size;
+  // After a truncation every fault does that, so a growth to the outdated size would never finish.
+  if (!is_binding) {
+    const Result<Attributes> current = co_await fetch_attributes_(file.inode);
+    if (current.ok()) next_size = std::min(next_size, current->size);
   }
+  co_return co_await DropPages(file, {.offset = file.min_size}, next_size, is_binding);
 }
 
 Task<Result<BufferList>> PageCache::ReadPages(CallPart part, Task<Result<BufferList>> read) {
@@ -409,7 +420,7 @@ Task<bool> PageCache::MayAcceptShortRead(File& file, CallPart read, uint64_t end
     file.retry_deadline = TimePoint::min();
     file.refused_ranges.clear();
     file.replies.AddCurrentReply({.is_short_read = true});
-    ++file.lowering_read_count;
+    file.lowered_size = std::min(file.lowered_size, end_offset);
     if (!co_await LowerKernelSize(file, read.thread_id, end_offset)) {
       co_return is_partial_page && !co_await ToleratesReadError(kernel_, read);
     }
@@ -462,8 +473,8 @@ Task<> PageCache::PrepareReadReply(InodeId inode, uint64_t end_offset) {
   if (!file || end_offset <= file->size.bytes) co_return;
   const Semaphore::Permit permit = co_await LockFile(*file);
   if (end_offset <= file->size.bytes) co_return;
-  co_await DropPages(*file, {.offset = file->min_size}, end_offset);
-  co_await RaiseSize(*file, end_offset);
+  const uint64_t size = co_await DropPages(*file, {.offset = file->min_size}, end_offset, /*is_binding=*/false);
+  co_await RaiseSize(*file, size);
 }
 
 Task<Status> PageCache::RunWrite(CallPart part, Task<Status> change) {

@@ -32,6 +32,8 @@ class PageCache {
   // Call it before any reply that has `attributes`. With `is_for_seek`, the caller gets the kernel's size instead of
   // the reply's.
   Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
+  // The same for SETATTR and LINK, whose size no notification makes the kernel ignore.
+  Task<> PrepareBindingReply(Attributes attributes);
   // The same for a GETATTR of Kernel::RefreshInode. While a short read waits for a lower size, it sets that size.
   Task<> PrepareRefreshReply(Attributes& attributes);
   // Raises the kernel's size if the file has grown.
@@ -106,12 +108,14 @@ class PageCache {
   KernelInode& FindOrAddClosedFile(const Attributes& attributes);
   Task<> PrepareReplyOfClosedFile(Attributes attributes);
   // For kPageRefresh, pages go whenever the content has changed, and otherwise only if the size has.
-  Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose);
+  Task<> Synchronize(std::shared_ptr<File> file, Attributes attributes, Purpose purpose, bool is_binding = false);
   Task<Semaphore::Permit> LockFile(File& file);
   // These three require LockFile.
   Task<bool> RecordSmallerSize(File& file, uint64_t size);
   Task<> RaiseSize(File& file, uint64_t size);
-  Task<> DropPages(File& file, ByteRange range, uint64_t next_size = 0);
+  // Returns the size to which the kernel's may be raised. Unless `next_size` `is_binding`, that is the file's current
+  // size if a truncation interferes.
+  Task<uint64_t> DropPages(File& file, ByteRange range, uint64_t next_size = 0, bool is_binding = true);
   Task<bool> MayAcceptShortRead(File& file, CallPart read, uint64_t end_offset, uint64_t next_size);
   // Returns false if the kernel's size is known to exceed `size` still.
   Task<bool> LowerKernelSize(File& file, pid_t thread_id, uint64_t size);

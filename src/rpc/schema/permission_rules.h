@@ -1,4 +1,5 @@
-// The rules of Linux that both a shard and a mount apply. Permission bits are those of others: S_IROTH, S_IWOTH, S_IXOTH.
+// The rules of Linux that both a shard and a mount apply. Permission bits are those of others: S_IROTH, S_IWOTH,
+// S_IXOTH.
 #pragma once
 
 #include <sys/stat.h>
