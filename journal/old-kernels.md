@@ -82,3 +82,7 @@ worker and back, and a buffered 4 KiB write took 55 µs instead of 14.
 
 The read takes the lock of `execve`. From Linux 5.8 on, that is taken only after the process's other threads have exited, which one that
 waits for a WRITE cannot. Older kernels keep the hop, and so does a caller that has been preempted before it could sleep.
+
+Reads of a leased file had skipped that look unless they were nearly 1 MiB long, so a `readv` of many small buffers was short if the
+lease ended between two of its parts. A test hit that on a loaded machine, where its writer paused for longer than the quiet period.
+They now take the same cheap look.

@@ -96,6 +96,22 @@ def check_racing_calls_are_atomic(mounts):
         assert race_reads_with_writes(mounts, shape, read_functions)[:2] == [{length * count}] * 2, shape
 
 
+def check_first_change_of_a_leased_file_shortens_no_read(mounts):
+    memory, buffers = allocate_buffers("equal parts")
+    names = [f"leased-{index}" for index in range(16)]
+    for name in names:
+        (mounts[1] / name).write_bytes(memory)
+    acquire_leases(lambda: [(mounts[0] / name).read_bytes() for name in names])
+    for name in names:
+        with open(mounts[0] / name, "rb", 0) as file, open(mounts[1] / name, "r+b", 0) as other_file:
+            def read_until_changed():
+                memory[0] = 0
+                while memory[0] == 0:
+                    assert os.preadv(file.fileno(), buffers, 0) == len(memory) and is_uniform(memory)
+
+            run_concurrently(read_until_changed, lambda: other_file.write(b"x" * len(memory)))
+
+
 def check_next_call_is_fresh(mounts):
     """A call that looks like the second part of the previous one must see a write between the two."""
     read_asynchronously = create_asynchronous_reader()
@@ -176,4 +192,6 @@ def test_calls_are_atomic_and_fresh_with_smaller_requests(shots_cluster, page_co
         shots_cluster.command_prefix = ["nsenter", "--mount", f"--target={namespace.pid}"]
         clients = [shots_cluster.mount("shots") for _ in range(2)]
         assert "joins their parts" in (clients[0].state_directory / "log").read_text()
-        test_split_calls_are_atomic_and_fresh([Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients])
+        mounts = [Path(f"/proc/{namespace.pid}/root{client.path}") for client in clients]
+        test_split_calls_are_atomic_and_fresh(mounts)
+        check_first_change_of_a_leased_file_shortens_no_read(mounts)

@@ -19,7 +19,11 @@ struct RequestOrigin {
 };
 
 // The request for which a thread waits. It decides which kernel locks the thread can hold.
-enum class WaitingRequest : uint8_t { kPathWalk, kWrite, kOther };
+enum class WaitingRequest : uint8_t {
+  kPathWalk,
+  kTransfer,  // A direct READ or WRITE, but not of a program that execve has opened.
+  kOther,
+};
 
 struct CallerCredentials {
   uid_t user_id = 0;  // For file systems.

@@ -19,7 +19,7 @@ constexpr Duration kLockTimeout = 5ms;
 constexpr size_t kMaxInspectionCount = 32;
 
 // Both files need a lock that execve takes. Older kernels hold it during the path walk. Newer ones take it only after
-// the last walk, when the process has no other thread any more, and send no WRITE for that thread meanwhile.
+// the last walk, when the process has no other thread any more, and send no kTransfer for that thread meanwhile.
 bool HasLateExecLock() {
   static const bool kResult = [] {
     utsname system{};
@@ -85,7 +85,7 @@ Task<RequestOrigin> ProcInspector::FindRequestOrigin(pid_t thread_id) {
 }
 
 // The hop to a worker and back would cost three times as much as the rest of a buffered write (journal/old-kernels.md).
-std::optional<SystemCall> ProcInspector::TryReadCallOfWriter(pid_t thread_id) {
+std::optional<SystemCall> ProcInspector::TryReadTransferCall(pid_t thread_id) {
   FileDescriptor* file = call_files_.Find(thread_id);
   if (file == nullptr) file = &call_files_.Insert(thread_id, OpenProcessFile(thread_id, "syscall"));
   for (int count = 0; count < kMaxReadCount; ++count) {
@@ -100,8 +100,8 @@ std::optional<SystemCall> ProcInspector::TryReadCallOfWriter(pid_t thread_id) {
 }
 
 Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest request) {
-  if (request == WaitingRequest::kWrite && HasLateExecLock()) {
-    if (const std::optional<SystemCall> call = TryReadCallOfWriter(thread_id)) co_return *call;
+  if (request == WaitingRequest::kTransfer && HasLateExecLock()) {
+    if (const std::optional<SystemCall> call = TryReadTransferCall(thread_id)) co_return *call;
   }
   if (request == WaitingRequest::kPathWalk && !HasLateExecLock()) {
     co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall);

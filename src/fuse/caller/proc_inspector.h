@@ -56,11 +56,11 @@ class ProcInspector final : public CallerInspector {
   static Task<Result<std::vector<Result<bool>>>> ScanForEntries(PosixRuntime& runtime, std::vector<EntryName> entries,
                                                                 Duration timeout);
   // Empty unless a short poll finds the thread asleep.
-  std::optional<SystemCall> TryReadCallOfWriter(pid_t thread_id);
+  std::optional<SystemCall> TryReadTransferCall(pid_t thread_id);
 
   PosixRuntime& runtime_;
   Batcher<EntryName, Result<bool>> entry_scans_;  // Concurrent calls share one scan of /proc.
-  LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent writers.
+  LruCache<pid_t, FileDescriptor> call_files_;    // The /proc/TID/syscall of recent readers and writers.
 };
 
 }  // namespace rowan

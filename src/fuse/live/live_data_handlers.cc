@@ -172,7 +172,7 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
     ROWAN_CO_RETURN_IF_ERROR(co_await page_cache_.RefreshSize(write.inode));
   }
   if (needs_call_flags) {
-    const SystemCall call = co_await inspector().FindSystemCall(thread_id, WaitingRequest::kWrite);
+    const SystemCall call = co_await inspector().FindSystemCall(thread_id, WaitingRequest::kTransfer);
     if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
       write.is_append = (call.flags & RWF_APPEND) != 0;
     }

@@ -67,12 +67,15 @@ Task<Result<BufferList>> SplitReads::Read(CallPart part) {
   }
   remainders_.Erase(key);
 
-  // A leased file rarely changes, so /proc is read for it only if the request is so long that it was probably split.
+  // Each page of a full request has at least one byte. For a leased file, the layout would cost more than the read.
+  bool may_be_split = part.range.length >= request_page_count_ && part.range.length < kMaxCallBytes;
+  if (may_be_split && reader_.FindLeasedAttributes(GetAttributesQuery{part.inode})) {
+    const SystemCall call = co_await inspector_.FindSystemCall(part.thread_id, WaitingRequest::kTransfer);
+    may_be_split = MayFillRequest(call, part.range.length, request_page_count_, getpagesize());
+  }
   const std::optional<LeasedAttributes> leased = reader_.FindLeasedAttributes(GetAttributesQuery{part.inode});
   const bool is_unchanged =
       leased && (sequence.parts.empty() || leased->attributes.content_version <= sequence.parts.front().min_version);
-  const size_t min_split_length = leased ? (request_page_count_ - 1) * getpagesize() + 1 : request_page_count_;
-  const bool may_be_split = part.range.length >= min_split_length && part.range.length < kMaxCallBytes;
   CallLayout layout;
   if (may_be_split || may_lack_first_part || (!sequence.parts.empty() && (!is_unchanged || sequence.call))) {
     layout = co_await inspector_.FindReadLayout(part.thread_id, request_page_count_);

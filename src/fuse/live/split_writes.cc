@@ -20,7 +20,7 @@ SplitWrites::SplitWrites(CallerInspector& inspector, RetainedMemory& memory, siz
 Task<std::optional<Buffer>> SplitWrites::FindLaterParts(CallPart part, bool may_be_continuation) {
   // Each page of a full request has at least one byte.
   if (part.range.length < request_page_count_) co_return Buffer();
-  const SystemCall call = co_await inspector_.FindSystemCall(part.thread_id, WaitingRequest::kWrite);
+  const SystemCall call = co_await inspector_.FindSystemCall(part.thread_id, WaitingRequest::kTransfer);
   if (call.kind != CallKind::kWrite) co_return std::nullopt;
   if (!MayFillRequest(call, part.range.length, request_page_count_, getpagesize())) co_return Buffer();
   co_return co_await inspector_.FindLaterParts(part, may_be_continuation, request_page_count_);
