@@ -101,3 +101,6 @@ garbage. A reverse index from objects to extents would need no sweep, but would 
 
 `tools/measure_compaction.py map 1024 10240`, in memory on a machine with a load average above 100: the busiest meta server took 0.064 cores
 at 1 TiB and 0.060 at 10 TiB. In a profile the shard's loop had 0.023 cores, and the server's three idle groups about as much.
+Most of the rest was RocksDB's compaction. The first guess, that it was left over from building the map, was wrong: a longer wait changed
+nothing. Each checkpoint, every 5 s, flushes a tiny table, and every fourth rewrote the next level. Waiting for 12 tables lowered the server
+from 0.068 to 0.046 cores at 1 TiB (one run each of 120 s, at the same time). A replacing import of 200,000 files took 80 s with either.

@@ -23,9 +23,9 @@ GIB = 2**30
 BLOCK_BYTES = 4096
 SOURCE_BYTES = 64 * MIB
 STREAM_COUNT = 3
-# RocksDB compacts a new map for about a minute.
-SETTLING_SECONDS = 90
-SAMPLE_SECONDS = 40
+SETTLING_SECONDS = 30
+# Covers two of RocksDB's compactions of level 0.
+SAMPLE_SECONDS = 120
 
 
 def time_cold_stream(cluster: Cluster, name: str, expected_content: bytearray) -> float:

@@ -74,6 +74,11 @@ rocksdb::Options MakeOptions(const KeyValueStoreOptions& store_options) {
   // A flushed table spans all keys, so each compaction of level 0 rewrites the whole next level. With the default of
   // 256 MiB for that level, the cost of a change grows with the store up to that size (journal/transfer.md).
   options.max_bytes_for_level_base = 16 * kMiB;
+  // Each checkpoint flushes a table, however small, so the default of 4 tables would rewrite that level every 20 s for
+  // one change per second. Large tables start a compaction sooner, by their size. The other two keep their distance.
+  options.level0_file_num_compaction_trigger = 12;
+  options.level0_slowdown_writes_trigger = 28;
+  options.level0_stop_writes_trigger = 44;
   options.target_file_size_base = 4 * kMiB;
   options.target_file_size_multiplier = 2;
   options.memtable_whole_key_filtering = true;
