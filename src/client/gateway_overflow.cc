@@ -21,9 +21,9 @@ constexpr Duration kMaxSiteQueueingDelay = 1ms;
 constexpr double kShareExponent = 4;
 // Keeps both estimates current.
 constexpr double kMinShare = 1.0 / 16;
-constexpr double kSaturationShare = 0.4;
+constexpr double kSaturationShare = 0.2;
 constexpr double kAveragedReadCount = 32;
-constexpr Duration kSaturationDuration = 3s;
+constexpr Duration kSaturationDuration = 8s;
 constexpr Duration kReadTimeout = 500ms;
 constexpr Duration kFailedGatewayDelay = 2s;
 // After this long without a read, the link may have been closed.

@@ -132,7 +132,7 @@ TEST_F(GatewayOverflowTest, GatewaysTakeReadsOnlyWhileTheSiteQueues) {
   SetLinks(NodeKind::kSite, {});
   RunWave(1s);
   EXPECT_LT(RunWave(500ms).GetGatewayShare(), 0.01);
-  cluster_.RunFor(3s);
+  cluster_.RunFor(8s);
   EXPECT_FALSE(hosts_.front().content->AreSitesBusy());
 }
 
