@@ -6,6 +6,21 @@
 #include "rpc/schema/session_limits.h"
 
 namespace rowan {
+namespace {
+
+// Returns an operation with the same effect that a cluster knows until its upgrade from 0.2 has finished.
+Operation ConvertToFeatureVersion2(Operation operation) {
+  // The root is never unfinished.
+  if (std::holds_alternative<NoOperation>(operation)) return CloseFile{kRootInode};
+  // No regular file has a default ACL.
+  if (const auto* clear = std::get_if<ClearSetgid>(&operation)) {
+    return SetXattr{
+        .inode = clear->inode, .name = std::string(kDefaultAclName), .mode = XattrMode::kRemove, .clears_setgid = true};
+  }
+  return operation;
+}
+
+}  // namespace
 
 Task<Result<Generation>> Session::GetGeneration(ServerPool::Attempts& attempts) {
   if (const auto found = generations_.find(attempts.address()); found != generations_.end()) co_return found->second;
@@ -69,6 +84,7 @@ void Session::AbandonMutation(uint64_t sequence, bool opens_file) {
 }
 
 Task<Result<MutationResult>> Session::Mutate(Operation operation, BufferList data, MutationOptions options) {
+  if (pool_.feature_version() < kFeatureVersion3) operation = ConvertToFeatureVersion2(std::move(operation));
   const auto* creation = std::get_if<CreateInode>(&operation);
   const bool opens_file = creation != nullptr && creation->is_open_for_writing;
   const uint64_t fingerprint = MutationJournal::ComputeFingerprint(operation, data.size());

@@ -1,7 +1,6 @@
 #include "client/session_keeper.h"
 
 #include "base/log.h"
-#include "rpc/schema/derived_operations.h"
 
 namespace rowan {
 namespace {
@@ -199,7 +198,7 @@ Task<> SessionKeeper::RunRenewals(bool is_resumed) {
     // Any mutation carries them to the shard.
     if (version.ok() && session_->has_abandoned_creations()) {
       std::ignore =
-          co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Commit(MakeNoOperation(), {}, {}));
+          co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Commit(NoOperation{}, {}, {}));
     }
     if (version.code() == ErrorCode::kSessionExpired) {
       if (const Status status = co_await ReplaceSession(session); !status.ok()) LogWarning("no session: {}", status);

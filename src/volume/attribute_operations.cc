@@ -219,4 +219,11 @@ OperationResult ApplyOperation(const OperationContext& context, const SetXattr& 
   return MakeResult(*inode);
 }
 
+OperationResult ApplyOperation(const OperationContext& context, const ClearSetgid& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * inode, context.volume.LoadInode(operation.inode));
+  inode->value.attributes.mode &= ~S_ISGID;
+  context.SaveChanged(*inode);
+  return MakeResult(*inode);
+}
+
 }  // namespace rowan::volume

@@ -18,7 +18,7 @@ bool BeginsFile(LiveVolume& volume, SessionId session, const Operation& operatio
   if (const auto* link = std::get_if<CreateLink>(&operation)) return link->is_being_written;
   if (const auto* mark = std::get_if<MarkImport>(&operation)) return !mark->is_finished;
   if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && !set->size) return false;
-  if (std::holds_alternative<SetXattr>(operation)) return false;
+  if (std::holds_alternative<SetXattr>(operation) || std::holds_alternative<ClearSetgid>(operation)) return false;
   return std::ranges::any_of(GetProperties(operation).targets, [&](const OperationTarget& target) {
     return (target.kind == OperationTarget::kContent || target.kind == OperationTarget::kPermissions) &&
            volume.map.Load<Inode>(target.inode)->attributes.link_count > 0 &&

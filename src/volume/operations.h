@@ -47,10 +47,13 @@ OperationResult ApplyOperation(const OperationContext& context, const RenameEntr
 // attribute_operations.cc
 OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation);
 OperationResult ApplyOperation(const OperationContext& context, const SetXattr& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ClearSetgid& operation);
 // The caller saves the inode.
 void RemoveCapabilities(LiveVolume& volume, Inode& inode);
 // Sets the mode and ACLs of a new inode from the default ACL of `parent`, or else from `umask`.
 void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask);
+
+inline OperationResult ApplyOperation(const OperationContext&, const NoOperation&) { return MutationResult{}; }
 
 // data_operations.cc
 OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation);

@@ -62,6 +62,8 @@ class SquashPolicy {
                                          : MakeSquashError(ErrorCode::kNotPermitted, set.inode);
   }
 
+  Status Restrict(ClearSetgid& clear) { return CheckOwner(clear.inode); }
+
   Status Restrict(WriteData& write) {
     if (write.buffered) ROWAN_RETURN_IF_ERROR(RestrictBufferedChange(write.inode, *write.buffered));
     if (write.final_times) ROWAN_RETURN_IF_ERROR(CheckOwner(write.inode));
@@ -84,6 +86,7 @@ class SquashPolicy {
   Status Restrict(CreatePin&) { return {}; }
   Status Restrict(DeletePin&) { return {}; }
   Status Restrict(MarkImport&) { return {}; }
+  Status Restrict(NoOperation&) { return {}; }
 
  private:
   std::optional<Attributes> QueryAttributes(const Query& query) {

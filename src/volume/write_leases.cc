@@ -26,7 +26,7 @@ Cached<Inode>* FindLeasedFile(LiveVolume& volume, const OperationTarget& target)
 
 bool KeepsContent(const Operation& operation) {
   const auto* set = std::get_if<SetAttributes>(&operation);
-  return (set != nullptr && !set->size) || std::holds_alternative<SetXattr>(operation) ||
+  return (set != nullptr && !set->size) || std::holds_alternative<SetXattr>(operation) || std::holds_alternative<ClearSetgid>(operation) ||
          std::holds_alternative<CreateLink>(operation);
 }
 

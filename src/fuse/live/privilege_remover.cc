@@ -2,7 +2,6 @@
 
 #include <linux/capability.h>
 
-#include "rpc/schema/derived_operations.h"
 
 namespace rowan {
 namespace {
@@ -53,7 +52,7 @@ Task<Status> PrivilegeRemover::RemoveSetgid(Caller& caller, Attributes file) {
     ROWAN_CO_ASSIGN_OR_RETURN(file, co_await client_.reader().RunQuery(GetAttributesQuery{file.inode}));
   }
   if (needs_removal()) {
-    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(MakeSetgidRemoval(file.inode))).status()));
+    ROWAN_CO_RETURN_IF_ERROR(IgnoreRefusal((co_await client_.Mutate(ClearSetgid{file.inode})).status()));
   }
   co_return Status{};
 }

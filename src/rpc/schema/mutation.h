@@ -346,10 +346,31 @@ struct MarkImport {
   }
 };
 
+// Changes nothing. The rest of its Mutation still applies. Feature version 3.
+struct NoOperation {
+  using Format = FrozenValueFormat;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
+// A SetAttributes has the whole mode, and could undo a concurrent chmod. Feature version 3.
+struct ClearSetgid {
+  using Format = FrozenValueFormat;
+  InodeId inode;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kChanges, Deduplication::kBySequence, FollowUpLeases::kRequested,
+            OperationTargets{{OperationTarget::kPermissions, inode}}};
+  }
+};
+
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
-                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation>;
+                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);
