@@ -30,6 +30,7 @@ constexpr auto kErrors = std::to_array<ErrorDescription>({
     {ErrorCode::kVolumeHeld, "volume is held for a snapshot", EIO},
     {ErrorCode::kOverloaded, "server is overloaded", EIO},
     {ErrorCode::kRecallNeeded, "file is leased to another host", EIO},
+    {ErrorCode::kUploadMissing, "direct upload is missing", EIO},
     {ErrorCode::kStale, "stale handle", ESTALE},
     {ErrorCode::kInvalidArgument, "invalid argument", EINVAL},
     {ErrorCode::kNotFound, "not found", ENOENT},
@@ -68,7 +69,8 @@ int ConvertToErrno(ErrorCode code) { return DescribeError(code).error_number; }
 bool IsRetryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kNotLeader ||
          code == ErrorCode::kFenced || code == ErrorCode::kVolumeMoved || code == ErrorCode::kStaleEpoch ||
-         code == ErrorCode::kVolumeHeld || code == ErrorCode::kOverloaded || code == ErrorCode::kRecallNeeded;
+         code == ErrorCode::kVolumeHeld || code == ErrorCode::kOverloaded || code == ErrorCode::kRecallNeeded ||
+         code == ErrorCode::kUploadMissing;
 }
 
 std::string Status::ToString() const { return message.empty() ? std::string(GetErrorName(code)) : message; }

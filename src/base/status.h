@@ -51,7 +51,8 @@ enum class ErrorCode : uint8_t {
   kConflict,    // The condition of a conditional update did not hold.
   kVolumeHeld,  // The volume takes no mutations during a snapshot cut. This attempt had no effect; retry on any server.
   kOverloaded,  // The server is healthy, but has refused this attempt, which had no effect. Retry after a backoff.
-  kRecallNeeded,  // Another session has a write lease or lock delegation. This attempt had no effect.
+  kRecallNeeded,   // Another session has a write lease or lock delegation. This attempt had no effect.
+  kUploadMissing,  // The gateway cannot use a direct upload. This attempt had no effect; send the data with the next.
 };
 
 std::string_view GetErrorName(ErrorCode code);

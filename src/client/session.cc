@@ -165,6 +165,19 @@ Task<Result<MutationResult>> Session::SendAttempt(ServerPool::Attempts& attempts
   co_return result;
 }
 
+Task<Result<MutationResult>> Session::SendDirectWrite(ServerPool::Attempts& attempts, MutateRequest& request,
+                                                      ObjectRange upload) {
+  BufferList data = std::exchange(request.data, {});
+  request.uploaded_range = upload;
+  Result<MutationResult> result = co_await SendAttempt(attempts, request);
+  request.uploaded_range.reset();
+  request.data = std::move(data);
+  // A gateway of 0.2 answers kStaleEpoch instead.
+  if (result.code() != ErrorCode::kUploadMissing && result.code() != ErrorCode::kStaleEpoch) co_return result;
+  direct_writer_.RecordFailure();
+  co_return co_await SendAttempt(attempts, request);
+}
+
 // Each of these queries recalls what it finds. Their errors are left for the next attempt of the mutation to report.
 Task<Status> Session::WaitForRecalls(const Operation& operation) {
   if (const auto* set = std::get_if<SetLock>(&operation)) {
@@ -190,16 +203,9 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
   const size_t data_size = request.data.size();
   // Only the first attempt can use an upload.
   if (direct_writer_.PrepareUpload(data_size)) co_await direct_writer_.WaitForReservation();
-  request.uploaded_range = direct_writer_.TryUpload(request.data);
-  BufferList uploaded_data = request.uploaded_range ? std::exchange(request.data, {}) : BufferList();
-  const auto finish_upload = [&] {
-    if (std::exchange(request.uploaded_range, std::nullopt)) {
-      request.data = std::exchange(uploaded_data, {});
-    }
-  };
-  const absl::Cleanup restore_data = finish_upload;
+  std::optional<ObjectRange> upload = direct_writer_.TryUpload(request.data);
 
-  for (ServerPool::Attempts attempts(pool_, request.uploaded_range ? 0 : spread_bytes);; finish_upload()) {
+  for (ServerPool::Attempts attempts(pool_, upload ? 0 : spread_bytes);; upload.reset()) {
     // Without failover the first generation stays, so that a write which waited through a fence fails.
     const Result<Generation> generation =
         allows_failover || !request.generation ? co_await GetGeneration(attempts) : request.generation;
@@ -207,17 +213,14 @@ Task<Result<MutationResult>> Session::MutateWithRetries(MutateRequest& request, 
     if (error.code == ErrorCode::kFenced) fence_error = error;
     if (generation.ok()) {
       request.generation = *generation;
-      Result<MutationResult> result = co_await SendAttempt(attempts, request);
+      Result<MutationResult> result =
+          co_await (upload ? SendDirectWrite(attempts, request, *upload) : SendAttempt(attempts, request));
       if (result.ok()) {
         transfer.Finish(data_size);
         co_return result;
       }
       error = result.status();
       if (error.code == ErrorCode::kRecallNeeded || error.code == ErrorCode::kVolumeHeld) transfer.Release();
-      if (request.uploaded_range && error.code == ErrorCode::kStaleEpoch) {
-        direct_writer_.RecordFailure();
-        continue;
-      }
       is_outcome_unknown |= error.code == ErrorCode::kOutcomeUnknown;
       if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kVolumeMoved) {
         generations_.erase(attempts.address());

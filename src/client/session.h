@@ -57,6 +57,9 @@ class Session {
   // Waits for the recalls that `operation` needs. kWouldBlock if it is a lock that cannot be granted.
   Task<Status> WaitForRecalls(const Operation& operation);
   Task<Result<MutationResult>> SendAttempt(ServerPool::Attempts& attempts, MutateRequest& request);
+  // An attempt that names `upload` in place of the request's data, or sends the data if the upload has failed.
+  Task<Result<MutationResult>> SendDirectWrite(ServerPool::Attempts& attempts, MutateRequest& request,
+                                               ObjectRange upload);
 
   ServerPool& pool_;
   ViewReader& reader_;

@@ -4,8 +4,9 @@ namespace rowan {
 namespace {
 
 bool IsServiceFailure(ErrorCode code) {
-  // At a gateway, kStaleEpoch only means that a host's upload has not reached the stores.
-  if (code == ErrorCode::kRecallNeeded || code == ErrorCode::kStaleEpoch) return false;
+  // A host of 0.2 gets kStaleEpoch in place of kUploadMissing.
+  if (code == ErrorCode::kRecallNeeded || code == ErrorCode::kUploadMissing || code == ErrorCode::kStaleEpoch)
+    return false;
   return IsRetryable(code) || code == ErrorCode::kCorrupt || code == ErrorCode::kIoError || code == ErrorCode::kNoSpace;
 }
 

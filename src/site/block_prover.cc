@@ -23,7 +23,7 @@ Task<Result<ProvenPages>> BlockProver::ReadPages(ReadProvenPagesRequest request)
   const SharedBlockId& block = request.block;
   ROWAN_CO_RETURN_IF_ERROR(block.CheckPages(request.pages));
   if (request.key_id != ComputeChecksum(signer_.public_key())) {
-    co_return MakeError(ErrorCode::kStaleEpoch, "key_id {} is not that of this site's key", request.key_id);
+    co_return MakeError(ErrorCode::kUnavailable, "key_id {} is not that of this site's key", request.key_id);
   }
   const View view{block.volume, request.snapshot};
   ROWAN_CO_RETURN_IF_ERROR(co_await CheckContent(view, block));

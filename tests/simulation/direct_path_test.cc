@@ -181,7 +181,7 @@ TEST_F(DirectPathTest, UploadedDataSurvivesAPowerLossAndAWipedStore) {
 }
 
 TEST_F(DirectPathTest, CommitNeedsAWriteQuorumOfUploads) {
-  EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/4), HasCode(ErrorCode::kStaleEpoch));
+  EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/4), HasCode(ErrorCode::kUploadMissing));
   EXPECT_EQ(Run(writer_->reader().RunQuery(GetAttributesQuery{file_}))->size, 0);
   EXPECT_THAT(UploadAndCommit(*writer_, Reserve(), /*fragment_count=*/5), IsOk());
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
@@ -189,7 +189,7 @@ TEST_F(DirectPathTest, CommitNeedsAWriteQuorumOfUploads) {
 
 TEST_F(DirectPathTest, ReservedIdServesOnlyItsClientOnceAndInTime) {
   SimulatedClient& other = MountVolume();
-  const auto is_refused = HasCode(ErrorCode::kStaleEpoch);
+  const auto is_refused = HasCode(ErrorCode::kUploadMissing);
   UploadReservation reservation = Reserve();
   EXPECT_THAT(UploadAndCommit(other, reservation), is_refused);
   EXPECT_THAT(UploadAndCommit(*writer_, reservation), IsOk());

@@ -115,7 +115,7 @@ struct ReadProvenPagesRequest {
   SharedBlockId block;
   PageMask pages = 0;
   bool needs_proof = false;
-  // As in CacheGroupCaller. kStaleEpoch if the site has another key, with which no member could verify the proof.
+  // As in CacheGroupCaller. kUnavailable if the site has another key, with which no member could verify the proof.
   uint64_t key_id = 0;
 
   size_t GetMaxReplySize() const { return std::popcount(pages) * kSharedPageBytes; }

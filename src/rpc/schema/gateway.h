@@ -93,8 +93,8 @@ struct MutateRequest {
   LeaseReturn lease_return;
 
   static constexpr size_t kBaseFieldCount = 5;
-  // Instead of `data`: a whole object whose fragments the client is uploading (direct_path.h). kStaleEpoch if its id is
-  // not reserved or too few fragments arrive; the client then sends `data`.
+  // Instead of `data`: a whole object whose fragments the client is uploading (direct_path.h). kUploadMissing if its id
+  // is not reserved or too few fragments arrive; the client then sends `data`.
   std::optional<ObjectRange> uploaded_range;
 
   size_t GetDataSize() const { return uploaded_range ? uploaded_range->length : data.size(); }
