@@ -5,6 +5,7 @@
 #include "node/directory_identity.h"
 #include "runtime/record_file.h"
 #include "simulation/cluster_load.h"
+#include "simulation/scenario.h"
 
 namespace rowan {
 namespace {
@@ -64,6 +65,20 @@ TEST_P(UpgradeTest, RollingUpgradeAndDowngradeGiveNoError) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UpgradeTest, testing::Values(1, 2, 3));
+
+class NewOperationTest : public ScenarioTest, public testing::WithParamInterface<FeatureVersion> {};
+
+TEST_P(NewOperationTest, HasTheSameEffectBeforeAndAfterAnUpgrade) {
+  StartCluster({.configure = [](NodeConfig& config) { config.meta.catalog.initial_feature_version = GetParam(); }});
+  VolumeClient& client = MountVolume().volume();
+  ASSERT_EQ(client.feature_version(), GetParam());
+  const InodeId file = Run(client.Mutate(CreateInode{kRootInode, "file", S_IFREG | 06640}))->attributes->inode;
+  ASSERT_THAT(Run(client.Mutate(NoOperation{})), IsOk());
+  ASSERT_THAT(Run(client.Mutate(ClearSetgid{file})), IsOk());
+  EXPECT_EQ(Run(client.reader().RunQuery(GetAttributesQuery{file}))->mode, S_IFREG | 04640);
+}
+
+INSTANTIATE_TEST_SUITE_P(FeatureVersions, NewOperationTest, testing::Values(kFeatureVersion2, kFeatureVersion3));
 
 }  // namespace
 }  // namespace rowan
