@@ -67,4 +67,6 @@ One local cluster, on 32 shared cores at a load average of 35 to 55. Five altern
 A writer that kept its lease stopped buffering 1 to 3 s after the stores fell below 2 GiB.
 
 The kernel sends RELEASE without waiting, so nothing orders a temporary file's `CloseFile` before the program's next write.
-The write must first reach the stores, however. With room for only one file, none of 6,000 rounds got `EDQUOT`.
+We first relied on the write having to reach the stores: with room for only one file, none of 6,000 rounds got `EDQUOT`. On a
+saturated machine the two-mount model then found one. So FLUSH, for which `close` waits, now sends `UnchargeFile` if the file has
+no name. It cannot send `CloseFile`: another descriptor may still be writing, and the file may just have been linked (I17).

@@ -73,6 +73,7 @@ void RemoveInodeLocks(LiveVolume& volume, InodeId inode);
 
 // unfinished_files.cc
 OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
+OperationResult ApplyOperation(const OperationContext& context, const UnchargeFile& operation);
 OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
 
 // write_leases.cc

@@ -87,6 +87,7 @@ class SquashPolicy {
   Status Restrict(DeletePin&) { return {}; }
   Status Restrict(MarkImport&) { return {}; }
   Status Restrict(NoOperation&) { return {}; }
+  Status Restrict(UnchargeFile&) { return {}; }
 
  private:
   std::optional<Attributes> QueryAttributes(const Query& query) {

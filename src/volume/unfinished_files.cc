@@ -288,6 +288,12 @@ OperationResult ApplyOperation(const OperationContext& context, const CloseFile&
   return MakeResult(*file);
 }
 
+OperationResult ApplyOperation(const OperationContext& context, const UnchargeFile& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, context.volume.LoadInode(operation.inode));
+  UnchargeIfUnlinked(context, *file);
+  return MutationResult{};
+}
+
 OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation) {
   LiveVolume& volume = context.volume;
   if (operation.path.size() > kMaxPathBytes) {

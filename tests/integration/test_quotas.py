@@ -93,6 +93,19 @@ def test_closed_temporary_files_do_not_count(shots_cluster, options):
             file.write(bytes(3 * MIB))
 
 
+@in_both_modes
+@pytest.mark.parametrize("is_anonymous", [False, True], ids=["unlinked", "anonymous"])
+def test_other_host_has_the_room_of_a_temporary_file_when_close_returns(shots_cluster, options, is_anonymous):
+    shots_cluster.run("volume", "resize", "shots", "--quota", "4M")
+    root, other_root = shots_cluster.mount("shots", *options).path, shots_cluster.mount("shots").path
+    for _ in range(10):
+        with tempfile.TemporaryFile(dir=root) if is_anonymous else open(root / "temporary", "wb") as file:
+            (root / "temporary").unlink(missing_ok=True)
+            file.write(bytes(3 * MIB))
+        status = os.statvfs(other_root)
+        assert status.f_bavail * status.f_frsize > 2 * MIB
+
+
 @pytest.mark.parametrize("is_anonymous", [False, True], ids=["unlinked", "anonymous"])
 def test_lowered_quota_applies_to_a_leased_file_without_a_name(shots_cluster, is_anonymous):
     shots_cluster.run("volume", "resize", "shots", "--quota", "1G")

@@ -230,6 +230,7 @@ Task<Status> LiveFileSystem::CopyFileRange(fuse_req_t request, fuse_ino_t source
     target_file->RecordFailure(UnfinishedCause::kWriteFailed);
   }
   ROWAN_CO_ASSIGN_OR_RETURN(const MutationResult result, std::move(copied));
+  target_file->RecordResult(result);
   if (result.range.length > 0) {
     co_await page_cache_.PrepareExtension(copy.target_inode, target_offset + result.range.length);
   }

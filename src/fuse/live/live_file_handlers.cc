@@ -184,15 +184,22 @@ Task<Status> LiveFileSystem::Flush(fuse_req_t request, fuse_ino_t node, fuse_fil
   const auto open_file = FindOpenFile(node);
   open_file->RecordDescriptorClose(fuse_req_ctx(request)->pid);
   ROWAN_CO_RETURN_IF_ERROR(co_await open_file->RemoveProcessLocks(file.lock_owner));
-  co_return open_file->IsWritable(file.fh) ? co_await Sync(request, node, 0, file) : ReplySuccess(request);
+  if (!open_file->IsWritable(file.fh)) co_return ReplySuccess(request);
+  ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
+  co_await open_file->UnchargeIfNameless();
+  co_return ReplySuccess(request);
 }
 
 Task<Status> LiveFileSystem::Sync(fuse_req_t request, fuse_ino_t node, int /*is_data_only*/, fuse_file_info file) {
   const auto open_file = FindOpenFile(node);
-  page_cache_.RecordWriterReturn(open_file->inode(), fuse_req_ctx(request)->pid);
-  ROWAN_CO_RETURN_IF_ERROR(co_await open_file->Flush());
-  ROWAN_CO_RETURN_IF_ERROR(open_file->CheckHandle(file.fh));
+  ROWAN_CO_RETURN_IF_ERROR(co_await SaveChanges(request, *open_file, file.fh));
   co_return ReplySuccess(request);
+}
+
+Task<Status> LiveFileSystem::SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle) {
+  page_cache_.RecordWriterReturn(file.inode(), fuse_req_ctx(request)->pid);
+  ROWAN_CO_RETURN_IF_ERROR(co_await file.Flush());
+  co_return file.CheckHandle(handle);
 }
 
 Task<Status> LiveFileSystem::Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file) {

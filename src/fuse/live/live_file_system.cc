@@ -127,6 +127,9 @@ Task<Result<MutationResult>> LiveFileSystem::Mutate(fuse_req_t request, Operatio
   resolver_.RecordMutation(operation, *result);
   kernel_permissions_.RecordMutation(operation, *result);
   moved_directories_.RecordMutation(operation, *result);
+  if (const auto file = result->attributes ? FindOpenFile(result->attributes->inode.value()) : nullptr) {
+    file->RecordResult(*result);
+  }
   co_return result;
 }
 

@@ -97,6 +97,7 @@ class LiveFileSystem final : public FileSystem {
   Task<Status> Flush(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   Task<Status> Sync(fuse_req_t request, fuse_ino_t node, int is_data_only, fuse_file_info file);
   Task<Status> Release(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
+  Task<Status> SaveChanges(fuse_req_t request, OpenFile& file, uint64_t handle);
   Task<> RemoveHandle(InodeId inode, uint64_t handle);
   Task<Status> TestRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range);
   Task<Status> SetRangeLock(fuse_req_t request, fuse_ino_t node, fuse_file_info file, struct flock range, int waits);

@@ -139,12 +139,24 @@ Task<Status> OpenFile::Finish() {
   co_return Status{};
 }
 
+void OpenFile::RecordResult(const MutationResult& result) {
+  // A buffered write has no version, and its link count may be old.
+  if (result.attributes && (result.version || !is_nameless_)) is_nameless_ = result.attributes->link_count == 0;
+}
+
+Task<> OpenFile::UnchargeIfNameless() {
+  if (is_nameless_ && state_.is_unfinished && client_.feature_version() >= kFeatureVersion3) {
+    std::ignore = co_await client_.Mutate(UnchargeFile{inode_});  // After a failure, Finish does it.
+  }
+}
+
 Task<Status> OpenFile::Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer) {
   co_await BeginChange(thread_id);
   absl::Cleanup on_failure = [this] { RecordFailure(UnfinishedCause::kWriteFailed); };
-  const Status status =
-      (co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data))))
-          .status();
+  const Result<MutationResult> result =
+      co_await (may_buffer ? client_.WriteBuffered(write, std::move(data)) : client_.Write(write, std::move(data)));
+  if (result.ok()) RecordResult(*result);
+  const Status status = result.status();
   // The caller repeats a conditional write.
   if (status.ok() || status.code == ErrorCode::kConflict) std::move(on_failure).Cancel();
   co_return status;

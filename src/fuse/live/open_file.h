@@ -43,6 +43,11 @@ class OpenFile {
   void RecordPageFault(pid_t thread_id, uint64_t handle);
   // Tells the volume that the writing has ended, and whether it was cut short.
   Task<Status> Finish();
+  // For the result of a change of this file.
+  void RecordResult(const MutationResult& result);
+  // Returns a temporary file's quota before `close` does. The kernel does not wait for the RELEASE that leads to
+  // Finish.
+  Task<> UnchargeIfNameless();
 
   Task<Status> Write(pid_t thread_id, WriteData write, Buffer data, bool may_buffer);
   Task<Result<MutationResult>> Truncate(pid_t thread_id, uid_t user_id, bool is_writable, bool clears_privilege_bits);
@@ -106,6 +111,7 @@ class OpenFile {
   State state_{inode_};
   RetainedRecord record_{client_.retained_memory(), RecordKind::kOpenFile};
   bool is_page_cached_ = false;
+  bool is_nameless_ = false;
   // Concurrent mutations apply in any order, so a change waits for a CloseFile that is in flight.
   Semaphore finish_mutex_{1};
 

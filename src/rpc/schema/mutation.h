@@ -367,10 +367,22 @@ struct ClearSetgid {
   }
 };
 
+// If the file has no name, its data stops counting towards quotas, as after a CloseFile. Unlike that, it is harmless
+// while the file is still being written. Feature version 3.
+struct UnchargeFile {
+  using Format = FrozenValueFormat;
+  InodeId inode;
+
+  OperationProperties GetProperties() const {
+    return {RequiredGrant::kWrite, FileEffect::kNone, Deduplication::kBySequence, FollowUpLeases::kNone,
+            OperationTargets()};
+  }
+};
+
 using Operation =
     std::variant<OpenSession, CloseSession, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetAttributes, WriteData,
                  AllocateRange, CopyRange, SetXattr, SetLock, CloseFile, CreatePin, DeletePin, MarkImport,
-                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid>;
+                 CommitAttributes, ReturnWriteLease, ReturnLockDelegation, NoOperation, ClearSetgid, UnchargeFile>;
 
 inline OperationProperties GetProperties(const Operation& operation) {
   return std::visit([](const auto& typed) { return typed.GetProperties(); }, operation);
