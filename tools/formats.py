@@ -119,7 +119,7 @@ def read_encoded_types(source_directory: Path) -> Definitions:
         for name in IDENTIFIER_PATTERN.findall(" ".join(STORED_TYPE_PATTERN.findall(path.read_text()))):
             if name not in LOG_ENTRY_TYPES:
                 name = qualify_names(definitions, class_name, name)
-                mark_use(qualify_names(definitions, path.parent.name, name), "stored")
+                mark_use(qualify_names(definitions, path.relative_to(source_directory).parts[0], name), "stored")
     return {name: definition for name, definition in sorted(definitions.items()) if definition.uses}
 
 
