@@ -61,7 +61,9 @@ def destroy_cluster(cluster):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    """Moves each long_running test to the start of a different worker's first batch."""
+    """Leaves guest_only tests to the guest, and starts each long_running test first, on a different worker."""
+    if "ROWAN_IS_GUEST" not in os.environ:
+        items[:] = [item for item in items if not item.get_closest_marker("guest_only")]
     worker_count = getattr(config, "workerinput", {}).get("workercount")
     if worker_count is None:
         return

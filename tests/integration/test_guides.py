@@ -56,8 +56,7 @@ def contains_text(path, text):
 
 @requires_root
 @pytest.mark.old_kernel
-@pytest.mark.skipif(os.environ.get("TMPDIR") != "/run/disk",
-                    reason="creates device-mapper devices, so it runs only in the guest of test_old_kernel.py")
+@pytest.mark.guest_only
 def test_guide_encrypts_the_disks_of_running_nodes(create_cluster):
     cluster = create_cluster(*SMALL_CLUSTER)
     prepare_script, move_script, reboot_script = read_scripts("encryption.md")

@@ -39,8 +39,8 @@ def list_guests():
 def test_marked_tests_pass_in_a_guest(tmp_path, path, keyword_expression):
     command = [sys.executable, "-m", "pytest", "-v", "-p", "no:cacheprovider", "-m", "old_kernel", "--color=no",
                "-k", keyword_expression, path]
-    exit_status = run_in_guest(KERNEL_PACKAGE, command, SOURCE_DIRECTORY, {"ROWAN_BINARY": ROWAN_BINARY},
-                               tmp_path / "console")
+    environment = {"ROWAN_BINARY": ROWAN_BINARY, "ROWAN_IS_GUEST": 1}
+    exit_status = run_in_guest(KERNEL_PACKAGE, command, SOURCE_DIRECTORY, environment, tmp_path / "console")
     print(console := (tmp_path / "console").read_text(errors="replace"))
     assert exit_status == 0 and not re.search(r"\d+ skipped", console)
 
