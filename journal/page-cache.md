@@ -136,5 +136,11 @@ after a fault has read a padded page. Another host had meanwhile truncated the f
 and one came during each search of `/proc`. The simulator reproduces it. Now only a page that ends below the new size causes a
 repetition, and the growth then continues to the file's current size.
 
-That is not possible where the kernel takes the size unconditionally: after this host's write, SETATTR, LINK or CREATE. These still wait
+That is not possible where the kernel takes the size unconditionally: after this host's write or CREATE. These still wait
 for a pause in the faults, or for the file to grow again.
+
+## Replies that the kernel never discards
+
+On a saturated machine, copies beside a loop of `link` still had zeros in some runs. The kernel takes the size in the reply to LINK or
+SETATTR however old it is, so one that was applied after a short read raised the size over a padded page. Such a reply now repeats the
+size that the kernel has, and short reads and growths wait until it is applied.

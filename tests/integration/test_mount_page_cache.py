@@ -65,6 +65,9 @@ def call_link():
 def call_copy():
     os.copy_file_range(source, file, 1, 0, 0)
 
+def call_chmod():
+    os.fchmod(file, 0o644)
+
 def call_fstat():
     os.fstat(file)
 
@@ -207,7 +210,7 @@ def test_copies_of_a_file_that_another_host_rewrites_have_no_zeros(mounts, copie
                               copier_count) == 0
 
 
-@pytest.mark.parametrize("method", ["link", "copy", "truncate", "fault"])
+@pytest.mark.parametrize("method", ["link", "chmod", "copy", "truncate", "fault"])
 def test_copies_of_a_rewritten_file_have_no_zeros_beside_other_local_calls(mounts, method):
     (mounts[1] / "file").write_bytes(b"x")
     with start_python(INTERFERENCE_SCRIPT, mounts[0] / "file", method) as process:

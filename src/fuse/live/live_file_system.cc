@@ -147,7 +147,7 @@ Task<Status> LiveFileSystem::MutateAndReply(fuse_req_t request, Operation operat
 }
 
 Task<Status> LiveFileSystem::MutateAndReplyEntry(fuse_req_t request, Operation operation) {
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await MutateInode(request, std::move(operation)));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await MutateInode(request, std::move(operation)));
   co_await page_cache_.PrepareBindingReply(attributes);
   co_return ReplyEntry(request, MakeEntry(attributes, nodes_.GetNode(attributes.inode), 0));
 }
@@ -287,7 +287,7 @@ Task<Status> LiveFileSystem::ChangeAttributes(fuse_req_t request, fuse_ino_t nod
     co_await RecordExtension(node);
     co_await page_cache_.PrepareTruncation(change.inode, *change.size);
   }
-  ROWAN_CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await CommitAttributes(request, change));
+  ROWAN_CO_ASSIGN_OR_RETURN(Attributes attributes, co_await CommitAttributes(request, change));
   page_cache_.RecordWriterReturn(change.inode, fuse_req_ctx(request)->pid);
   if (!change.size) co_await page_cache_.PrepareBindingReply(attributes);
   page_cache_.RecordExactSize(attributes);

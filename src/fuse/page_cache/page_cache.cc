@@ -201,9 +201,24 @@ Task<> PageCache::PrepareReply(Attributes attributes, bool is_for_seek) {
                  : PrepareReplyOfClosedFile(attributes));
 }
 
-Task<> PageCache::PrepareBindingReply(Attributes attributes) {
+// The reply repeats the size that the kernel already has, and no short read or growth may pass it.
+Task<> PageCache::PrepareBindingReply(Attributes& attributes) {
+  if (!S_ISREG(attributes.mode)) co_return;
   const auto file = FindFile(attributes.inode);
-  co_await (file ? Synchronize(file, attributes, Purpose::kReply, /*is_binding=*/true) : PrepareReply(attributes));
+  if (!file) {
+    co_await PrepareReplyOfClosedFile(attributes);
+    const auto opened = FindFile(attributes.inode);
+    KernelInode& inode = opened ? *opened : FindOrAddClosedFile(attributes);
+    if (inode.has_had_other_size) inode.replies.AddCurrentReply({.old_size = attributes.size});
+    co_return;
+  }
+  co_await Synchronize(file, attributes, Purpose::kSizeRefresh);
+  const Semaphore::Permit permit = co_await LockFile(*file);
+  if (FindFile(file->inode) != file) co_return co_await PrepareBindingReply(attributes);
+  attributes.size = file->size.bytes;
+  if (!file->was_readable) co_return;
+  file->replies.AddCurrentReply({.old_size = attributes.size});
+  file->replies.AddCurrentReply({.zeroed_offset = attributes.size});
 }
 
 Task<> PageCache::PrepareRefreshReply(Attributes& attributes) {

@@ -33,7 +33,7 @@ class PageCache {
   // the reply's.
   Task<> PrepareReply(Attributes attributes, bool is_for_seek = false);
   // The same for SETATTR and LINK, whose size no notification makes the kernel ignore.
-  Task<> PrepareBindingReply(Attributes attributes);
+  Task<> PrepareBindingReply(Attributes& attributes);
   // The same for a GETATTR of Kernel::RefreshInode. While a short read waits for a lower size, it sets that size.
   Task<> PrepareRefreshReply(Attributes& attributes);
   // Raises the kernel's size if the file has grown.
