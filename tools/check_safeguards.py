@@ -33,13 +33,13 @@ def return_early(path: str, function_head: str, statement: str) -> Edit:
 
 SAFEGUARDS = {
     "generation-check": [
-        Edit("src/volume/shard_execution.cc", "command, attachment_status)", "command, Status())"),
-        return_early("src/volume/object_lifecycle.cc",
+        Edit("src/volume/shard/shard_execution.cc", "command, attachment_status)", "command, Status())"),
+        return_early("src/volume/shard/object_lifecycle.cc",
                      "CheckCommittable(Generation generation, const ObjectId& object) const {",
                      "return generation && object.generation == generation ? Status() : MakeError(ErrorCode::kFenced)"),
     ],
     "deduplication": [
-        Edit("src/volume/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),
+        Edit("src/volume/operations/sessions.cc", "session.exists() && !IsRetryable(result.code())", "false"),
     ],
     "abandoned-sequences": [
         Edit("src/client/session.cc", "AbandonMutation(sequence, opens_file);", "std::ignore = opens_file;"),
@@ -55,7 +55,7 @@ SAFEGUARDS = {
              "count(reports_, expected.node, &TermReport::node)"),
     ],
     "object-watermark": [
-        Edit("src/volume/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)", "is_foreign || true"),
+        Edit("src/volume/shard/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)", "is_foreign || true"),
     ],
     "epoch-seal": [
         return_early("src/store/store_server.cc", "CheckEpoch(const PutObjectRequest& request) const {", "return {}"),
@@ -90,7 +90,7 @@ SAFEGUARDS = {
         Edit("src/runtime/log_appender.cc", "Durability::kSynced", "Durability::kBuffered"),
     ],
     "request-history": [
-        Edit("src/volume/shard_execution.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
+        Edit("src/volume/shard/shard_execution.cc", "if (recorded != nullptr)", "if (recorded != nullptr && false)"),
     ],
     "witness-propagation": [
         Edit("src/catalog/node_monitor.cc", "RecordCommitPoint(status);", "RecordCommitPoint({status.group});"),

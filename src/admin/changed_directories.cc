@@ -1,7 +1,7 @@
 #include "admin/changed_directories.h"
 
 #include "rpc/schema/catalog.h"
-#include "volume/replica_volume.h"
+#include "volume/replica/replica_volume.h"
 
 namespace rowan {
 namespace {

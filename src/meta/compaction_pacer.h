@@ -2,7 +2,7 @@
 #pragma once
 
 #include "rpc/schema/store_fills.h"
-#include "volume/shard_garbage.h"
+#include "volume/shard/shard_garbage.h"
 
 namespace rowan {
 

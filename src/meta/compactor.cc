@@ -1,7 +1,7 @@
 #include "meta/compactor.h"
 
 #include "base/log.h"
-#include "volume/chunk.h"
+#include "volume/map/chunk.h"
 
 namespace rowan {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "raft/released_layout.h"
-#include "volume/shard_commands.h"
+#include "volume/shard/shard_commands.h"
 
 namespace rowan {
 

@@ -3,7 +3,7 @@
 
 #include "cluster/cluster_view.h"
 #include "raft/raft_host.h"
-#include "volume/shard_state.h"
+#include "volume/shard/shard_state.h"
 
 namespace rowan {
 

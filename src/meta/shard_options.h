@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 #include "lease/lease_authority.h"
-#include "volume/shard_state.h"
+#include "volume/shard/shard_state.h"
 
 namespace rowan {
 

@@ -19,7 +19,7 @@
 #include "runtime/batcher.h"
 #include "site/block_set.h"
 #include "site/site_options.h"
-#include "volume/snapshot_replica.h"
+#include "volume/replica/snapshot_replica.h"
 
 namespace rowan {
 

@@ -4,7 +4,7 @@
 #include "object_log/object_log.h"
 #include "runtime/disk.h"
 #include "store_client/payload_client.h"
-#include "volume/map_options.h"
+#include "volume/map/map_options.h"
 
 namespace rowan {
 

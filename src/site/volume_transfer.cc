@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "payload/block_checksums.h"
 #include "rpc/schema/site.h"
-#include "volume/chunk.h"
+#include "volume/map/chunk.h"
 
 namespace rowan {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "runtime/disk.h"
 #include "runtime/posix_runtime.h"
-#include "volume/shard_state.h"
+#include "volume/shard/shard_state.h"
 
 namespace rowan {
 namespace {

@@ -40,7 +40,7 @@ def test_incompatible_change_is_found(tmp_path, file_name, old_text, new_text, e
 @pytest.mark.parametrize("file_name, name, expected_count", [
     ("rpc/schema/shard.h", "AttachRequest", 0),
     ("rpc/schema/shard.h", "Relocation", 1),
-    ("volume/shard_commands.h", "AttachCommand", 1),
+    ("volume/shard/shard_commands.h", "AttachCommand", 1),
 ])
 def test_new_field_is_noticed_only_if_it_reaches_a_disk(tmp_path, file_name, name, expected_count):
     current = formats.read_encoded_types(formats.REPOSITORY / "src")

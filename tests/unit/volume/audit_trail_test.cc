@@ -4,8 +4,8 @@
 #include <linux/posix_acl_xattr.h>
 
 #include "unit/volume/test_shard.h"
-#include "volume/audit_state.h"
-#include "volume/keys.h"
+#include "volume/map/keys.h"
+#include "volume/operations/audit_state.h"
 
 namespace rowan {
 namespace {

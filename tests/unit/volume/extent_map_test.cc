@@ -5,7 +5,7 @@
 #include "rpc/schema/extents_checksum.h"
 #include "unit/volume/file_model.h"
 #include "unit/volume/test_shard.h"
-#include "volume/chunk.h"
+#include "volume/map/chunk.h"
 
 namespace rowan {
 namespace {

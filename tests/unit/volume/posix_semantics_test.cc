@@ -3,7 +3,7 @@
 #include <set>
 
 #include "unit/volume/test_shard.h"
-#include "volume/posix_acl.h"
+#include "volume/operations/posix_acl.h"
 
 namespace rowan {
 namespace {

@@ -5,8 +5,8 @@
 #include "rpc/schema/snapshot_names.h"
 #include "unit/volume/file_model.h"
 #include "unit/volume/test_mirror.h"
-#include "volume/chunk.h"
-#include "volume/stored_value.h"
+#include "volume/map/chunk.h"
+#include "volume/map/stored_value.h"
 
 namespace rowan {
 namespace {

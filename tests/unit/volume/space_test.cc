@@ -1,4 +1,4 @@
-// What counts towards a quota, and the answers of volume/space_queries.cc.
+// What counts towards a quota, and the answers of volume/operations/space_queries.cc.
 #include <random>
 
 #include "unit/volume/test_mirror.h"

@@ -7,8 +7,8 @@
 #include <functional>
 #include <map>
 
-#include "volume/shard_state.h"
-#include "volume/snapshot_replica.h"
+#include "volume/replica/snapshot_replica.h"
+#include "volume/shard/shard_state.h"
 
 namespace rowan {
 

@@ -1,0 +1,92 @@
+#include "volume/backup/mirror_snapshots.h"
+
+#include "volume/operations/snapshots.h"
+
+namespace rowan::volume {
+namespace {
+
+// It stays restorable for a day, even if the source has purged its own.
+void DeleteCopy(const OperationContext& context, const std::string& name) {
+  std::ignore = SetSnapshotDeleted(context.volume, {.name = name, .is_deleted = true}, context.time);
+}
+
+// In `local_versions`, Version() stands for the live volume.
+bool CreateCopy(const OperationContext& context, const MirroredSnapshot& source,
+                std::map<Version, Version>& local_versions) {
+  LiveVolume& volume = context.volume;
+  if (const std::optional<NamedSnapshot> existing = FindNamedSnapshot(volume, source.name);
+      existing && existing->source_version) {
+    if (existing->source_version == source.source_version) {
+      return true;
+    }
+    DeleteCopy(context, source.name);
+  }
+  const auto local = local_versions.find(source.source_version);
+  // A deletion may have purged an earlier deleted snapshot.
+  if (local == local_versions.end() || (local->second && !volume.map.history().HasSnapshot(local->second)) ||
+      !CheckNewSnapshot(volume, source.name).ok()) {
+    return false;
+  }
+  local->second = AddNamedSnapshot(context, {.name = source.name,
+                                             .version = local->second,
+                                             .creation_time = source.creation_time,
+                                             .source_version = source.source_version});
+  return true;
+}
+
+void DeleteUnlistedCopies(const OperationContext& context, const std::vector<MirroredSnapshot>& listed_snapshots) {
+  std::set<std::string_view> names;
+  for (const MirroredSnapshot& snapshot : listed_snapshots) {
+    names.insert(snapshot.name);
+  }
+  for (const NamedSnapshot& snapshot : LoadNamedSnapshots(context.volume, /*lists_deleted=*/false)) {
+    if (snapshot.source_version && !names.contains(snapshot.name)) {
+      DeleteCopy(context, snapshot.name);
+    }
+  }
+}
+
+}  // namespace
+
+std::map<Version, Version> LoadLocalVersions(LiveVolume& volume) {
+  std::map<Version, Version> versions;
+  for (const bool is_deleted : {true, false}) {
+    for (const NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
+      if (snapshot.source_version) {
+        versions[snapshot.source_version] = snapshot.version;
+      }
+    }
+  }
+  return versions;
+}
+
+void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions) {
+  for (const bool is_deleted : {true, false}) {
+    for (NamedSnapshot& snapshot : LoadNamedSnapshots(volume, is_deleted)) {
+      const auto found = is_deleted ? source_versions.end() : source_versions.find(snapshot.name);
+      snapshot.source_version = found != source_versions.end() ? found->second : Version();
+      SaveNamedSnapshot(volume, snapshot, is_deleted);
+    }
+  }
+}
+
+std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
+                                                 const FinishMirrorRound& step) {
+  std::map<Version, Version> local_versions;
+  if (step.is_last_round) {
+    local_versions = LoadLocalVersions(context.volume);
+  }
+  local_versions[source_version] = Version();
+  std::vector<std::string> skipped_names;
+  for (const MirroredSnapshot& snapshot : step.snapshots) {
+    if (!CreateCopy(context, snapshot, local_versions)) {
+      skipped_names.push_back(snapshot.name);
+    }
+  }
+  if (step.is_last_round) {
+    DeleteUnlistedCopies(context, step.snapshots);
+  }
+  return skipped_names;
+}
+
+}  // namespace rowan::volume

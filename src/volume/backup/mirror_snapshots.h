@@ -1,0 +1,22 @@
+// A mirror's copies of its source's snapshots. Only they have NamedSnapshot::source_version, so the snapshots that were
+// taken on the mirror itself are never touched.
+#pragma once
+
+#include "rpc/schema/mirror.h"
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+// Creates and deletes copies as `step` says. The live volume has the content of the source's `source_version`. Returns
+// the names that could not be created.
+std::vector<std::string> UpdateMirroredSnapshots(const OperationContext& context, Version source_version,
+                                                 const FinishMirrorRound& step);
+
+// Maps the source's versions to the mirror's snapshots of them, including the deleted ones.
+std::map<Version, Version> LoadLocalVersions(LiveVolume& volume);
+
+// Makes the live snapshots in `source_versions` copies of those versions of a new source, and all others the volume's
+// own.
+void SetSnapshotSources(LiveVolume& volume, const std::map<std::string, Version>& source_versions);
+
+}  // namespace rowan::volume

@@ -1,0 +1,182 @@
+#include "volume/backup/mirror_source.h"
+
+#include "volume/map/difference.h"
+#include "volume/operations/unfinished_files.h"
+
+namespace rowan::volume {
+namespace {
+
+// The limits below are checked after each batch of this many records.
+constexpr size_t kBatchRecordCount = 32;
+constexpr size_t kMaxPageBytes = 512 * kKiB;
+// An interrupted round repeats whole pages.
+constexpr uint64_t kMaxPageDataBytes = 16 * kMiB;
+
+// Returns the parts of `extents` that no extent of `others` overlaps, counting only the pairs that `is_match` accepts.
+std::vector<ByteRange> SubtractExtents(std::span<const Extent> extents, std::span<const Extent> others, auto is_match) {
+  std::vector<ByteRange> ranges;
+  for (const Extent& extent : extents) {
+    uint64_t offset = extent.file_offset;
+    for (auto other = std::ranges::upper_bound(others, offset, {}, &Extent::GetEndOffset);
+         other != others.end() && other->file_offset < extent.GetEndOffset(); ++other) {
+      if (!is_match(extent, *other)) {
+        continue;
+      }
+      if (other->file_offset > offset) {
+        ranges.push_back({offset, other->file_offset - offset});
+      }
+      offset = other->GetEndOffset();
+    }
+    if (offset < extent.GetEndOffset()) {
+      ranges.push_back({offset, extent.GetEndOffset() - offset});
+    }
+  }
+  return ranges;
+}
+
+// The bytes of `file` in the chunks [first_index, end_index).
+ByteRange GetChunkRange(const Inode& file, uint64_t first_index, uint64_t end_index) {
+  const uint64_t offset = std::min(first_index * kChunkBytes, file.attributes.size);
+  return {offset, std::min(end_index * kChunkBytes, file.attributes.size) - offset};
+}
+
+class PageBuilder {
+ public:
+  PageBuilder(VolumeMap& map, Version base, Version target, MirrorPage& page)
+      : map_(map), base_(base), target_(target), page_(page) {}
+
+  bool IsFull() const { return page_bytes_ >= kMaxPageBytes || data_bytes_ >= kMaxPageDataBytes; }
+
+  // A change of xattrs also changes their inode, which carries them.
+  void AddChange(const RecordKey& key) {
+    if (key.kind == RecordKind::kChunk) {
+      AddChunk(key.inode, key.index);
+    } else if (key.kind == RecordKind::kEntry) {
+      AddEntry(key.inode, key.index);
+    } else if (key.kind == RecordKind::kInode) {
+      AddInode(key.inode);
+    }
+  }
+
+ private:
+  template <typename T>
+  const T* FindInBase(InodeId inode, uint64_t index = 0) {
+    return base_ ? map_.Find<T>(base_, inode, index) : nullptr;
+  }
+
+  // The ranges of `file` whose data may differ from the mirror's although their chunks are equal in both snapshots.
+  std::vector<ByteRange> ListUncertainRanges(const Inode& file) {
+    std::vector<ByteRange> ranges;
+    const Inode* old_file = FindInBase<Inode>(file.id());
+    if (old_file == nullptr || !S_ISREG(file.attributes.mode)) {
+      return ranges;
+    }
+    if (!IsLinked(old_file)) {
+      return {{0, file.attributes.size}};
+    }
+    for (const Inode* inode : {old_file, &file}) {
+      for (const ChunkRemoval& removal : inode->removals) {
+        ranges.push_back(GetChunkRange(file, removal.first_index, removal.end_index));
+      }
+    }
+    return ranges;
+  }
+
+  void AddChunk(InodeId id, uint64_t index) {
+    const Inode* file = map_.Find<Inode>(target_, id);
+    if (!IsLinked(file)) {
+      return;
+    }
+    const ByteRange range = GetChunkRange(*file, index, index + 1);
+    const auto contains_chunk = [&](const ByteRange& other) {
+      return other.offset <= range.offset && range.offset < other.offset + other.length;
+    };
+    if (std::ranges::any_of(ListUncertainRanges(*file), contains_chunk)) {
+      return;
+    }
+    const std::vector<Extent> extents = MapReader(map_, target_, target_).ListExtents(*file, range);
+    std::vector<Extent> old_extents;
+    if (const Inode* old_file = FindInBase<Inode>(id)) {
+      old_extents = MapReader(map_, base_, base_).ListExtents(*old_file, range);
+    }
+    for (const ByteRange& data : SubtractExtents(extents, old_extents, HaveSameSource)) {
+      AddRange(page_.data_ranges, id, data);
+      data_bytes_ += data.length;
+    }
+    for (const ByteRange& hole : SubtractExtents(old_extents, extents, [](const auto&...) { return true; })) {
+      AddRange(page_.changes.holes, id, hole);
+    }
+  }
+
+  void AddEntry(InodeId directory, uint64_t cookie) {
+    const Entry* entry = map_.Find<Entry>(target_, directory, cookie);
+    if (const Entry* named = entry != nullptr ? entry : FindInBase<Entry>(directory, cookie)) {
+      page_.changes.entries.push_back({directory, named->name, entry != nullptr ? entry->inode : InodeId()});
+      page_bytes_ += named->name.size();
+    }
+  }
+
+  void AddInode(InodeId id) {
+    const Inode* inode = map_.Find<Inode>(target_, id);
+    if (!IsLinked(inode)) {
+      if (IsLinked(FindInBase<Inode>(id))) {
+        page_.changes.inodes.push_back({{.inode = id}});
+      }
+      return;
+    }
+    MirroredInode& copy = page_.changes.inodes.emplace_back(inode->attributes, inode->parent, inode->name,
+                                                            inode->symlink_target, inode->entry_count);
+    copy.mark = FindSnapshotMark(map_, target_, *inode);
+    page_bytes_ += inode->EstimateHeapBytes();
+    if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(target_, id) : nullptr) {
+      copy.xattrs = xattrs->values;
+      page_bytes_ += xattrs->EstimateHeapBytes();
+    }
+    for (const ByteRange& range : ListUncertainRanges(*inode)) {
+      AddRange(page_.changes.holes, id, range);
+      AddRange(page_.sparse_ranges, id, range);
+    }
+  }
+
+  void AddRange(std::vector<FileRange>& ranges, InodeId inode, const ByteRange& range) {
+    FileRange* last = ranges.empty() ? nullptr : &ranges.back();
+    if (last != nullptr && last->inode == inode && last->range.offset + last->range.length == range.offset) {
+      last->range.length += range.length;
+    } else if (range.length > 0) {
+      ranges.push_back({inode, range});
+      page_bytes_ += sizeof(FileRange);
+    }
+  }
+
+  VolumeMap& map_;
+  const Version base_;
+  const Version target_;
+  MirrorPage& page_;
+  size_t page_bytes_ = 0;
+  uint64_t data_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<MirrorPage> ReadMirrorPage(VolumeMap& map, const ReadMirrorPageRequest& request, size_t max_record_count) {
+  const Version base = request.base_snapshot;
+  const Version target = request.target_snapshot;
+  ROWAN_RETURN_IF_ERROR(CheckDifferenceSnapshots(map.history(), base, target));
+  MirrorPage page{.next_cursor = request.cursor};
+  PageBuilder builder(map, base, target, page);
+  const size_t batch_size = std::min(kBatchRecordCount, max_record_count);
+  for (size_t examined_count = 0; examined_count < max_record_count; examined_count += batch_size) {
+    ROWAN_ASSIGN_OR_RETURN(DifferencePage batch,
+                           ReadDifferencePage(map.history(), base, target, page.next_cursor, batch_size));
+    for (const RecordChange& change : batch.changes) {
+      builder.AddChange(KeyReader(change.key).ReadRecordKey());
+    }
+    page.next_cursor = std::move(batch.next_cursor);
+    if (page.next_cursor.empty() || builder.IsFull()) {
+      break;
+    }
+  }
+  return page;
+}
+
+}  // namespace rowan::volume

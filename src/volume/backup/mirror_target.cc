@@ -1,0 +1,258 @@
+#include "volume/backup/mirror_target.h"
+
+#include "rpc/schema/snapshot_names.h"
+#include "volume/backup/mirror_snapshots.h"
+#include "volume/backup/revert.h"
+#include "volume/backup/staged_changes.h"
+#include "volume/map/extent_editor.h"
+#include "volume/map/reclamation.h"
+#include "volume/operations/snapshots.h"
+#include "volume/operations/unfinished_files.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kMaxCursorBytes = 256;
+// A promotion leaves this many inode numbers to the files that the source has created without sending them, so that a
+// later resync repeats none there (I1). A larger gap would soon leave the range that 32-bit programs can use.
+constexpr uint64_t kSkippedInodeCount = uint64_t{1} << 24;
+
+// Creates an empty file if the inode `id` has no link, because its data may arrive before its attributes. An unlinked
+// inode returns if the source has been reverted; all of its data then follows.
+Cached<Inode>& LoadOrCreateInode(const OperationContext& context, InodeId id) {
+  LiveVolume& volume = context.volume;
+  VolumeHeader& header = volume.header;
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  Attributes& attributes = inode->attributes;
+  if (!inode.exists()) {
+    attributes = {.inode = id, .mode = S_IFREG, .link_count = 1};
+    header.last_inode = std::max(header.last_inode, id);
+    ++header.usage.inode_count;
+  } else if (attributes.link_count == 0) {
+    if (std::exchange(inode->is_freed, false)) {
+      ++header.usage.inode_count;
+    } else {
+      // Nothing changes a mirror's inode after UnlinkStagedInode.
+      RemoveUnlinkedInode(volume, attributes.content_version);
+    }
+    attributes.link_count = 1;
+    ExtentEditor(volume, inode.value, context.feature_version).Resize(0);
+  }
+  attributes.content_version = ++header.version;
+  return inode;
+}
+
+void ApplyInode(const OperationContext& context, const MirroredInode& source) {
+  LiveVolume& volume = context.volume;
+  const InodeId id = source.attributes.inode;
+  if (source.attributes.link_count == 0) {
+    return UnlinkStagedInode(context, id);
+  }
+  Cached<Inode>& inode = LoadOrCreateInode(context, id);
+  ExtentEditor(volume, inode.value, context.feature_version).Resize(source.attributes.size);
+  volume.SetOwner(inode.value, source.attributes.user_id);
+  const Attributes previous = std::exchange(inode->attributes, source.attributes);
+  inode->attributes.allocated_bytes = previous.allocated_bytes;
+  inode->attributes.content_version = previous.content_version;
+  inode->attributes.has_xattrs = !source.xattrs.empty();
+  inode->attributes.write_lease_holder = SessionId();
+  inode->parent = source.parent;
+  inode->name = source.name;
+  inode->symlink_target = source.symlink_target;
+  inode->entry_count = source.entry_count;
+  ReplaceMarks(volume, inode.value, source.mark);
+  volume.SaveInode(inode);
+  if (previous.has_xattrs || !source.xattrs.empty()) {
+    Cached<Xattrs>& xattrs = volume.map.Load<Xattrs>(id);
+    xattrs->values = source.xattrs;
+    source.xattrs.empty() ? volume.map.Delete(xattrs) : volume.map.Save(xattrs);
+  }
+}
+
+void ApplyEntry(LiveVolume& volume, const MirroredEntry& source) {
+  Cached<Entry>& entry = volume.map.Load<Entry>(source.directory, ComputeCookie(source.directory, source.name));
+  entry.value = {source.name, source.inode};
+  source.inode ? volume.map.Save(entry) : volume.map.Delete(entry);
+}
+
+Status ValidateChanges(const MirrorChanges& changes) {
+  for (const MirroredInode& inode : changes.inodes) {
+    const Attributes& attributes = inode.attributes;
+    if (!attributes.inode || (attributes.inode == kRootInode && attributes.link_count == 0)) {
+      return MakeError(ErrorCode::kInvalidArgument, "inode {} cannot have {} links", attributes.inode,
+                       attributes.link_count);
+    }
+    ROWAN_RETURN_IF_ERROR(ValidateRange({0, attributes.size}));
+  }
+  for (const MirroredEntry& entry : changes.entries) {
+    ROWAN_RETURN_IF_ERROR(ValidateName(entry.name));
+  }
+  for (const FileRange& hole : changes.holes) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange(hole.range));
+  }
+  return {};
+}
+
+Status ApplyChanges(const OperationContext& context, MirrorRound& round, const ApplyMirrorChanges& step) {
+  LiveVolume& volume = context.volume;
+  if (step.page_number <= round.last_page_number) {
+    return {};
+  }
+  ROWAN_RETURN_IF_ERROR(ValidateChanges(step.changes));
+  round.last_page_number = step.page_number;
+  for (const MirroredInode& inode : step.changes.inodes) {
+    ApplyInode(context, inode);
+  }
+  for (const MirroredEntry& entry : step.changes.entries) {
+    ApplyEntry(volume, entry);
+  }
+  for (const FileRange& hole : step.changes.holes) {
+    Cached<Inode>& file = LoadOrCreateInode(context, hole.inode);
+    ExtentEditor(volume, file.value, context.feature_version).PunchHole(hole.range);
+    volume.SaveInode(file);
+  }
+  return {};
+}
+
+Status SaveCursor(MirrorRound& round, const std::string& cursor) {
+  if (cursor.size() > kMaxCursorBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "cursor has {} bytes, but the limit is {}", cursor.size(),
+                     kMaxCursorBytes);
+  }
+  round.cursor = cursor;
+  return {};
+}
+
+Status MakeSupersededError(const Mirror& mirror, uint64_t epoch) {
+  return MakeError(ErrorCode::kConflict, "another `rowan mirror` has taken over (epoch {}, not {})", mirror.epoch,
+                   epoch);
+}
+
+Status BeginRound(const OperationContext& context, Mirror& mirror, uint64_t epoch, const BeginMirrorRound& step) {
+  std::optional<MirrorRound>& round = mirror.round;
+  if (epoch != mirror.epoch + 1) {
+    const bool is_retry = epoch == mirror.epoch && round && round->session == step.session;
+    return is_retry ? Status() : MakeSupersededError(mirror, epoch);
+  }
+  if (round && step.staged_version == round->source_version && step.source_version > step.staged_version) {
+    round->staged_version = std::exchange(round->source_version, step.source_version);
+    round->source_time = step.source_time;
+    round->cursor.clear();
+  }
+  if (round ? step.source_version != round->source_version : step.source_version < mirror.source_version) {
+    return MakeError(ErrorCode::kConflict, "the mirror has version {} of its source, and cannot go on with version {}",
+                     round ? round->source_version : mirror.source_version, step.source_version);
+  }
+  if (!round) {
+    BeginStaging(context);
+    round = {step.source_version, step.source_time};
+  }
+  round->min_finish_version = std::max(round->min_finish_version, step.min_finish_version);
+  round->session = step.session;
+  round->last_page_number = 0;
+  mirror.epoch = epoch;
+  return {};
+}
+
+Result<std::vector<std::string>> FinishRound(const OperationContext& context, Mirror& mirror, const MirrorRound& round,
+                                             const FinishMirrorRound& step) {
+  LiveVolume& volume = context.volume;
+  if (volume.header.hold) {
+    return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
+  }
+  if (round.source_version < round.min_finish_version) {
+    return MakeError(ErrorCode::kConflict, "the round has data of version {}, so it cannot finish with version {}",
+                     round.min_finish_version, round.source_version);
+  }
+  mirror.source_version = round.source_version;
+  mirror.source_time = round.source_time;
+  mirror.round.reset();
+  // Otherwise a process that has seen the round unfinished could begin it again, from the previous version.
+  ++mirror.epoch;
+  volume.header.usage.quota_bytes = step.quota_bytes;
+  ReplaceImportMarks(volume, step.unfinished_imports);
+  PublishStagedChanges(volume);
+  if (step.is_last_round) {
+    volume.store().Put(volume.MakeKey(VolumeTable::kRecoveryCommands), EncodeToString(step.recovery_commands));
+  }
+  return UpdateMirroredSnapshots(context, mirror.source_version, step);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> ApplyMirrorStep(const OperationContext& context, uint64_t epoch,
+                                                 const MirrorStep& step) {
+  std::optional<Mirror>& mirror = context.volume.header.backup.mirror;
+  if (!mirror || mirror->is_promoted) {
+    return Status{ErrorCode::kNotPermitted,
+                  mirror ? "the mirror has been promoted, and is never overwritten" : "the volume is not a mirror"};
+  }
+  if (const auto* begin = std::get_if<BeginMirrorRound>(&step)) {
+    ROWAN_RETURN_IF_ERROR(BeginRound(context, *mirror, epoch, *begin));
+  } else if (!mirror->round && epoch + 1 == mirror->epoch) {
+    // The round of this epoch has finished, so the step is a duplicate.
+  } else if (!mirror->round || epoch != mirror->epoch) {
+    return MakeSupersededError(*mirror, epoch);
+  } else if (const auto* changes = std::get_if<ApplyMirrorChanges>(&step)) {
+    ROWAN_RETURN_IF_ERROR(ApplyChanges(context, *mirror->round, *changes));
+  } else if (const auto* checkpoint = std::get_if<SaveMirrorCursor>(&step)) {
+    ROWAN_RETURN_IF_ERROR(SaveCursor(*mirror->round, checkpoint->cursor));
+  } else {
+    return FinishRound(context, *mirror, *mirror->round, std::get<FinishMirrorRound>(step));
+  }
+  return std::vector<std::string>();
+}
+
+MirrorRound* FindMirrorRound(LiveVolume& volume, SessionId session) {
+  std::optional<Mirror>& mirror = volume.header.backup.mirror;
+  return mirror && mirror->round && mirror->round->session == session ? &*mirror->round : nullptr;
+}
+
+OperationResult ApplyMirrorWrite(const OperationContext& context, MirrorRound& round, const WriteData& write) {
+  LiveVolume& volume = context.volume;
+  const Extent extent{write.offset, write.payload.range};
+  const ByteRange range{write.offset, extent.source.length};
+  ROWAN_RETURN_IF_ERROR(ValidatePayload(volume, write.payload));
+  ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+  Cached<Inode>& file = LoadOrCreateInode(context, write.inode);
+  ExtentEditor(volume, file.value).ReplaceRange(range, {&extent, 1}, write.payload.object_size);
+  file->attributes.size = std::max(file->attributes.size, extent.GetEndOffset());
+  volume.SaveInode(file);
+  round.copied_bytes += range.length;
+  return MutationResult{.range = range};
+}
+
+Status PromoteMirror(const OperationContext& context) {
+  std::optional<Mirror>& mirror = context.volume.header.backup.mirror;
+  LiveVolume& volume = context.volume;
+  if (BackupState& backup = volume.header.backup; backup.is_demoted || (backup.revert && backup.revert->is_demotion)) {
+    if (backup.revert) return MakeError(ErrorCode::kBusy, "a demotion or a resync of the volume is in progress");
+    backup.is_demoted = false;
+    return {};
+  }
+  if (!mirror) {
+    return MakeError(ErrorCode::kInvalidArgument, "the volume is not a mirror");
+  }
+  if (!mirror->source_version) {
+    return MakeError(ErrorCode::kConflict, "the mirror has no complete version of its source yet");
+  }
+  if (!mirror->is_promoted && context.feature_version >= kFeatureVersion3) {
+    const std::string name(kPromotionSnapshotName);
+    std::ignore = DeleteNamedSnapshot(volume, {.name = name});
+    AddNamedSnapshot(context, {.name = name, .creation_time = context.time, .source_version = mirror->source_version});
+    volume.header.last_inode = volume.header.last_inode + kSkippedInodeCount;
+    mirror->first_own_inode = volume.header.last_inode + 1;
+  }
+  mirror->is_promoted = true;
+  if (std::exchange(mirror->round, std::nullopt)) {
+    BeginDiscardingStagedChanges(context);
+  }
+  return {};
+}
+
+std::vector<std::string> LoadRecoveryCommands(LiveVolume& volume) {
+  return LoadStored<std::vector<std::string>>(volume.store(), volume.MakeKey(VolumeTable::kRecoveryCommands))
+      .value_or(std::vector<std::string>());
+}
+
+}  // namespace rowan::volume

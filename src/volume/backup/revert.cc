@@ -1,0 +1,233 @@
+#include "volume/backup/revert.h"
+
+#include "volume/backup/mirror_snapshots.h"
+#include "volume/backup/staged_changes.h"
+#include "volume/map/difference.h"
+#include "volume/map/reclamation.h"
+#include "volume/operations/sessions.h"
+#include "volume/operations/snapshots.h"
+#include "volume/operations/unfinished_files.h"
+#include "volume/operations/write_leases.h"
+#include "volume/replica/replica_volume.h"
+
+namespace rowan::volume {
+namespace {
+
+// It is part of the state machine's definition, like kReclamationBudget.
+constexpr size_t kRecordsPerStep = 512;
+
+void TakeBackupSnapshot(const OperationContext& context, Revert& revert) {
+  LiveVolume& volume = context.volume;
+  BeginStaging(context);
+  revert.source = volume.header.backup.visible_snapshot;
+  volume.map.history().AddSnapshotReference(revert.source);
+  if (revert.is_demotion) {
+    revert.target = revert.source;
+    volume.map.history().AddSnapshotReference(revert.target);
+    revert.phase = RevertPhase::kFinishing;
+    return;
+  }
+  // The name was free when the revert began.
+  revert.backup_name = MakeFreeSnapshotName(volume, std::move(revert.backup_name));
+  AddNamedSnapshot(context, {.name = revert.backup_name, .creation_time = context.time});
+  revert.phase = RevertPhase::kRelinkingInodes;
+}
+
+void RelinkInodes(LiveVolume& volume, Revert& revert) {
+  const Key first_key = volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.first_unlinked_version);
+  const std::vector<StoredPair> unlinks =
+      ListStored(volume.store(), std::max<std::string_view>(first_key, revert.cursor),
+                 volume.MakeKey(VolumeTable::kUnlinkedInodes).GetPrefixEnd(), kRecordsPerStep);
+  for (const auto& [key, value] : unlinks) {
+    if (IsLinked(volume.map.Find<Inode>(revert.target, DecodeStored<InodeId>(volume.store(), value)))) {
+      RemoveUnlinkedInode(volume, Version(KeyReader::SkipVolumePrefix(key).ReadInteger()));
+    }
+  }
+  if (unlinks.size() == kRecordsPerStep) {
+    revert.cursor = unlinks.back().key + '\0';
+  } else {
+    revert.cursor.clear();
+    revert.phase = RevertPhase::kRestoringRecords;
+  }
+}
+
+void RestoreInode(const OperationContext& context, Version target, Inode restored) {
+  LiveVolume& volume = context.volume;
+  VolumeHeader& header = volume.header;
+  const Inode* visible = volume.map.Find<Inode>(header.backup.visible_snapshot, restored.id());
+  if (visible == nullptr || visible->attributes.content_version != restored.attributes.content_version) {
+    restored.attributes.content_version = header.version;
+    restored.attributes.change_time = context.time;
+  }
+  Cached<Inode>& inode = volume.map.Load<Inode>(restored.id());
+  header.usage.inode_count += !inode.exists() || inode->is_freed;
+  EndWriteLease(volume, inode.value);
+  if (inode->removals.empty() && !restored.removals.empty()) {
+    volume.QueueRemovals(restored.id());
+  }
+  if (!restored.removals.empty() && context.feature_version >= kFeatureVersion3) {
+    header.files_with_estimated_allocation.insert(restored.id());
+  }
+  volume.SetOwner(inode.value, restored.attributes.user_id);
+  const std::optional<UnfinishedFile> mark = FindSnapshotMark(volume.map, target, restored);
+  // These fields describe the live volume's other tables and totals.
+  restored.writers = std::move(inode->writers);
+  restored.write_lease = {};
+  restored.attributes.write_lease_holder = SessionId();
+  restored.attributes.allocated_bytes = inode->attributes.allocated_bytes;
+  restored.uncharged_bytes = inode->uncharged_bytes;
+  restored.has_allowance = inode->has_allowance;
+  inode.value = std::move(restored);
+  ReplaceMarks(volume, inode.value, mark);
+  volume.SaveInode(inode);
+}
+
+// An inode that has no link in the target keeps its content, and is reclaimed like any other unlinked one.
+void RestoreRecord(const OperationContext& context, Version target, DecodedChange& change) {
+  LiveVolume& volume = context.volume;
+  const RecordKey& key = change.key;
+  const bool is_linked = IsLinked(volume.map.Find<Inode>(target, key.inode));
+  if (auto* inode = std::get_if<Inode>(&change.record)) {
+    return is_linked ? RestoreInode(context, target, std::move(*inode)) : UnlinkStagedInode(context, key.inode);
+  }
+  if (!is_linked && key.kind != RecordKind::kEntry) {
+    return;
+  }
+  if (const auto* chunk = std::get_if<Chunk>(&change.record)) {
+    uint64_t& count = volume.header.fragmented_chunk_count;
+    count += chunk->extents.size() > kMaxUnfragmentedExtents;
+    count -= volume.map.Load<Chunk>(key.inode, key.index)->extents.size() > kMaxUnfragmentedExtents;
+  }
+  ApplyChange(volume.map, change);
+}
+
+void RestoreRecords(const OperationContext& context, Revert& revert) {
+  LiveVolume& volume = context.volume;
+  Result<DifferencePage> page =
+      ReadDifferencePage(volume.map.history(), revert.source, revert.target, revert.cursor, kRecordsPerStep);
+  Result<std::vector<DecodedChange>> changes = page.ok() ? DecodeChanges(*page) : page.status();
+  if (!changes.ok()) {
+    return volume.store().SetError({ErrorCode::kCorrupt, changes.status().message});
+  }
+  ++volume.header.version;
+  for (DecodedChange& change : *changes) {
+    RestoreRecord(context, revert.target, change);
+    volume.map.cache().Trim();
+  }
+  revert.cursor = std::move(page->next_cursor);
+  if (revert.cursor.empty()) {
+    revert.phase = RevertPhase::kFinishing;
+  }
+}
+
+// Its clients know the size of a block volume from when they connected, so it never shrinks.
+void KeepBlockVolumeSize(LiveVolume& volume) {
+  const Inode* visible = volume.map.Find<Inode>(volume.header.backup.visible_snapshot, kRootInode);
+  Cached<Inode>& root = volume.map.Load<Inode>(kRootInode);
+  if (volume.header.is_block && visible != nullptr && visible->attributes.size > root->attributes.size) {
+    root->attributes.size = visible->attributes.size;
+    volume.SaveInode(root);
+  }
+}
+
+Status FinishRevert(LiveVolume& volume, const Revert& revert) {
+  if (volume.header.hold) {
+    return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
+  }
+  KeepBlockVolumeSize(volume);
+  const UnfinishedList* unfinished = volume.map.Find<UnfinishedList>(revert.target, InodeId());
+  ReplaceImportMarks(volume, unfinished != nullptr ? unfinished->files : std::vector<UnfinishedFile>());
+  volume.map.history().RemoveSnapshotReference(revert.source);
+  volume.map.history().RemoveSnapshotReference(revert.target);
+  PublishStagedChanges(volume);
+  volume.header.backup.last_revert_version = volume.header.version;
+  volume.header.backup.is_demoted = revert.is_demotion;
+  if (revert.next_mirror) volume.header.backup.mirror = revert.next_mirror;
+  volume.header.backup.revert.reset();
+  return {};
+}
+
+Status CheckMayBeginRevert(LiveVolume& volume) {
+  if (volume.header.backup.revert) {
+    return MakeError(ErrorCode::kBusy, "another revert of the volume is in progress");
+  }
+  // That host counts on being the only writer, usually for a file system with its own cache.
+  if (const SessionId session = volume.header.exclusive_session) {
+    return MakeError(ErrorCode::kBusy, "host {:?} is the exclusive writer of the volume; stop it first",
+                     LoadSession(volume, session)->host_name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status BeginDemotion(LiveVolume& volume) {
+  BackupState& backup = volume.header.backup;
+  if (backup.is_demoted) return {};
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  backup.revert = {.is_demotion = true};
+  return {};
+}
+
+Status BeginResync(LiveVolume& volume, const CommonHistory& history, const std::string& backup_name) {
+  BackupState& backup = volume.header.backup;
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  if (!backup.is_demoted) return MakeError(ErrorCode::kConflict, "the volume is not demoted");
+  if (!volume.map.history().HasSnapshot(history.target_version)) {
+    return MakeStaleSnapshotError({volume.map.volume(), history.target_version});
+  }
+  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
+  volume.map.history().AddSnapshotReference(history.target_version);
+  SetSnapshotSources(volume, history.snapshots);
+  volume.header.last_inode = std::max(volume.header.last_inode, history.last_inode);
+  // The epoch continues, so that no step of an earlier time as a mirror can apply.
+  const Mirror mirror{history.source_volume, history.source_version, history.time,
+                      backup.mirror ? backup.mirror->epoch + 1 : 0};
+  backup.revert = {.target = history.target_version, .backup_name = backup_name, .next_mirror = mirror};
+  return {};
+}
+
+Status BeginRevert(LiveVolume& volume, const std::string& snapshot_name, const std::string& backup_name) {
+  ROWAN_RETURN_IF_ERROR(CheckMayBeginRevert(volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  const std::optional<NamedSnapshot> target = FindNamedSnapshot(volume, snapshot_name);
+  if (!target) {
+    return MakeError(ErrorCode::kNotFound, "snapshot {:?} does not exist", snapshot_name);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckNewSnapshot(volume, backup_name));
+  volume.map.history().AddSnapshotReference(target->version);
+  volume.header.backup.revert = {target->version, backup_name};
+  return {};
+}
+
+void BeginDiscardingStagedChanges(const OperationContext& context) {
+  BackupState& backup = context.volume.header.backup;
+  context.volume.map.history().AddSnapshotReference(backup.visible_snapshot);
+  backup.revert = {.target = backup.visible_snapshot,
+                   .phase = RevertPhase::kRelinkingInodes,
+                   .source = SnapshotLiveRecords(context)};
+}
+
+Status AdvanceRevert(const OperationContext& context, RevertPhase phase) {
+  std::optional<Revert>& revert = context.volume.header.backup.revert;
+  if (!revert || revert->phase != phase) {
+    return {};
+  }
+  switch (phase) {
+    case RevertPhase::kRecallingLeases:
+      TakeBackupSnapshot(context, *revert);
+      break;
+    case RevertPhase::kRelinkingInodes:
+      RelinkInodes(context.volume, *revert);
+      break;
+    case RevertPhase::kRestoringRecords:
+      RestoreRecords(context, *revert);
+      break;
+    case RevertPhase::kFinishing:
+      return FinishRevert(context.volume, *revert);
+  }
+  return {};
+}
+
+}  // namespace rowan::volume

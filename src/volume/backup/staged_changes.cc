@@ -1,0 +1,45 @@
+#include "volume/backup/staged_changes.h"
+
+#include "volume/map/reclamation.h"
+#include "volume/operations/quotas.h"
+#include "volume/operations/snapshots.h"
+#include "volume/operations/unfinished_files.h"
+
+namespace rowan::volume {
+
+void BeginStaging(const OperationContext& context) {
+  context.volume.header.backup.visible_snapshot = SnapshotLiveRecords(context);
+}
+
+void PublishStagedChanges(LiveVolume& volume) {
+  volume.map.history().RemoveSnapshotReference(std::exchange(volume.header.backup.visible_snapshot, Version()));
+  ++volume.header.version;
+}
+
+Status CheckNotStaging(const VolumeHeader& header) {
+  if (header.backup.IsMirror()) {
+    return MakeError(ErrorCode::kReadOnly,
+                     "the volume is a read-only mirror; `rowan volume promote` makes it writable");
+  }
+  if (header.backup.is_demoted) {
+    return MakeError(ErrorCode::kReadOnly, "the volume has been demoted; `rowan volume promote` makes it writable");
+  }
+  return header.backup.visible_snapshot ? MakeError(ErrorCode::kVolumeHeld, "the volume is being reverted") : Status();
+}
+
+void UnlinkStagedInode(const OperationContext& context, InodeId id) {
+  LiveVolume& volume = context.volume;
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  if (inode->attributes.link_count == 0) {
+    return;
+  }
+  inode->attributes.link_count = 0;
+  inode->attributes.content_version = ++volume.header.version;
+  inode->entry_count = 0;
+  ClearAllMarks(volume, inode.value);
+  AddUnlinkedInode(volume, id);
+  volume.SaveInode(inode);
+  UnchargeIfUnlinked(context, inode);
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,284 @@
+#include "volume/map/map_reader.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+constexpr uint32_t kMaxDirectoryPageEntries = 4096;
+// A snapshot's listing passes over the entries that only other versions of the directory have.
+constexpr size_t kMaxExaminedEntries = 4096;
+constexpr size_t kMaxFindDataChunks = 256;
+constexpr size_t kMaxFindDataExtents = 16384;  // The chunk that reaches it is the last.
+
+// The part of `range` that lies within the file.
+ByteRange ClipToFile(const ByteRange& range, const Inode& file) {
+  const uint64_t size = file.attributes.size;
+  return {range.offset, range.offset < size ? std::min(range.length, size - range.offset) : 0};
+}
+
+// The smallest range of whole blocks of kHoleBlockBytes that contains `range`. It overlaps no further chunk.
+ByteRange ExpandToHoleBlocks(const ByteRange& range) {
+  static_assert(kChunkBytes % kHoleBlockBytes == 0);
+  const uint64_t begin = range.offset / kHoleBlockBytes * kHoleBlockBytes;
+  const uint64_t end = (range.offset + range.length + kHoleBlockBytes - 1) / kHoleBlockBytes * kHoleBlockBytes;
+  return {begin, end - begin};
+}
+
+void AppendExtent(std::vector<Extent>& extents, const Extent& extent) {
+  if (!extents.empty()) {
+    Extent& last = extents.back();
+    if (last.GetEndOffset() == extent.file_offset && last.source.object == extent.source.object &&
+        last.source.offset + last.source.length == extent.source.offset) {
+      last.source.length += extent.source.length;
+      return;
+    }
+  }
+  extents.push_back(extent);
+}
+
+// Visits the extents of the chunk at `index`, clipped to `range`, which overlaps that chunk.
+void VisitExtents(VolumeId volume, const Chunk& chunk, uint64_t index, const ByteRange& range, auto visit) {
+  const uint64_t chunk_offset = index * kChunkBytes;
+  const uint32_t begin = std::max(range.offset, chunk_offset) - chunk_offset;
+  const uint32_t end = std::min<uint64_t>(range.offset + range.length - chunk_offset, kChunkBytes);
+  for (const ChunkExtent& extent : chunk.FindExtents(begin, end)) {
+    const ChunkExtent part = extent.Clip(begin, end);
+    visit(Extent{chunk_offset + part.offset, part.GetSource(volume)});
+  }
+}
+
+}  // namespace
+
+Status ValidateName(std::string_view name) {
+  if (name.size() > kMaxNameBytes) {
+    return MakeError(ErrorCode::kNameTooLong, "name has {} bytes, but the limit is {}", name.size(), kMaxNameBytes);
+  }
+  if (name.empty() || name == "." || name == ".." || name.find_first_of(std::string_view("/\0", 2)) != name.npos) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a valid file name", name);
+  }
+  return {};
+}
+
+Status ValidateRange(const ByteRange& range) {
+  if (range.offset <= kMaxFileBytes && range.length <= kMaxFileBytes - range.offset) return {};
+  return MakeError(ErrorCode::kTooLarge, "offset {} plus length {} exceeds the file size limit {}", range.offset,
+                   range.length, kMaxFileBytes);
+}
+
+Status ValidateRegularFile(const Inode& inode) {
+  if (S_ISREG(inode.attributes.mode)) return {};
+  return MakeError(inode.IsDirectory() ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
+                   "inode {} is not a regular file", inode.id());
+}
+
+Status ValidateDirectory(const Inode& inode) {
+  if (inode.IsDirectory()) return {};
+  return MakeError(ErrorCode::kNotDirectory, "inode {} is not a directory", inode.id());
+}
+
+Status MakeStaleInodeError(InodeId inode) { return MakeError(ErrorCode::kStale, "inode {} does not exist", inode); }
+
+Status MakeStaleSnapshotError(const View& view) {
+  return MakeError(ErrorCode::kStale, "volume {} has no snapshot at version {}", view.volume, view.snapshot);
+}
+
+Result<Answer> MapReader::AnswerQuery(const Query& query) {
+  return std::visit([&](const auto& typed_query) { return AnswerTyped(typed_query); }, query);
+}
+
+std::vector<Extent> MapReader::ListExtents(const Inode& file, const ByteRange& range) {
+  std::vector<Extent> extents;
+  if (range.length == 0 || file.mapped_bytes == 0) return extents;
+  for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
+    if (const Chunk* chunk = FindChunk(file, index)) {
+      VisitExtents(map_.volume(), *chunk, index, range, [&](const Extent& extent) { AppendExtent(extents, extent); });
+    }
+  }
+  return extents;
+}
+
+Result<const Inode*> MapReader::FindInode(InodeId id) {
+  const Inode* inode = map_.Find<Inode>(snapshot_, id);
+  if (inode == nullptr || inode->is_freed) return MakeStaleInodeError(id);
+  return inode;
+}
+
+Result<const Inode*> MapReader::FindEntryTarget(const Entry& entry) {
+  const Inode* inode = map_.Find<Inode>(snapshot_, entry.inode);
+  if (inode == nullptr) return ReportMissingRecord(map_.store(), "inode", entry.inode.value());
+  return inode;
+}
+
+const Chunk* MapReader::FindChunk(const Inode& file, uint64_t index) {
+  const Chunk* chunk = map_.Find<Chunk>(snapshot_, file.id(), index);
+  return chunk != nullptr && !file.IsChunkRemoved(index, *chunk) ? chunk : nullptr;
+}
+
+// Stops counting above kMaxExtentsPerAnswer.
+size_t MapReader::CountExtents(const Inode& file, const ByteRange& range) {
+  size_t count = 0;
+  for (uint64_t index = range.offset / kChunkBytes;
+       index * kChunkBytes < range.offset + range.length && count <= kMaxExtentsPerAnswer; ++index) {
+    if (const Chunk* chunk = FindChunk(file, index)) {
+      VisitExtents(map_.volume(), *chunk, index, range, [&](const Extent&) { ++count; });
+    }
+  }
+  return count;
+}
+
+// `range` is not clipped to the file: a truncation changes the extents past the new end.
+bool MapReader::IsRangeUnchanged(const Inode& file, const ByteRange& range, Version cached_version) {
+  if (!cached_version || cached_version < min_cached_version_ || cached_version > version_) {
+    return false;
+  }
+  if (file.map_version <= cached_version) return true;
+  for (uint64_t index = range.offset / kChunkBytes; index * kChunkBytes < range.offset + range.length; ++index) {
+    const Chunk* chunk = FindChunk(file, index);
+    if ((chunk != nullptr ? chunk->version : file.unmap_version) > cached_version) return false;
+  }
+  return true;
+}
+
+Result<Answer> MapReader::AnswerTyped(const GetAttributesQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
+  return Answer(inode->attributes);
+}
+
+Result<Answer> MapReader::AnswerTyped(const LookupQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* directory, FindInode(query.directory));
+  ROWAN_RETURN_IF_ERROR(ValidateDirectory(*directory));
+  if (query.name == ".") return Answer(directory->attributes);
+  if (query.name == "..") return AnswerTyped(GetAttributesQuery{directory->parent});
+  ROWAN_RETURN_IF_ERROR(ValidateName(query.name));
+  const Entry* entry = map_.Find<Entry>(snapshot_, query.directory, ComputeCookie(query.directory, query.name));
+  // Search paths make this the most frequent answer, so it has no message.
+  if (entry == nullptr || entry->name != query.name) return MakeError(ErrorCode::kNotFound);
+  ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindEntryTarget(*entry));
+  return Answer(inode->attributes);
+}
+
+Result<Answer> MapReader::AnswerTyped(const ReadDirectoryQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* directory, FindInode(query.directory));
+  ROWAN_RETURN_IF_ERROR(ValidateDirectory(*directory));
+  const size_t max_count = std::clamp<uint32_t>(query.max_entry_count, 1, kMaxDirectoryPageEntries);
+  const RecordKey end{RecordKind::kEntry, query.directory, kEndCookie};
+  std::optional<RecordKey> next_key;
+  if (directory->entry_count > 0 && query.after_cookie < kEndCookie) {
+    next_key = {RecordKind::kEntry, query.directory, query.after_cookie + 1};
+  }
+  DirectoryPage page{.parent = directory->parent, .content_version = directory->attributes.content_version};
+  for (size_t examined_count = 0; next_key && page.entries.size() < max_count; examined_count += max_count) {
+    if (examined_count >= kMaxExaminedEntries && (query.accepts_empty_page || !page.entries.empty())) {
+      if (page.entries.empty()) page.resume_cookie = next_key->index - 1;
+      break;
+    }
+    const RecordPage records = map_.history().List(*next_key, end, snapshot_, max_count);
+    next_key = records.next_key;
+    for (const Record& record : records.records) {
+      if (page.entries.size() == max_count) return Answer(std::move(page));
+      auto entry = DecodeStored<Entry>(map_.store(), record.payload);
+      ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindEntryTarget(entry));
+      page.entries.push_back({std::move(entry.name), record.key.index, inode->attributes});
+    }
+  }
+  page.is_last = !next_key;
+  return Answer(std::move(page));
+}
+
+Result<Answer> MapReader::AnswerTyped(const ReadSymlinkQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
+  if (S_ISLNK(inode->attributes.mode)) return Answer(inode->symlink_target);
+  return MakeError(ErrorCode::kInvalidArgument, "inode {} is not a symbolic link", query.inode);
+}
+
+Result<Answer> MapReader::AnswerTyped(const GetXattrQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
+  if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(snapshot_, query.inode) : nullptr) {
+    if (const auto found = xattrs->values.find(query.name); found != xattrs->values.end()) return Answer(found->second);
+  }
+  return MakeError(ErrorCode::kNoAttribute);
+}
+
+Result<Answer> MapReader::AnswerTyped(const ListXattrsQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* inode, FindInode(query.inode));
+  std::vector<std::string> names;
+  if (const Xattrs* xattrs = inode->attributes.has_xattrs ? map_.Find<Xattrs>(snapshot_, query.inode) : nullptr) {
+    for (const auto& [name, value] : xattrs->values) names.push_back(name);
+  }
+  return Answer(std::move(names));
+}
+
+Result<Answer> MapReader::AnswerTyped(const GetExtentsQuery& query) {
+  if (query.range.length > 2 * kMaxIoBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "range length {} exceeds {}", query.range.length, 2 * kMaxIoBytes);
+  }
+  ROWAN_ASSIGN_OR_RETURN(const Inode* file, FindInode(query.inode));
+  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
+  const ByteRange range{std::min(query.range.offset, kMaxFileBytes), query.range.length};
+  ExtentMap answer{file->attributes.size, IsRangeUnchanged(*file, range, query.cached_version)};
+  answer.write_lease_holder = file->attributes.write_lease_holder;
+  if (answer.is_unchanged) return Answer(std::move(answer));
+  const ByteRange clipped = ClipToFile(range, *file);
+  if (clipped.length > kMaxExtentsPerAnswer && CountExtents(*file, clipped) > kMaxExtentsPerAnswer) {
+    return MakeError(ErrorCode::kTooLarge, "{} bytes at offset {} of inode {} have more than {} extents",
+                     clipped.length, clipped.offset, query.inode, kMaxExtentsPerAnswer);
+  }
+  answer.extents = ListExtents(*file, clipped);
+  return Answer(std::move(answer));
+}
+
+Result<Answer> MapReader::AnswerTyped(const FindDataQuery& query) {
+  ROWAN_ASSIGN_OR_RETURN(const Inode* file, FindInode(query.inode));
+  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(*file));
+  const ByteRange range = ClipToFile(query.range, *file);
+  DataRanges answer{.file_size = file->attributes.size, .end_offset = range.offset + range.length};
+  answer.write_lease_holder = file->attributes.write_lease_holder;
+  if (range.length == 0) return Answer(std::move(answer));
+  const RecordPage page = map_.history().List(
+      {RecordKind::kChunk, query.inode, range.offset / kChunkBytes},
+      {RecordKind::kChunk, query.inode, (answer.end_offset - 1) / kChunkBytes + 1}, snapshot_, kMaxFindDataChunks);
+  if (page.next_key) answer.end_offset = page.next_key->index * kChunkBytes;
+  // A byte outside `range` can make the block at either end of it a data block.
+  const ByteRange searched_range = ClipToFile(ExpandToHoleBlocks(range), *file);
+  size_t extent_count = 0;
+  for (const Record& record : page.records) {
+    if (extent_count >= kMaxFindDataExtents) {
+      answer.end_offset = record.key.index * kChunkBytes;
+      break;
+    }
+    const Chunk* chunk = FindChunk(*file, record.key.index);
+    if (chunk == nullptr) continue;
+    VisitExtents(map_.volume(), *chunk, record.key.index, searched_range, [&](const Extent& extent) {
+      ++extent_count;
+      const ByteRange blocks = ExpandToHoleBlocks({extent.file_offset, extent.source.length});
+      const uint64_t begin = std::max(blocks.offset, range.offset);
+      const uint64_t end = std::min(blocks.offset + blocks.length, range.offset + range.length);
+      if (answer.ranges.empty() || answer.ranges.back().offset + answer.ranges.back().length < begin) {
+        answer.ranges.push_back({begin, 0});
+      }
+      answer.ranges.back().length = end - answer.ranges.back().offset;
+    });
+  }
+  return Answer(std::move(answer));
+}
+
+Result<Answer> MapReader::AnswerTyped(const TestLockQuery& query) {
+  ROWAN_RETURN_IF_ERROR(FindInode(query.inode));
+  return Answer(FileLock());
+}
+
+Result<Answer> MapReader::AnswerTyped(const GetUsageQuery&) {
+  const Usage* usage = map_.Find<Usage>(snapshot_, InodeId());
+  if (usage == nullptr) return Answer(VolumeUsage());
+  return Answer(VolumeUsage{usage->used_bytes, usage->quota_bytes, usage->inode_count});
+}
+
+Result<Answer> MapReader::AnswerTyped(const ListSnapshotsQuery&) { return Answer(std::vector<SnapshotInfo>()); }
+
+Result<Answer> MapReader::AnswerTyped(const ListUnfinishedQuery&) {
+  const UnfinishedList* list = map_.Find<UnfinishedList>(snapshot_, InodeId());
+  return Answer(list != nullptr ? UnfinishedPage{list->files} : UnfinishedPage());
+}
+
+}  // namespace rowan::volume

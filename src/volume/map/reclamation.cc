@@ -1,0 +1,190 @@
+#include "volume/map/reclamation.h"
+
+#include "volume/map/extent_editor.h"
+#include "volume/operations/audit_trail.h"
+#include "volume/operations/user_quotas.h"
+#include "volume/operations/write_leases.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kSweepBatchSize = 64;
+
+// Deletes a freed inode once its last chunk is gone.
+void SaveOrDeleteInode(LiveVolume& volume, Cached<Inode>& inode) {
+  if (inode->is_freed && inode->removals.empty()) {
+    volume.SetUnchargedBytes(inode.value, 0);
+    volume.AddUsedBytes(inode.value, -inode->attributes.allocated_bytes);
+    volume.SetAllowance(inode.value, std::nullopt);
+    volume.map.Delete(inode);
+  } else {
+    volume.SaveInode(inode);
+  }
+}
+
+size_t FreeInode(LiveVolume& volume, InodeId id) {
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  if (!inode.exists()) {
+    static_cast<void>(ReportMissingRecord(volume.store(), "unlinked inode", id.value()));
+    return 0;
+  }
+  inode->is_freed = true;
+  --volume.header.usage.inode_count;
+  RemoveInodeLocks(volume, id);
+  EndWriteLease(volume, inode.value);
+  if (std::exchange(inode->attributes.has_xattrs, false)) volume.map.Delete(volume.map.Load<Xattrs>(id));
+  ExtentEditor editor(volume, inode.value);
+  editor.Resize(0);
+  SaveOrDeleteInode(volume, inode);
+  return editor.work_count();
+}
+
+std::vector<StoredPair> ListNextUnlinks(LiveVolume& volume, size_t max_count) {
+  const InodeSweep& sweep = *volume.header.inode_sweep;
+  return ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.next_version),
+                    volume.MakeKey(VolumeTable::kUnlinkedInodes, sweep.as_of_version + 1), max_count);
+}
+
+size_t AdvanceInodeSweep(LiveVolume& volume) {
+  VolumeHeader& header = volume.header;
+  InodeSweep& sweep = *header.inode_sweep;
+  const std::vector<StoredPair> unlinks = ListNextUnlinks(volume, kSweepBatchSize);
+  size_t work_count = 1;
+  for (const auto& [key, value] : unlinks) {
+    if (work_count++ >= kReclamationBudget) return work_count;
+    sweep.next_version = Version(KeyReader::SkipVolumePrefix(key).ReadInteger()) + 1;
+    const auto inode = DecodeStored<InodeId>(volume.store(), value);
+    if (sweep.held_inodes.contains(inode)) {
+      sweep.has_skipped_inode = true;
+      continue;
+    }
+    work_count += FreeInode(volume, inode);
+    volume.store().Delete(key);
+    --header.unlinked_inode_count;
+    if (!sweep.has_skipped_inode) header.first_unlinked_version = sweep.next_version;
+  }
+  if (unlinks.size() < kSweepBatchSize) header.inode_sweep.reset();
+  return work_count;
+}
+
+size_t AdvanceRemovalQueue(LiveVolume& volume) {
+  const Key key = volume.MakeKey(VolumeTable::kRemovalQueue, volume.header.removal_queue_begin);
+  const InodeId id = LoadStored<InodeId>(volume.store(), key).value_or(InodeId());
+  Cached<Inode>& inode = volume.map.Load<Inode>(id);
+  ExtentEditor editor(volume, inode.value);
+  // A revert may have dropped the removals, and then the queue can name the inode twice.
+  if (!inode->removals.empty()) {
+    editor.AdvanceRemoval();
+    SaveOrDeleteInode(volume, inode);
+  }
+  if (inode->removals.empty()) {
+    volume.store().Delete(key);
+    ++volume.header.removal_queue_begin;
+    volume.header.files_with_estimated_allocation.erase(id);
+  }
+  return 1 + editor.work_count();
+}
+
+bool HasRemovals(const VolumeHeader& header) { return header.removal_queue_begin < header.removal_queue_end; }
+
+size_t TouchObjects(LiveVolume& volume, const Chunk& chunk) {
+  for (const ChunkExtent& extent : chunk.extents) {
+    volume.map.objects().Load(extent.GetSource(volume.map.volume()).object);
+  }
+  return 1 + chunk.extents.size();
+}
+
+// Reads the inode `id` and the chunks that it loses next.
+size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
+  const Inode& file = volume.map.Load<Inode>(id).value;
+  size_t work_count = 1;
+  if (file.mapped_bytes == 0) {
+    return work_count;
+  }
+  const uint64_t first_index = file.removals.empty() ? 0 : file.removals.front().first_index;
+  const RecordPage page = volume.map.history().List({RecordKind::kChunk, id, first_index},
+                                                    {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);
+  for (auto next = page.records.begin(); next != page.records.end() && work_count < budget; ++next) {
+    work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index).value);
+  }
+  return work_count;
+}
+
+// A revert applies a difference to the live records, so nothing else may change them meanwhile.
+bool HasReclaimableLiveRecords(const VolumeHeader& header) {
+  return !header.backup.revert && (HasRemovals(header) || header.inode_sweep);
+}
+
+}  // namespace
+
+void AddUnlinkedInode(LiveVolume& volume, InodeId inode) {
+  volume.store().Put(volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.version), EncodeToString(inode));
+  ++volume.header.unlinked_inode_count;
+}
+
+void RemoveUnlinkedInode(LiveVolume& volume, Version version) {
+  volume.store().Delete(volume.MakeKey(VolumeTable::kUnlinkedInodes, version));
+  --volume.header.unlinked_inode_count;
+}
+
+std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count) {
+  std::vector<InodeId> inodes;
+  for (const auto& [key, value] :
+       ListStored(volume.store(), volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.first_unlinked_version),
+                  volume.MakeKey(VolumeTable::kUnlinkedInodes, volume.header.version + 1), max_count)) {
+    inodes.push_back(DecodeStored<InodeId>(volume.store(), value));
+  }
+  return inodes;
+}
+
+void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command) {
+  VolumeHeader& header = volume.header;
+  if (header.unlinked_inode_count == 0) return;
+  header.inode_sweep = {header.first_unlinked_version,
+                        std::min(command.as_of_version, header.version),
+                        {command.held_inodes.begin(), command.held_inodes.end()}};
+}
+
+bool HasReclaimableRecords(LiveVolume& volume) {
+  return HasReclaimableLiveRecords(volume.header) || volume.header.quotas.IsCounting() ||
+         volume.map.history().HasSweeps() || volume.header.audit.HasDroppedRecords();
+}
+
+size_t ReclaimBatch(LiveVolume& volume) {
+  if (volume.header.audit.HasDroppedRecords()) return DeleteDroppedAuditRecords(volume);
+  if (!HasReclaimableLiveRecords(volume.header)) {
+    return volume.header.quotas.IsCounting() ? CountNextInodes(volume) : volume.map.SweepHistory();
+  }
+  return HasRemovals(volume.header) ? AdvanceRemovalQueue(volume) : AdvanceInodeSweep(volume);
+}
+
+size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
+  const VolumeHeader& header = volume.header;
+  budget = std::max(budget, kSweepBatchSize);
+  size_t work_count = 0;
+  for (uint64_t index = header.removal_queue_begin; index < header.removal_queue_end && work_count < budget; ++index) {
+    const auto id = LoadStored<InodeId>(volume.store(), volume.MakeKey(VolumeTable::kRemovalQueue, index));
+    work_count += id ? TouchFile(volume, *id, budget - work_count) : 1;
+  }
+  if (header.inode_sweep && work_count < budget) {
+    for (const auto& [key, value] : ListNextUnlinks(volume, budget - work_count)) {
+      if (work_count >= budget) {
+        break;
+      }
+      work_count += TouchFile(volume, DecodeStored<InodeId>(volume.store(), value), budget - work_count);
+    }
+  }
+  if (header.quotas.IsCounting() && work_count < budget) {
+    work_count += CountNextInodes(volume, /*is_dry_run=*/true);
+  }
+  if (volume.map.history().HasSweeps() && work_count < budget) {
+    const auto touch_record = [&](const RecordKey& key, std::string_view payload) {
+      const bool has_objects = key.kind == RecordKind::kChunk && work_count < budget;
+      work_count += has_objects ? TouchObjects(volume, DecodeStored<Chunk>(volume.store(), payload)) : 1;
+    };
+    volume.map.history().Sweep(budget - work_count, touch_record, /*is_dry_run=*/true);
+  }
+  return work_count;
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,22 @@
+// The deferred deletion of a live volume's unlinked inodes, unmapped chunks and uncovered history.
+#pragma once
+
+#include "volume/map/live_volume.h"
+
+namespace rowan::volume {
+
+// Records that the operation at the header's version removed the last link of `inode`.
+void AddUnlinkedInode(LiveVolume& volume, InodeId inode);
+// Undoes the AddUnlinkedInode of `version`, whose inode has not been freed.
+void RemoveUnlinkedInode(LiveVolume& volume, Version version);
+std::vector<InodeId> ListUnlinkedInodes(LiveVolume& volume, size_t max_count);
+// Makes ReclaimBatch free the inodes that `command` selects. It replaces any sweep that is in progress.
+void BeginInodeSweep(LiveVolume& volume, const FreeUnlinkedInodes& command);
+
+bool HasReclaimableRecords(LiveVolume& volume);
+// Requires HasReclaimableRecords. Returns the number of records and extents processed, at least 1.
+size_t ReclaimBatch(LiveVolume& volume);
+// Reads about `budget` of the records that the next calls of ReclaimBatch need, and returns their number.
+size_t TouchNextBatches(LiveVolume& volume, size_t budget);
+
+}  // namespace rowan::volume

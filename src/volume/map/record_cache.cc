@@ -1,0 +1,76 @@
+#include "volume/map/record_cache.h"
+
+namespace rowan::volume {
+namespace {
+
+// Of the index, the clock and the allocator.
+constexpr size_t kEntryOverheadBytes = 48;
+
+}  // namespace
+
+std::string CacheEntry::EncodeStamped() const {
+  Encoder encoder;
+  EncodeValue(encoder, stamp);
+  EncodePayload(encoder);
+  return encoder.TakeString();
+}
+
+std::vector<const CacheEntry*> RecordCache::Prefetch(std::span<const Key> keys) const {
+  for (const Key& key : keys) index_.prefetch(key.view());
+  std::vector<const CacheEntry*> entries;
+  entries.reserve(keys.size());
+  for (const Key& key : keys) {
+    const auto found = index_.find(KeyProbe{key.view()});
+    const CacheEntry* entry = entries.emplace_back(found != index_.end() ? *found : nullptr);
+    if (entry == nullptr) continue;
+    __builtin_prefetch(entry);
+    __builtin_prefetch(entry + 1);  // The value.
+  }
+  return entries;
+}
+
+void RecordCache::MarkDirty(CacheEntry& entry) {
+  UpdateCharge(entry);
+  if (entry.dirty_index_ != CacheEntry::kClean) return;
+  entry.dirty_index_ = dirty_entries_.size();
+  dirty_entries_.push_back(&entry);
+}
+
+void RecordCache::Write(CacheEntry& entry) {
+  UpdateCharge(entry);
+  entry.exists() ? store_.Put(entry.key, entry.EncodeStamped()) : store_.Delete(entry.key);
+  if (entry.dirty_index_ == CacheEntry::kClean) return;
+  CacheEntry* last = dirty_entries_.back();
+  dirty_entries_[entry.dirty_index_] = last;
+  last->dirty_index_ = entry.dirty_index_;
+  dirty_entries_.pop_back();
+  entry.dirty_index_ = CacheEntry::kClean;
+}
+
+bool RecordCache::Flush(size_t max_count) {
+  for (; max_count > 0 && !dirty_entries_.empty(); --max_count) Write(*dirty_entries_.back());
+  return !dirty_entries_.empty();
+}
+
+CacheEntry& RecordCache::Insert(std::unique_ptr<CacheEntry> entry) {
+  UpdateCharge(*entry);
+  index_.insert(entry.get());
+  return *clock_.emplace_back(std::move(entry));
+}
+
+void RecordCache::UpdateCharge(CacheEntry& entry) {
+  total_bytes_ -= entry.charged_bytes_;
+  entry.charged_bytes_ = entry.EstimateBytes() + kEntryOverheadBytes;
+  total_bytes_ += entry.charged_bytes_;
+}
+
+void RecordCache::AdvanceClock() {
+  std::unique_ptr<CacheEntry> entry = std::move(clock_.front());
+  clock_.pop_front();
+  if (std::exchange(entry->was_used_, false)) return clock_.push_back(std::move(entry));
+  if (entry->dirty_index_ != CacheEntry::kClean) Write(*entry);
+  total_bytes_ -= entry->charged_bytes_;
+  index_.erase(entry.get());
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,146 @@
+// Decoded stamped records, absent ones included, with write-back of dirty ones and CLOCK eviction.
+//
+// Only Trim evicts, so references stay valid for a whole operation. No result may depend on what is cached: replicas of
+// a shard have different caches, and must have equal stores after Flush.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "volume/map/stored_value.h"
+
+namespace rowan::volume {
+
+class CacheEntry {
+ public:
+  virtual ~CacheEntry() = default;
+  bool exists() const { return static_cast<bool>(stamp); }
+  std::string EncodeStamped() const;
+
+  Key key;
+  Version stamp;  // Version() if the record is absent.
+
+ private:
+  friend class RecordCache;
+  static constexpr uint32_t kClean = ~uint32_t{0};
+
+  virtual void EncodePayload(Encoder& encoder) const = 0;
+  virtual size_t EstimateBytes() const = 0;
+
+  uint32_t charged_bytes_ = 0;
+  uint32_t dirty_index_ = kClean;
+  bool was_used_ = false;
+};
+
+template <typename T>
+class Cached final : public CacheEntry {
+ public:
+  T* operator->() { return &value; }
+  const T* operator->() const { return &value; }
+
+  T value{};
+
+ private:
+  void EncodePayload(Encoder& encoder) const override { EncodeValue(encoder, value); }
+  size_t EstimateBytes() const override {
+    if constexpr (requires { value.EstimateHeapBytes(); }) return sizeof(*this) + value.EstimateHeapBytes();
+    return sizeof(*this);
+  }
+};
+
+class RecordCache {
+ public:
+  RecordCache(WriteBehindStore& store, size_t capacity_bytes) : store_(store), capacity_bytes_(capacity_bytes) {}
+
+  WriteBehindStore& store() { return store_; }
+
+  // On a miss, `read_value` returns the stamped value as std::optional<std::string>. A key always has the same T.
+  template <typename T, typename Reader>
+  Cached<T>& Load(const Key& key, Reader read_value) {
+    if (const auto found = index_.find(key.view()); found != index_.end()) {
+      (*found)->was_used_ = true;
+      return static_cast<Cached<T>&>(**found);
+    }
+    auto entry = std::make_unique<Cached<T>>();
+    entry->key = key;
+    if (const std::optional<std::string> value = read_value()) {
+      const StampedValue stamped = SplitStamp(store_, *value);
+      entry->stamp = stamped.stamp;
+      entry->value = DecodeStored<T>(store_, stamped.payload);
+    }
+    if (store_.HasMissed()) return static_cast<Cached<T>&>(*void_entries_.emplace_back(std::move(entry)));
+    return static_cast<Cached<T>&>(Insert(std::move(entry)));
+  }
+  template <typename T>
+  Cached<T>& Load(const Key& key) {
+    return Load<T>(key, [&] { return store_.Get(key); });
+  }
+  // Null on a miss. For scans, which must not displace other entries.
+  template <typename T>
+  const T* Peek(const Key& key) const {
+    const auto found = index_.find(key.view());
+    return found != index_.end() ? &static_cast<const Cached<T>&>(**found).value : nullptr;
+  }
+
+  // Starts to move the entries of `keys` into the CPU's cache. Returns for each null or an entry that probably has it.
+  std::vector<const CacheEntry*> Prefetch(std::span<const Key> keys) const;
+
+  // Call one of these after changing an entry. Write updates the store at once, and deletes an absent record.
+  void MarkDirty(CacheEntry& entry);
+  void Write(CacheEntry& entry);
+  template <typename T>
+  void Delete(Cached<T>& entry) {
+    entry.stamp = Version();
+    entry.value = T();
+    Write(entry);
+  }
+
+  // Flushes and evicts everything, after the store has been changed directly.
+  void Clear() {
+    while (total_bytes_ > 0) AdvanceClock();
+  }
+  // Writes up to `max_count` dirty entries. Returns true if some are left.
+  bool Flush(size_t max_count = SIZE_MAX);
+  void Trim() {
+    void_entries_.clear();
+    while (total_bytes_ > capacity_bytes_) AdvanceClock();
+  }
+
+ private:
+  // Equals every entry that the index compares it with, so that a lookup does not read the entry.
+  struct KeyProbe {
+    std::string_view key;
+  };
+
+  static std::string_view GetKey(KeyProbe probe) { return probe.key; }
+  static std::string_view GetKey(std::string_view key) { return key; }
+  static std::string_view GetKey(const CacheEntry* entry) { return entry->key.view(); }
+  struct KeyHash {
+    using is_transparent = void;
+    size_t operator()(const auto& value) const { return absl::Hash<std::string_view>()(GetKey(value)); }
+  };
+  struct KeyEqual {
+    using is_transparent = void;
+    bool operator()(CacheEntry* /*entry*/, KeyProbe /*probe*/) const { return true; }
+    bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
+  };
+
+  CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
+  void UpdateCharge(CacheEntry& entry);
+  void AdvanceClock();
+
+  WriteBehindStore& store_;
+  size_t capacity_bytes_;
+  size_t total_bytes_ = 0;
+  std::deque<std::unique_ptr<CacheEntry>> clock_;
+  absl::flat_hash_set<CacheEntry*, KeyHash, KeyEqual> index_;
+  std::vector<CacheEntry*> dirty_entries_;
+  // Loaded after a miss of WriteBehindStore::RunWithoutDisk, and so never found again.
+  std::vector<std::unique_ptr<CacheEntry>> void_entries_;
+};
+
+}  // namespace rowan::volume

@@ -1,0 +1,93 @@
+// The versions of one volume's records, as bytes, and the snapshots that retain them.
+//
+// Every record carries a stamp: one more than the last snapshot version at the time it was written. It is visible to
+// the snapshots in [stamp, end stamp), where the end stamp is that of the write that replaced it. A replaced record
+// moves to the history table only if a snapshot lies in that interval, and leaves it once none does. Two indexes, by
+// stamp and by end stamp, make differences and snapshot deletion proportional to the change.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "volume/map/stored_value.h"
+
+namespace rowan::volume {
+
+// A range of the kReplacements index that may list records which no snapshot covers any more.
+struct HistorySweep {
+  using Format = StoredRecordFormat;
+  std::string begin_key;
+  Version last_end_stamp;
+};
+
+struct HistoryState {
+  using Format = StoredRecordFormat;
+  Version stamp{1};
+  std::map<Version, uint64_t> snapshots;   // To the number of names and pins.
+  std::map<Version, HistorySweep> sweeps;  // By deleted snapshot.
+};
+
+struct Record {
+  RecordKey key;
+  std::string payload;
+};
+
+struct RecordPage {
+  std::vector<Record> records;
+  std::optional<RecordKey> next_key;  // Where to continue. It is greater than the key at which this page began.
+};
+
+class RecordHistory {
+ public:
+  RecordHistory(WriteBehindStore& store, VolumeId volume, HistoryState& state)
+      : store_(store), volume_(volume), state_(state) {}
+
+  WriteBehindStore& store() { return store_; }
+  VolumeId volume() const { return volume_; }
+  Version stamp() const { return state_.stamp; }
+  size_t GetSnapshotCount() const { return state_.snapshots.size(); }
+  bool HasSnapshot(Version snapshot) const { return state_.snapshots.contains(snapshot); }
+  Version GetNewestSnapshot() const { return state_.snapshots.empty() ? Version() : state_.snapshots.rbegin()->first; }
+  // Whether a snapshot sees the live record that has `stamp`.
+  bool IsCovered(Version stamp) const { return stamp && stamp <= GetNewestSnapshot(); }
+
+  // Adds a name or pin to `snapshot`, which is an existing snapshot or else a new one of at least stamp(). Before a
+  // new one, the caller must have flushed its cached changes to the store.
+  void AddSnapshotReference(Version snapshot);
+  // Removes a name or pin from `snapshot`. After its last, Sweep deletes the records that only it has covered.
+  void RemoveSnapshotReference(Version snapshot);
+
+  // Updates the history and its indexes before the caller replaces the live record `key`, or deletes it unless
+  // `will_exist`. `old_stamp` is the stamp of that record, and `old_value` its stamped value. If that is needed and is
+  // nullopt, it is read from the store.
+  void PrepareReplacement(const RecordKey& key, Version old_stamp, std::optional<std::string> old_value,
+                          bool will_exist);
+
+  // Both return the stamped value of `key` that `snapshot` sees, if any. ReadHistory ignores the live record.
+  std::optional<std::string> ReadHistory(const RecordKey& key, Version snapshot);
+  std::optional<std::string> Read(const RecordKey& key, Version snapshot);
+  // Lists the records of a snapshot or of the live volume in [begin, end), examining about `max_count`. A page may be
+  // empty without being the last. Live payloads do not reflect dirty cache entries.
+  RecordPage List(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count);
+
+  bool HasSweeps() const { return !state_.sweeps.empty(); }
+  // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined. A dry run
+  // calls `on_deleted` but changes nothing.
+  size_t Sweep(size_t max_count, absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted,
+               bool is_dry_run = false);
+
+ private:
+  bool HasSnapshotIn(Version begin, Version end) const;
+  void DeleteCreationEntry(const RecordKey& key, Version stamp);
+  void MergeHistory(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count, RecordPage& page);
+
+  WriteBehindStore& store_;
+  VolumeId volume_;
+  HistoryState& state_;
+};
+
+}  // namespace rowan::volume

@@ -1,0 +1,121 @@
+// Typed, cached access to the versioned records of one volume. Shards and replicas share it.
+//
+// Only an in-place change of a live inode or chunk that no snapshot covers is left dirty in the cache. So the store
+// always has the exact set of keys, and the exact values of every snapshot.
+#pragma once
+
+#include "volume/map/map_records.h"
+#include "volume/map/object_table.h"
+
+namespace rowan::volume {
+
+struct MapState {
+  using Format = StoredRecordFormat;
+  HistoryState history;
+  ObjectTotals objects;
+};
+
+class VolumeMap {
+ public:
+  // The owner persists `state`.
+  VolumeMap(RecordCache& cache, VolumeId volume, MapState& state, ObjectObserver& observer)
+      : cache_(cache),
+        history_(cache.store(), volume, state.history),
+        objects_(cache, history_, state.objects, observer) {}
+  VolumeMap(const VolumeMap&) = delete;
+
+  VolumeId volume() const { return history_.volume(); }
+  WriteBehindStore& store() { return cache_.store(); }
+  RecordCache& cache() { return cache_; }
+  RecordHistory& history() { return history_; }
+  ObjectTable& objects() { return objects_; }
+
+  // Returns the live record, which may be absent. A caller that changes it must then call Save or Delete.
+  template <typename T>
+  Cached<T>& Load(InodeId inode, uint64_t index = 0) {
+    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}));
+  }
+
+  // As Load, without a read of the store, for a record that cannot exist.
+  template <typename T>
+  Cached<T>& LoadAbsent(InodeId inode, uint64_t index = 0) {
+    return cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kLive, RecordKey{T::kKind, inode, index}),
+                          [] { return std::optional<std::string>(); });
+  }
+
+  // Returns the record that `snapshot` sees, or the live one for Version(), or null if there is none.
+  template <typename T>
+  const T* Find(Version snapshot, InodeId inode, uint64_t index = 0) {
+    Cached<T>* record = &Load<T>(inode, index);
+    if (snapshot && (!record->exists() || record->stamp > snapshot)) {
+      const RecordKey key{T::kKind, inode, index};
+      record = &cache_.Load<T>(MakeVolumeKey(volume(), VolumeTable::kSnapshotReads, key, snapshot),
+                               [&] { return history_.ReadHistory(key, snapshot); });
+    }
+    return record->exists() ? &record->value : nullptr;
+  }
+
+  // Calls `visit(key, record)` for up to `max_count` live records of [begin, end), without caching them. Returns the
+  // key of the next one, if there is any.
+  template <typename T>
+  std::optional<RecordKey> VisitLiveRecords(const RecordKey& begin, const RecordKey& end, size_t max_count,
+                                            auto visit) {
+    std::optional<RecordKey> next_key;
+    const auto make_key = [&](const RecordKey& key) { return MakeVolumeKey(volume(), VolumeTable::kLive, key); };
+    store().Scan(make_key(begin), make_key(end), [&](std::string_view stored_key, std::string_view value) {
+      const RecordKey key = KeyReader::SkipVolumePrefix(stored_key).ReadRecordKey();
+      if (max_count-- == 0) {
+        next_key = key;
+      } else if (const T* cached = cache_.Peek<T>(make_key(key))) {
+        visit(key, *cached);
+      } else {
+        visit(key, DecodeStored<T>(store(), SplitStamp(store(), value).payload));
+      }
+      return !next_key;
+    });
+    return next_key;
+  }
+
+  // Call it before changing `record`, and pass the result to Save or Delete, to spare them a read of the store.
+  std::optional<std::string> CopyIfCovered(const CacheEntry& record) const {
+    return history_.IsCovered(record.stamp) ? std::optional(record.EncodeStamped()) : std::nullopt;
+  }
+
+  template <typename T>
+  void Save(Cached<T>& record, std::optional<std::string> old_value = std::nullopt) {
+    constexpr bool kIsWrittenBack = std::is_same_v<T, Inode> || std::is_same_v<T, Chunk>;
+    if (kIsWrittenBack && record.stamp == history_.stamp()) return cache_.MarkDirty(record);
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, std::move(old_value), /*will_exist=*/true);
+    record.stamp = history_.stamp();
+    cache_.Write(record);
+  }
+
+  template <typename T>
+  void Delete(Cached<T>& record, std::optional<std::string> old_value = std::nullopt) {
+    history_.PrepareReplacement(GetRecordKey(record), record.stamp, std::move(old_value), /*will_exist=*/false);
+    cache_.Delete(record);
+  }
+
+  void AddReferences(const Chunk& chunk);
+  void RemoveReferences(const Chunk& chunk);
+
+  // `snapshot` is at least history().stamp(), and is added with one reference.
+  void CreateSnapshot(Version snapshot);
+  // Requires history().HasSweeps(). Returns the number of records and extents processed, at least 1.
+  size_t SweepHistory();
+
+ private:
+  static RecordKey GetRecordKey(const CacheEntry& record) {
+    return KeyReader::SkipVolumePrefix(record.key).ReadRecordKey();
+  }
+
+  RecordCache& cache_;
+  RecordHistory history_;
+  ObjectTable objects_;
+};
+
+// The records and extents that one reclamation step may process. It is part of the state machine's definition, so all
+// replicas of a shard must agree on it.
+inline constexpr size_t kReclamationBudget = 2048;
+
+}  // namespace rowan::volume

@@ -1,0 +1,126 @@
+#include "volume/operations/audit_trail.h"
+
+#include "volume/operations/sessions.h"
+
+namespace rowan::volume {
+namespace {
+
+// With the limits of the trail, these bound the header to about 160 segments.
+constexpr uint64_t kSegmentBytes = 2 * kMiB;
+constexpr Duration kSegmentDuration = 24h;
+// What a record counts for besides its strings. The state machine must not measure an encoding.
+constexpr uint64_t kFixedRecordBytes = 48;
+constexpr size_t kMaxPageBytes = kMiB;
+
+Key MakeRecordKey(const LiveVolume& volume, uint64_t index) {
+  return volume.MakeKey(VolumeTable::kAuditRecords, index);
+}
+
+uint64_t GetChargedBytes(const AuditRecord& record) {
+  return kFixedRecordBytes + record.client_name.size() + record.host_name.size() + record.path.size() +
+         record.target_path.size();
+}
+
+bool IsAtOrBelow(std::string_view path, std::string_view ancestor) {
+  return path.starts_with(ancestor) && (path.size() == ancestor.size() || path[ancestor.size()] == '/');
+}
+
+// `path` is as in ListAuditRecordsRequest.
+bool AffectsPath(const AuditRecord& record, std::string_view path) {
+  if (path.empty() || IsAtOrBelow(record.path, path)) return true;
+  return !record.target_path.empty() && (IsAtOrBelow(record.target_path, path) || IsAtOrBelow(path, record.path) ||
+                                         IsAtOrBelow(path, record.target_path));
+}
+
+// Returns the index below which every record is dropped or older than `min_time`.
+uint64_t FindStartIndex(const AuditState& audit, WallTime min_time) {
+  uint64_t index = audit.first_index;
+  for (const AuditSegment& segment : audit.segments) {
+    if (segment.max_time >= min_time) break;
+    index = segment.end_index;
+  }
+  return index;
+}
+
+}  // namespace
+
+std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name) {
+  std::string path = std::string("/").append(name);
+  while (directory && directory != kRootInode) {
+    const Inode& inode = volume.map.Load<Inode>(directory).value;
+    // The last name of a file with hard links may have been in a directory that no longer exists.
+    if (inode.name.empty() || path.size() + inode.name.size() >= kMaxAuditPathBytes) return "..." + path;
+    path.insert(0, inode.name).insert(0, 1, '/');
+    directory = inode.parent;
+  }
+  return path;
+}
+
+void AppendAuditRecord(const OperationContext& context, AuditRecord record) {
+  LiveVolume& volume = context.volume;
+  AuditState& audit = volume.header.audit;
+  record.time = context.time;
+  record.client_name = context.client_name;
+  record.host_name = LoadSession(volume, context.session)->host_name;
+  if (audit.segments.empty() || audit.segments.back().byte_count >= kSegmentBytes ||
+      audit.segments.back().start_time + kSegmentDuration <= context.time) {
+    audit.segments.push_back({.end_index = audit.GetEndIndex(), .start_time = context.time});
+  }
+  AuditSegment& segment = audit.segments.back();
+  volume.store().Put(MakeRecordKey(volume, segment.end_index++), EncodeToString(record));
+  segment.max_time = std::max(segment.max_time, context.time);
+  segment.byte_count += GetChargedBytes(record);
+  audit.byte_count += GetChargedBytes(record);
+  DropAuditRecords(audit, context.time);
+}
+
+void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record) {
+  if (!IsAuditing(context) || !IsLinked(&inode)) return;
+  record.path = BuildAuditPath(context.volume, inode.parent, inode.name);
+  AppendAuditRecord(context, std::move(record));
+}
+
+void DropAuditRecords(AuditState& audit, WallTime time) {
+  while (audit.byte_count > kMaxAuditBytes || audit.HasExpiredSegment(time)) {
+    const AuditSegment& oldest = audit.segments.front();
+    audit.first_index = oldest.end_index;
+    audit.byte_count -= oldest.byte_count;
+    audit.last_dropped_time = std::max(audit.last_dropped_time, oldest.max_time);
+    audit.segments.erase(audit.segments.begin());
+  }
+}
+
+size_t DeleteDroppedAuditRecords(LiveVolume& volume) {
+  AuditState& audit = volume.header.audit;
+  size_t record_count = 0;
+  for (; record_count < kReclamationBudget && audit.HasDroppedRecords(); ++record_count) {
+    volume.store().Delete(MakeRecordKey(volume, audit.first_stored_index++));
+  }
+  return record_count;
+}
+
+AuditPage ListAuditRecords(LiveVolume& volume, const ListAuditRecordsRequest& request, size_t max_count) {
+  const AuditState& audit = volume.header.audit;
+  AuditPage page{.first_index = audit.first_index,
+                 .end_index = audit.GetEndIndex(),
+                 .next_index = std::max(request.start_index, FindStartIndex(audit, request.min_time)),
+                 .last_dropped_time = audit.last_dropped_time};
+  if (page.next_index >= page.end_index) return page;
+  const uint64_t end_index = std::min(page.end_index, page.next_index + max_count);
+  const uint64_t start_index = std::exchange(page.next_index, end_index);
+  size_t page_bytes = 0;
+  const auto add_record = [&](std::string_view key, std::string_view value) {
+    if (page_bytes >= kMaxPageBytes) {
+      page.next_index = KeyReader::SkipVolumePrefix(key).ReadInteger();
+      return false;
+    }
+    page_bytes += value.size();
+    auto record = DecodeStored<AuditRecord>(volume.store(), value);
+    if (record.time >= request.min_time && AffectsPath(record, request.path)) page.records.push_back(std::move(record));
+    return true;
+  };
+  volume.store().Scan(MakeRecordKey(volume, start_index), MakeRecordKey(volume, end_index), add_record);
+  return page;
+}
+
+}  // namespace rowan::volume

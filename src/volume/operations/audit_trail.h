@@ -1,0 +1,33 @@
+// A file volume's audit trail (rpc/schema/audit.h).
+//
+// An operation appends its record in the log entry that applies it, after its last check. So a record exists exactly
+// if its change has committed, a retry adds none (I4), and the records move with the volume. They are not versioned:
+// snapshots, reverts and mirrors neither copy nor change them.
+#pragma once
+
+#include "rpc/schema/audit.h"
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+// Whether the operations of `context` are recorded. The two functions below require it.
+inline bool IsAuditing(const OperationContext& context) {
+  return context.feature_version >= kFeatureVersion3 && !context.volume.header.is_block;
+}
+// Returns the path of the entry `name` of `directory`, as in AuditRecord::path.
+std::string BuildAuditPath(LiveVolume& volume, InodeId directory, std::string_view name);
+// Sets the time, the client and the host of `record`, and appends it. Drops the oldest records beyond the limits.
+void AppendAuditRecord(const OperationContext& context, AuditRecord record);
+
+// Appends a record under the last name of `inode`, if IsAuditing and `inode` has a link.
+void AuditInodeChange(const OperationContext& context, const Inode& inode, AuditRecord record);
+
+// Drops the records that are beyond the limits at `time`.
+void DropAuditRecords(AuditState& audit, WallTime time);
+// Deletes a bounded number of dropped records from the store, and returns that number.
+size_t DeleteDroppedAuditRecords(LiveVolume& volume);
+
+// Examines up to `max_count` records.
+AuditPage ListAuditRecords(LiveVolume& volume, const ListAuditRecordsRequest& request, size_t max_count);
+
+}  // namespace rowan::volume

@@ -1,0 +1,199 @@
+// Operations that change a file's extents.
+#include <algorithm>
+
+#include "rpc/schema/extents_checksum.h"
+#include "volume/map/extent_editor.h"
+#include "volume/operations/operations.h"
+#include "volume/operations/quotas.h"
+#include "volume/operations/unfinished_files.h"
+#include "volume/operations/write_leases.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr uint64_t kMaxCopyBytes = 64 * kMiB;
+constexpr size_t kMaxExtentsPerOperation = 4096;
+
+Result<Cached<Inode>*> LoadFile(LiveVolume& volume, InodeId id) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(id));
+  ROWAN_RETURN_IF_ERROR(ValidateRegularFile(file->value));
+  return file;
+}
+
+// Checks that the file may grow to include `range`.
+Status ValidateTargetRange(const LiveVolume& volume, const Inode& file, const ByteRange& range) {
+  ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+  if (!volume.header.is_block || range.offset + range.length <= file.attributes.size) return {};
+  return MakeError(ErrorCode::kNoSpace, "offset {} plus length {} exceeds the block volume's size {}", range.offset,
+                   range.length, file.attributes.size);
+}
+
+OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& file, const ByteRange& range,
+                             std::span<const Extent> extents, uint32_t object_size, bool clears_privilege_bits,
+                             const std::optional<FileTimes>& final_times = {}) {
+  if (range.length == 0) return MakeResult(file, range);
+  ROWAN_RETURN_IF_ERROR(ValidateTargetRange(context.volume, file.value, range));
+  ROWAN_RETURN_IF_ERROR(AdmitWrite(context, file.value, range, SumLengths(extents)));
+  ExtentEditor(context.volume, file.value).ReplaceRange(range, extents, object_size);
+  file->attributes.size = std::max(file->attributes.size, range.offset + range.length);
+  if (clears_privilege_bits) ClearPrivilegeBits(file->attributes);
+  if (final_times) {
+    file->attributes.access_time = final_times->access_time;
+    file->attributes.modification_time = final_times->modification_time;
+    context.SaveChanged(file);
+  } else {
+    MarkUnfinished(context, file.value);
+    context.SaveModified(file);
+  }
+  return MakeResult(file, range);
+}
+
+Status ValidateRelocation(const LiveVolume& volume, const Relocation& relocation) {
+  ROWAN_RETURN_IF_ERROR(ValidatePayload(volume, relocation.payload));
+  const std::vector<Extent>& extents = relocation.expected_extents;
+  if (extents.size() > kMaxExtentsPerOperation || SumLengths(extents) != relocation.payload.range.length) {
+    return MakeError(ErrorCode::kInvalidArgument, "relocation has {} extents of {} bytes, and a payload of {} bytes",
+                     extents.size(), SumLengths(extents), relocation.payload.range.length);
+  }
+  uint64_t end_offset = 0;
+  for (const Extent& extent : extents) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange({extent.file_offset, extent.source.length}));
+    if (extent.file_offset < std::exchange(end_offset, extent.GetEndOffset())) {
+      return MakeError(ErrorCode::kInvalidArgument, "relocated extent at offset {} is out of order",
+                       extent.file_offset);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
+  const ObjectRange& range = payload.range;
+  if (range.object.volume != volume.map.volume()) {
+    return MakeError(ErrorCode::kInvalidArgument, "object belongs to volume {}, not {}", range.object.volume,
+                     volume.map.volume());
+  }
+  if (payload.object_size > kMaxObjectBytes || uint64_t{range.offset} + range.length > payload.object_size) {
+    return MakeError(ErrorCode::kInvalidArgument, "offset {} and length {} are invalid for an object of {} bytes",
+                     range.offset, range.length, payload.object_size);
+  }
+  if (range.object.placement.value() > std::numeric_limits<uint32_t>::max()) {
+    return MakeError(ErrorCode::kInvalidArgument, "placement {:#x} exceeds 32 bits", range.object.placement.value());
+  }
+  return {};
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation) {
+  if (operation.buffered) return ApplyBufferedWrite(context, operation);
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
+  const StoredRange& payload = operation.payload;
+  ROWAN_RETURN_IF_ERROR(ValidatePayload(context.volume, payload));
+  const Extent extent{operation.is_append ? file->value.attributes.size : operation.offset, payload.range};
+  const ByteRange range{extent.file_offset, payload.range.length};
+  if (operation.expected_extents_checksum) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+    const std::vector<Extent> replaced = context.volume.GetReader().ListExtents(file->value, range);
+    if (ComputeExtentsChecksum(replaced) != *operation.expected_extents_checksum) {
+      return MakeError(ErrorCode::kConflict, "the {} bytes at offset {} of inode {} have changed", range.length,
+                       range.offset, operation.inode);
+    }
+  }
+  OperationResult result = WriteExtents(context, *file, range, {&extent, 1}, payload.object_size,
+                                        operation.clears_privilege_bits, operation.final_times);
+  if (result.ok() && operation.removes_capabilities) {
+    RemoveCapabilities(context.volume, file->value);
+    context.SaveChanged(*file);
+    result->attributes = file->value.attributes;
+  }
+  if (result.ok() && operation.closes_file && FinishFile(context, file->value)) context.volume.SaveInode(*file);
+  return result;
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, LoadFile(context.volume, operation.inode));
+  const ByteRange& range = operation.range;
+  ROWAN_RETURN_IF_ERROR(operation.extends_size ? ValidateTargetRange(context.volume, file->value, range)
+                                               : ValidateRange(range));
+  if (!operation.punches_hole) ROWAN_RETURN_IF_ERROR(CheckAllocation(context.volume, file->value, range.length));
+  Attributes& attributes = file->value.attributes;
+  const uint64_t size = std::max(attributes.size, operation.extends_size ? range.offset + range.length : 0);
+  if (!operation.punches_hole && size == attributes.size) return MakeResult(*file);
+  if (operation.punches_hole) {
+    ExtentEditor editor(context.volume, file->value, context.feature_version);
+    ROWAN_RETURN_IF_ERROR(editor.CheckRemovalCapacity());
+    editor.PunchHole(range);
+  }
+  attributes.size = size;
+  if (operation.clears_privilege_bits) ClearPrivilegeBits(attributes);
+  MarkUnfinished(context, file->value);
+  context.SaveModified(*file);
+  return MakeResult(*file);
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * source, LoadFile(context.volume, operation.source_inode));
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * target, LoadFile(context.volume, operation.target_inode));
+  const uint64_t source_size = source->value.attributes.size;
+  const uint64_t source_offset = std::min(operation.source_range.offset, source_size);
+  ByteRange range{operation.target_offset, std::min(operation.source_range.length, source_size - source_offset)};
+  ROWAN_RETURN_IF_ERROR(ValidateRange(range));
+  if (source == target && source_offset < range.offset + range.length && range.offset < source_offset + range.length) {
+    return MakeError(ErrorCode::kInvalidArgument, "source offset {} and target offset {} overlap within length {}",
+                     source_offset, range.offset, range.length);
+  }
+  range.length = std::min(range.length, kMaxCopyBytes);
+  std::vector<Extent> extents = context.volume.GetReader().ListExtents(source->value, {source_offset, range.length});
+  if (extents.size() > kMaxExtentsPerOperation) {
+    range.length = extents[kMaxExtentsPerOperation].file_offset - source_offset;
+    extents.resize(kMaxExtentsPerOperation);
+  }
+  for (Extent& extent : extents) extent.file_offset = extent.file_offset - source_offset + range.offset;
+  OperationResult result =
+      WriteExtents(context, *target, range, extents, /*object_size=*/0, operation.clears_privilege_bits);
+  if (result.ok()) context.volume.header.has_shared_extents = true;
+  return result;
+}
+
+Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version) {
+  ROWAN_RETURN_IF_ERROR(ValidateRelocation(volume, relocation));
+  if (volume.header.backup.revert) {
+    return MakeError(ErrorCode::kConflict, "the volume is being reverted");
+  }
+  const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
+  if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
+  Inode& inode = (*file)->value;
+  // Before feature version 3, a relocation applies whole or not at all, and moves nothing that a snapshot holds.
+  const bool may_apply_partly = feature_version >= kFeatureVersion3;
+  const bool may_move_covered = feature_version >= kFeatureVersion3 && volume.MayRelocateCoveredExtents();
+  std::vector<Extent> moved_extents;
+  ObjectRange copy = relocation.payload.range;
+  for (const Extent& expected : relocation.expected_extents) {
+    const std::vector<Extent> present =
+        volume.GetReader().ListExtents(inode, {expected.file_offset, expected.source.length});
+    if ((!may_apply_partly && present != std::vector{expected}) ||
+        (!may_move_covered &&
+         volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp))) {
+      return MakeError(ErrorCode::kConflict, "extent at offset {} of inode {} has changed or is in a snapshot",
+                       expected.file_offset, inode.id());
+    }
+    for (const Extent& part : present) {
+      if (!HaveSameSource(part, expected) || moved_extents.size() == kMaxExtentsPerOperation) continue;
+      const uint32_t offset = copy.offset + (part.source.offset - expected.source.offset);
+      moved_extents.push_back({part.file_offset, {copy.object, offset, part.source.length}});
+    }
+    copy.offset += expected.source.length;
+  }
+  if (may_apply_partly && moved_extents.empty()) {
+    return MakeError(ErrorCode::kConflict, "all relocated extents of inode {} have changed", inode.id());
+  }
+  ++volume.header.version;
+  ExtentEditor editor(volume, inode);
+  for (const Extent& extent : moved_extents) {
+    editor.ReplaceRange({extent.file_offset, extent.source.length}, {&extent, 1}, relocation.payload.object_size);
+  }
+  volume.SaveInode(**file);
+  return {};
+}
+
+}  // namespace rowan::volume

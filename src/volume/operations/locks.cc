@@ -1,0 +1,182 @@
+// Advisory locks. One record holds all locks of one session on one inode; they are not versioned.
+//
+// The record of an expired session conflicts with nothing. It stays until the inode is next locked, so that its host
+// can reclaim the locks after an outage in which nobody needed them.
+//
+// A lock delegation is a record with a single FileLock, which has a `delegation_epoch`. No other open session has a
+// record on that inode.
+#include <algorithm>
+
+#include "rpc/schema/lock_list.h"
+#include "volume/operations/sessions.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr uint64_t kMaxLockRecords = 1 << 24;
+
+// The second ids of the keys that start with `prefix`.
+std::vector<uint64_t> ListLockIds(LiveVolume& volume, const Key& prefix, size_t max_count = SIZE_MAX) {
+  std::vector<uint64_t> ids;
+  if (volume.header.lock_record_count == 0) return ids;
+  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view) {
+    ids.push_back(KeyReader(key.substr(prefix.view().size())).ReadInteger());
+    return ids.size() < max_count;
+  });
+  return ids;
+}
+
+// The locks on one inode.
+struct InodeLocks {
+  std::map<SessionId, LockList> by_open_session;
+  std::map<SessionId, LockList> by_expired_session;
+};
+
+InodeLocks LoadLocks(LiveVolume& volume, InodeId inode) {
+  InodeLocks locks;
+  if (volume.header.lock_record_count == 0) return locks;
+  const Key prefix = volume.MakeKey(VolumeTable::kLocks, inode);
+  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view value) {
+    const SessionId session(KeyReader(key.substr(prefix.view().size())).ReadInteger());
+    locks.by_open_session[session] = DecodeStored<LockList>(volume.store(), value);
+    return true;
+  });
+  for (auto position = locks.by_open_session.begin(); position != locks.by_open_session.end();) {
+    const auto record = position++;
+    if (!LoadSession(volume, record->first).exists()) {
+      locks.by_expired_session.insert(locks.by_open_session.extract(record));
+    }
+  }
+  return locks;
+}
+
+std::optional<HeldLease> FindDelegation(const InodeLocks& locks) {
+  if (locks.by_open_session.empty()) return std::nullopt;
+  const auto& [holder, held_locks] = *locks.by_open_session.begin();
+  if (held_locks.empty() || !held_locks.front().delegation_epoch) return std::nullopt;
+  return HeldLease{holder, held_locks.front().delegation_epoch};
+}
+
+// Returns a lock of type kUnlocked if there is no conflict. Requires that there is no delegation.
+FileLock FindConflict(const InodeLocks& locks, SessionId session, const FileLock& lock) {
+  const bool is_first_lock = !locks.by_open_session.contains(session);
+  for (const auto& [holder, held_locks] : locks.by_open_session) {
+    const FileLock conflict = holder == session ? FindConflictInSession(held_locks, lock)
+                                                : FindConflictWithSession(held_locks, lock, is_first_lock);
+    if (conflict.type != LockType::kUnlocked) return conflict;
+  }
+  return {};
+}
+
+void DeleteLockRecord(LiveVolume& volume, InodeId inode, SessionId session) {
+  volume.store().Delete(volume.MakeKey(VolumeTable::kLocks, inode, session));
+  volume.store().Delete(volume.MakeKey(VolumeTable::kLocksBySession, session, inode));
+  --volume.header.lock_record_count;
+}
+
+OperationResult SaveLocks(const OperationContext& context, InodeId inode, const LockList& locks, bool has_record) {
+  LiveVolume& volume = context.volume;
+  if (locks.empty()) {
+    if (has_record) DeleteLockRecord(volume, inode, context.session);
+    return MutationResult();
+  }
+  if (locks.size() > kMaxLocksPerList || (!has_record && volume.header.lock_record_count >= kMaxLockRecords)) {
+    return MakeError(ErrorCode::kNoSpace, "the limits are {} locks per session and file, and {} locked files",
+                     kMaxLocksPerList, kMaxLockRecords);
+  }
+  volume.store().Put(volume.MakeKey(VolumeTable::kLocks, inode, context.session), EncodeToString(locks));
+  if (!has_record) {
+    volume.store().Put(volume.MakeKey(VolumeTable::kLocksBySession, context.session, inode), {});
+    ++volume.header.lock_record_count;
+  }
+  return MutationResult{.held_lock_type = GetHighestLockType(locks)};
+}
+
+OperationResult ReclaimLocks(const OperationContext& context, const SetLock& operation, const InodeLocks& locks) {
+  const auto expired = locks.by_expired_session.find(operation.expired_session);
+  if (expired == locks.by_expired_session.end() || locks.by_open_session.contains(context.session)) {
+    return MakeError(ErrorCode::kStale, "inode {} has been locked since session {} expired", operation.inode,
+                     operation.expired_session);
+  }
+  OperationResult result = SaveLocks(context, operation.inode, expired->second, /*has_record=*/false);
+  if (result.ok()) DeleteLockRecord(context.volume, operation.inode, expired->first);
+  return result;
+}
+
+}  // namespace
+
+OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation) {
+  LiveVolume& volume = context.volume;
+  const FileLock& lock = operation.lock;
+  ROWAN_RETURN_IF_ERROR(ValidateLock(lock));
+  ROWAN_RETURN_IF_ERROR(volume.LoadInode(operation.inode));
+  InodeLocks locks = LoadLocks(volume, operation.inode);
+  if (operation.expired_session) return ReclaimLocks(context, operation, locks);
+  if (const std::optional<HeldLease> delegation = FindDelegation(locks)) {
+    if (delegation->holder != context.session) {
+      if (lock.type == LockType::kUnlocked) return MutationResult();
+      return MakeError(ErrorCode::kRecallNeeded, "session {} grants the locks of inode {}", delegation->holder,
+                       operation.inode);
+    }
+    DeleteLockRecord(volume, operation.inode, context.session);
+    locks.by_open_session.clear();
+  }
+  if (const FileLock conflict = FindConflict(locks, context.session, lock); conflict.type != LockType::kUnlocked) {
+    return MakeError(ErrorCode::kWouldBlock, "inode {} is locked at offsets {} to {}", operation.inode,
+                     conflict.first_offset, conflict.last_offset);
+  }
+  const bool is_delegated =
+      operation.requests_delegation && lock.type != LockType::kUnlocked && locks.by_open_session.empty();
+  const FileLock delegation{.type = LockType::kExclusive, .delegation_epoch = volume.header.version};
+  const LockList& held_locks = locks.by_open_session[context.session];
+  OperationResult result =
+      SaveLocks(context, operation.inode, is_delegated ? LockList{delegation} : ChangeLocks(held_locks, lock),
+                !held_locks.empty());
+  if (result.ok() && is_delegated) {
+    result->session = context.session;
+    result->lease_epoch = delegation.delegation_epoch;
+  }
+  if (result.ok() && lock.type != LockType::kUnlocked) {
+    for (const auto& [session, expired_locks] : locks.by_expired_session) {
+      DeleteLockRecord(volume, operation.inode, session);
+    }
+  }
+  return result;
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation) {
+  for (const FileLock& lock : operation.locks) ROWAN_RETURN_IF_ERROR(ValidateLock(lock));
+  const std::optional<HeldLease> delegation = FindLockDelegation(context.volume, operation.inode);
+  if (!delegation || delegation->holder != context.session || delegation->epoch != operation.epoch) {
+    return MakeError(ErrorCode::kStale, "lock delegation {} of inode {} has ended", operation.epoch, operation.inode);
+  }
+  return SaveLocks(context, operation.inode, operation.locks, /*has_record=*/true);
+}
+
+std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode) {
+  return FindDelegation(LoadLocks(volume, inode));
+}
+
+Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query) {
+  ROWAN_RETURN_IF_ERROR(ValidateLock(query.lock));
+  ROWAN_RETURN_IF_ERROR(volume.LoadInode(query.inode));
+  const InodeLocks locks = LoadLocks(volume, query.inode);
+  if (FindDelegation(locks)) return Answer(locks.by_open_session.begin()->second.front());
+  return Answer(FindConflict(locks, query.session, query.lock));
+}
+
+void RemoveSessionLocks(const OperationContext& context, SessionId session) {
+  LiveVolume& volume = context.volume;
+  const size_t max_count = context.feature_version >= kFeatureVersion2 ? kReclamationBudget : SIZE_MAX;
+  for (const uint64_t inode : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocksBySession, session), max_count)) {
+    DeleteLockRecord(volume, InodeId(inode), session);
+  }
+}
+
+void RemoveInodeLocks(LiveVolume& volume, InodeId inode) {
+  for (const uint64_t session : ListLockIds(volume, volume.MakeKey(VolumeTable::kLocks, inode))) {
+    DeleteLockRecord(volume, inode, SessionId(session));
+  }
+}
+
+}  // namespace rowan::volume

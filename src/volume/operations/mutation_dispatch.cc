@@ -1,0 +1,139 @@
+#include "volume/operations/mutation_dispatch.h"
+
+#include "volume/backup/mirror_target.h"
+#include "volume/backup/staged_changes.h"
+#include "volume/operations/quotas.h"
+#include "volume/operations/sessions.h"
+#include "volume/operations/squash_policy.h"
+#include "volume/operations/unfinished_files.h"
+#include "volume/operations/write_leases.h"
+
+namespace rowan::volume {
+namespace {
+
+Status CheckMayChangeFiles(const VolumeHeader& header, SessionId id, const Cached<Session>& session) {
+  if (!session->is_writer) return MakeError(ErrorCode::kReadOnly, "session {} is read-only", id);
+  if (GetOpeningVersion(session) < header.first_writer_version) {
+    return MakeError(ErrorCode::kReadOnly, "session {} was fenced by an exclusive writer", id);
+  }
+  if (header.hold) return MakeError(ErrorCode::kVolumeHeld, "volume is held for a snapshot");
+  return {};
+}
+
+// Whether a mirror accepts `mutation`, and a volume whose revert is staging. A mirror has no creations to abandon.
+bool LeavesRecordsUnchanged(const VolumeHeader& header, const Mutation& mutation) {
+  const Operation& operation = mutation.operation;
+  if (const auto* open = std::get_if<OpenSession>(&operation)) {
+    return !open->is_exclusive;
+  }
+  if (!mutation.abandoned_creations.empty() && !header.backup.IsMirror()) {
+    return false;
+  }
+  return std::holds_alternative<CloseSession>(operation) || std::holds_alternative<CreatePin>(operation) ||
+         std::holds_alternative<DeletePin>(operation) || std::holds_alternative<SetLock>(operation) ||
+         std::holds_alternative<ReturnLockDelegation>(operation);
+}
+
+// Returns the round whose data `operation` brings, or null.
+MirrorRound* FindRoundOfWrite(const OperationContext& context, const Operation& operation) {
+  return std::holds_alternative<WriteData>(operation) ? FindMirrorRound(context.volume, context.session) : nullptr;
+}
+
+OperationResult ExecuteOperation(const OperationContext& context, const Operation& operation) {
+  if (context.is_space_low && GetProperties(operation).effect == FileEffect::kGrows) {
+    return MakeError(ErrorCode::kNoSpace, "a meta server's disk is full");
+  }
+  ROWAN_RETURN_IF_ERROR(CheckChargeTransfer(context, operation));
+  Version& version = context.volume.header.version;
+  ++version;
+  MirrorRound* const round = FindRoundOfWrite(context, operation);
+  OperationResult result = round != nullptr ? ApplyMirrorWrite(context, *round, std::get<WriteData>(operation))
+                                            : ApplyUnlessLeased(context, operation);
+  if (result.ok()) {
+    result->version = context.volume.GetVisibleVersion();
+  } else {
+    version = version - 1;
+  }
+  return result;
+}
+
+OperationResult ExecuteWithPrivilege(const OperationContext& context, const Mutation& mutation) {
+  if (mutation.privilege == Privilege::kUnrestricted) return ExecuteOperation(context, mutation.operation);
+  ROWAN_ASSIGN_OR_RETURN(const Operation operation,
+                         SquashOperation(context.volume, mutation.privilege, mutation.operation));
+  return ExecuteOperation(context, operation);
+}
+
+void FinishAbandonedCreations(const OperationContext& context, const Session& session, const Mutation& mutation) {
+  for (const uint64_t sequence : mutation.abandoned_creations) {
+    const auto found = session.results.find(sequence);
+    if (found == session.results.end() || !found->second.ok() || !found->second->attributes) continue;
+    FinishAbandonedCreation(context, found->second->attributes->inode);
+  }
+}
+
+OperationResult ApplySessionOpening(const OperationContext& context, const Mutation& mutation) {
+  LiveVolume& volume = context.volume;
+  auto operation = std::get<OpenSession>(mutation.operation);
+  ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
+  // Otherwise a delayed duplicate would fence the session that its retry has opened.
+  if (operation.is_exclusive && volume.header.first_writer_version > mutation.floor) {
+    return MakeError(ErrorCode::kConflict, "an exclusive session was opened at version {}, after the floor {}",
+                     volume.header.first_writer_version, mutation.floor);
+  }
+  if (!IsOpenFor(LoadSession(volume, operation.predecessor), mutation.principal)) operation.predecessor = SessionId();
+  OperationResult result = ExecuteOperation(context, operation);
+  if (result.ok()) {
+    Cached<Session>& opened = LoadSession(volume, context.session);
+    opened->principal = mutation.principal;
+    volume.map.cache().Write(opened);
+  }
+  return result;
+}
+
+}  // namespace
+
+Status CheckFloor(const LiveVolume& volume, Version floor) {
+  if (floor <= volume.header.version) return {};
+  return MakeError(ErrorCode::kUnavailable, "volume is at version {}, below the floor {}", volume.header.version,
+                   floor);
+}
+
+OperationResult ApplyMutation(const OperationContext& context, const Mutation& mutation, const Status& admission) {
+  LiveVolume& volume = context.volume;
+  const OperationProperties properties = GetProperties(mutation.operation);
+  const bool is_mirror_write = FindRoundOfWrite(context, mutation.operation) != nullptr;
+  if (mutation.needs_mirror_round && !is_mirror_write) {
+    return MakeError(ErrorCode::kReadOnly, "session {} belongs to no mirror round", context.session);
+  }
+  if (!is_mirror_write && !LeavesRecordsUnchanged(volume.header, mutation)) {
+    ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume.header));
+  }
+  if (properties.deduplication == Deduplication::kOpensSession) {
+    return admission.ok() ? ApplySessionOpening(context, mutation) : admission;
+  }
+  Cached<Session>& session = LoadSession(volume, mutation.session);
+  if (!IsOpenFor(session, mutation.principal)) {
+    if (properties.deduplication == Deduplication::kClosesSession) return MutationResult{volume.header.version};
+    return MakeError(ErrorCode::kSessionExpired, "session {} is closed or has expired", mutation.session);
+  }
+  FinishAbandonedCreations(context, session.value, mutation);
+  ROWAN_ASSIGN_OR_RETURN(const Result<RecordedResult>* earlier_result, BeginSequence(volume, session, mutation));
+  if (earlier_result != nullptr) {
+    return ConvertResult<MutationResult>(*earlier_result);
+  }
+  ROWAN_RETURN_IF_ERROR(admission);
+  ROWAN_RETURN_IF_ERROR(CheckFloor(volume, mutation.floor));
+  if (properties.effect != FileEffect::kNone && !is_mirror_write) {
+    ROWAN_RETURN_IF_ERROR(CheckMayChangeFiles(volume.header, mutation.session, session));
+  }
+  OperationResult result = ExecuteWithPrivilege(context, mutation);
+  if (result.ok() && mutation.requests_write_lease && HasRoomForWriteLease(context, mutation, *result)) {
+    GrantWriteLease(context, *result);
+  }
+  if (result.ok()) GrantAllowance(context, mutation, *result);
+  RecordResult(volume, session, mutation.sequence, result);
+  return result;
+}
+
+}  // namespace rowan::volume

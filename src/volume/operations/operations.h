@@ -1,0 +1,91 @@
+// The operations of a session on a volume. The header's version has already been advanced to that of the operation. An
+// operation that fails has changed nothing.
+#pragma once
+
+#include "base/feature_version.h"
+#include "volume/map/live_volume.h"
+
+namespace rowan::volume {
+
+struct OperationContext {
+  // Saves an inode after a change to its attributes, links or xattrs.
+  void SaveChanged(Cached<Inode>& inode) const {
+    inode->attributes.change_time = time;
+    inode->attributes.content_version = volume.header.version;
+    volume.SaveInode(inode);
+  }
+  // Saves an inode after a change to its data or entries.
+  void SaveModified(Cached<Inode>& inode) const {
+    inode->attributes.modification_time = time;
+    SaveChanged(inode);
+  }
+
+  LiveVolume& volume;
+  SessionId session;
+  WallTime time;
+  bool is_space_low = false;                          // As in CommitCommand.
+  FeatureVersion feature_version = kFeatureVersion1;  // As in ShardCommand.
+  bool is_buffered = false;                           // Whether the operation is a BufferedChange.
+  std::string_view client_name;                       // As in Mutation.
+};
+
+using OperationResult = Result<MutationResult>;
+
+inline MutationResult MakeResult(const Cached<Inode>& inode, ByteRange range = {}) {
+  return {.attributes = inode->attributes, .range = range};
+}
+
+inline void ClearPrivilegeBits(Attributes& attributes) { attributes.mode &= ~GetPrivilegeBits(attributes.mode); }
+
+// namespace_operations.cc
+void CreateRootInode(const OperationContext& context, const CreateShardVolumeCommand& command);
+OperationResult ApplyOperation(const OperationContext& context, const CreateInode& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CreateLink& operation);
+OperationResult ApplyOperation(const OperationContext& context, const RemoveEntry& operation);
+OperationResult ApplyOperation(const OperationContext& context, const RenameEntry& operation);
+
+// attribute_operations.cc
+OperationResult ApplyOperation(const OperationContext& context, const SetAttributes& operation);
+OperationResult ApplyOperation(const OperationContext& context, const SetXattr& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ClearSetgid& operation);
+// The caller saves the inode.
+void RemoveCapabilities(LiveVolume& volume, Inode& inode);
+// Sets the mode and ACLs of a new inode from the default ACL of `parent`, or else from `umask`.
+void InheritPermissions(LiveVolume& volume, const Inode& parent, Inode& inode, uint32_t umask);
+
+inline OperationResult ApplyOperation(const OperationContext&, const NoOperation&) { return MutationResult{}; }
+
+// data_operations.cc
+OperationResult ApplyOperation(const OperationContext& context, const WriteData& operation);
+OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation);
+Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload);
+Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version);
+
+// locks.cc
+OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ReturnLockDelegation& operation);
+std::optional<HeldLease> FindLockDelegation(LiveVolume& volume, InodeId inode);
+Result<Answer> TestLock(LiveVolume& volume, const TestLockQuery& query);
+// Deletes a bounded number of records. Once `session` has ended, the others are like those of an expired session.
+void RemoveSessionLocks(const OperationContext& context, SessionId session);
+void RemoveInodeLocks(LiveVolume& volume, InodeId inode);
+
+// unfinished_files.cc
+OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation);
+OperationResult ApplyOperation(const OperationContext& context, const UnchargeFile& operation);
+OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation);
+
+// write_leases.cc
+OperationResult ApplyOperation(const OperationContext& context, const CommitAttributes& operation);
+OperationResult ApplyOperation(const OperationContext& context, const ReturnWriteLease& operation);
+
+// snapshots.cc
+OperationResult ApplyOperation(const OperationContext& context, const CreatePin& operation);
+OperationResult ApplyOperation(const OperationContext& context, const DeletePin& operation);
+
+// sessions.cc
+OperationResult ApplyOperation(const OperationContext& context, const OpenSession& operation);
+OperationResult ApplyOperation(const OperationContext& context, const CloseSession& operation);
+
+}  // namespace rowan::volume

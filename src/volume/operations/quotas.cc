@@ -1,0 +1,246 @@
+#include "volume/operations/quotas.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+// All but the last are part of the state machine's definition.
+constexpr uint64_t kMinAllowanceBytes = 4 * kKiB;
+constexpr uint64_t kInitialAllowanceBytes = 4 * kMiB;
+constexpr uint64_t kAllowanceGrowthFactor = 8;
+// More than a host buffers for one file.
+constexpr uint64_t kMaxAllowanceBytes = 64 * kMiB;
+// A lease gets at most this fraction of the remaining room, so that recalls are needed only close to the quota.
+constexpr uint64_t kRoomDivisor = 4;
+// Longer than a client's interval between retries.
+constexpr Duration kShortageDuration = 3s;
+constexpr size_t kMaxListedAllowanceCount = 512;
+
+// The state of one quota.
+struct Budget {
+  bool HasRoom(uint64_t byte_count) const { return quota_bytes == 0 || used_bytes + byte_count <= quota_bytes; }
+  bool HasUnreservedRoom(uint64_t byte_count) const { return HasRoom(reservation.reserved_bytes + byte_count); }
+  bool NeedsRecall(uint64_t byte_count) const {
+    return byte_count > 0 && reservation.reserved_bytes > 0 && !HasUnreservedRoom(byte_count);
+  }
+  // A `shortage_time` far in the future comes from another leader's clock.
+  bool HasShortage(WallTime time) const {
+    return reservation.shortage_time != WallTime() &&
+           std::chrono::abs(time - reservation.shortage_time) < kShortageDuration;
+  }
+  // The most that a lease may have reserved, including its present `own_bytes`.
+  uint64_t ComputeShare(WallTime time, uint64_t own_bytes) const {
+    if (quota_bytes == 0) return kMaxAllowanceBytes;
+    const uint64_t taken_bytes = used_bytes + reservation.reserved_bytes - own_bytes;
+    return HasShortage(time) || taken_bytes >= quota_bytes ? 0 : (quota_bytes - taken_bytes) / kRoomDivisor;
+  }
+
+  uint64_t quota_bytes = 0;  // 0 is unlimited.
+  uint64_t used_bytes = 0;
+  QuotaReservation reservation;
+};
+
+bool HasQuotas(const LiveVolume& volume) {
+  return volume.header.usage.quota_bytes != 0 || volume.header.quotas.HasUserQuotas();
+}
+
+Budget GetVolumeBudget(const LiveVolume& volume) {
+  return {volume.header.usage.quota_bytes, volume.header.usage.used_bytes, volume.header.quotas.reservation};
+}
+
+Budget LoadUserBudget(LiveVolume& volume, uint32_t user_id) {
+  const QuotaState& quotas = volume.header.quotas;
+  if (!quotas.HasUserQuotas()) return {};
+  const UserAccount& account = volume.LoadUserAccount(user_id).value;
+  return {quotas.GetUserQuota(user_id, account), account.used_bytes, account.reservation};
+}
+
+Status CheckUserRoom(uint32_t user_id, const Budget& user, uint64_t byte_count) {
+  if (user.HasRoom(byte_count)) return {};
+  return MakeError(ErrorCode::kQuotaExceeded, "user {} uses {} bytes, and {} more would exceed its quota of {}",
+                   user_id, user.used_bytes, byte_count, user.quota_bytes);
+}
+
+// kRecallNeeded if reserved bytes are in the way of `volume_bytes` more, or of `user_bytes` more for `user_id`.
+Status CheckReservations(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id,
+                         uint64_t user_bytes) {
+  LiveVolume& volume = context.volume;
+  if (GetVolumeBudget(volume).NeedsRecall(volume_bytes)) {
+    volume.header.quotas.reservation.shortage_time = context.time;
+  } else if (LoadUserBudget(volume, user_id).NeedsRecall(user_bytes)) {
+    Cached<UserAccount>& account = volume.LoadUserAccount(user_id);
+    account->reservation.shortage_time = context.time;
+    volume.SaveUserAccount(account);
+  } else {
+    return {};
+  }
+  return MakeError(ErrorCode::kRecallNeeded, "the quota for {} bytes is reserved for buffered writes", user_bytes);
+}
+
+// Checks that the volume may use `volume_bytes` more, and the user `user_id` may use `user_bytes` more.
+Status CheckGrowth(const OperationContext& context, uint64_t volume_bytes, uint32_t user_id, uint64_t user_bytes) {
+  LiveVolume& volume = context.volume;
+  const Budget total = volume_bytes > 0 ? GetVolumeBudget(volume) : Budget();
+  const Budget user = user_bytes > 0 ? LoadUserBudget(volume, user_id) : Budget();
+  if (!total.HasRoom(volume_bytes)) {
+    return MakeError(ErrorCode::kQuotaExceeded, "volume uses {} bytes, and {} more would exceed its quota of {}",
+                     total.used_bytes, volume_bytes, total.quota_bytes);
+  }
+  ROWAN_RETURN_IF_ERROR(CheckUserRoom(user_id, user, user_bytes));
+  // A recall waits for buffered changes, so they must not wait for a recall. See CheckLateChange for broken leases.
+  if (context.is_buffered) return {};
+  return CheckReservations(context, volume_bytes, user_id, user_bytes);
+}
+
+// Returns how many bytes the lease on a file of `user_id` should have reserved.
+uint64_t ComputeReservation(const OperationContext& context, uint32_t user_id, const Allowance& allowance) {
+  const uint64_t own_bytes = allowance.GetReservedBytes();
+  return std::min(
+      {std::clamp(kAllowanceGrowthFactor * allowance.committed_bytes, kInitialAllowanceBytes, kMaxAllowanceBytes),
+       GetVolumeBudget(context.volume).ComputeShare(context.time, own_bytes),
+       LoadUserBudget(context.volume, user_id).ComputeShare(context.time, own_bytes)});
+}
+
+// Returns false, and changes nothing, if the allowance of `file` does not cover `byte_count`.
+bool ConsumeAllowance(LiveVolume& volume, Inode& file, uint64_t byte_count) {
+  // A lease that has none began before the quota applied, and its holder learns of that from this write's result.
+  Allowance allowance = volume.FindAllowance(file).value_or(
+      Allowance{.epoch = file.write_lease.epoch, .limit_bytes = kMaxAllowanceBytes});
+  allowance.committed_bytes += byte_count;
+  if (allowance.committed_bytes > allowance.limit_bytes) return false;
+  volume.SetAllowance(file, allowance);
+  return true;
+}
+
+// Whether `change` gives a file to a user who has no room for both its data and its allowance.
+bool IsBlockedByOwnAllowance(LiveVolume& volume, const SetAttributes& change) {
+  const Inode& file = volume.map.Load<Inode>(change.inode).value;
+  const uint64_t reserved_bytes = volume.FindAllowance(file).value_or(Allowance()).GetReservedBytes();
+  if (reserved_bytes == 0 || !change.user_id || change.user_id == file.attributes.user_id) return false;
+  return !LoadUserBudget(volume, *change.user_id).HasUnreservedRoom(file.GetChargedBytes() + reserved_bytes);
+}
+
+// Returns the user to whom `operation` may charge bytes.
+std::optional<uint32_t> FindChargedUser(LiveVolume& volume, const Operation& operation) {
+  if (const auto* set = std::get_if<SetAttributes>(&operation)) return set->user_id;
+  for (const OperationTarget& target : GetProperties(operation).targets) {
+    if (target.kind == OperationTarget::kContent || target.kind == OperationTarget::kPermissions ||
+        target.kind == OperationTarget::kLeased) {
+      return volume.map.Load<Inode>(target.inode)->attributes.user_id;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes) {
+  LiveVolume& volume = context.volume;
+  if (!HasQuotas(volume) && !file.has_allowance) return {};
+  if (context.is_buffered && file.attributes.write_lease_holder && context.feature_version >= kFeatureVersion3 &&
+      ConsumeAllowance(volume, file, mapped_bytes)) {
+    return {};
+  }
+  const uint32_t user_id = file.attributes.user_id;
+  if (GetVolumeBudget(volume).HasUnreservedRoom(mapped_bytes) &&
+      LoadUserBudget(volume, user_id).HasUnreservedRoom(mapped_bytes)) {
+    return {};
+  }
+  uint64_t added_bytes = mapped_bytes;
+  for (const Extent& replaced : volume.GetReader().ListExtents(file, range)) {
+    added_bytes -= std::min<uint64_t>(added_bytes, replaced.source.length);
+  }
+  return CheckGrowth(context, added_bytes, user_id, added_bytes);
+}
+
+Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes) {
+  if (!HasQuotas(context.volume) || context.feature_version < kFeatureVersion3) return {};
+  const uint64_t byte_count = file.write_lease.queued_mask != 0 ? kMaxAllowanceBytes : payload_bytes;
+  return CheckReservations(context, byte_count, file.attributes.user_id, byte_count);
+}
+
+Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length) {
+  if (length <= file.attributes.allocated_bytes) return {};
+  const uint32_t user_id = file.attributes.user_id;
+  return CheckUserRoom(user_id, LoadUserBudget(volume, user_id), length - file.attributes.allocated_bytes);
+}
+
+Status CheckChargeTransfer(const OperationContext& context, const Operation& operation) {
+  LiveVolume& volume = context.volume;
+  if (!HasQuotas(volume) || context.feature_version < kFeatureVersion3) return {};
+  if (const auto* set = std::get_if<SetAttributes>(&operation); set != nullptr && set->user_id) {
+    const Inode& file = volume.map.Load<Inode>(set->inode).value;
+    if (file.attributes.user_id == *set->user_id) return {};
+    ROWAN_RETURN_IF_ERROR(CheckGrowth(context, /*volume_bytes=*/0, *set->user_id,
+                                      std::min(file.GetChargedBytes(), set->size.value_or(kMaxFileBytes))));
+    if (!IsBlockedByOwnAllowance(volume, *set)) return {};
+    return MakeError(ErrorCode::kRecallNeeded, "user {} has no room for the buffered writes to inode {}", *set->user_id,
+                     set->inode);
+  }
+  if (const auto* link = std::get_if<CreateLink>(&operation)) {
+    const Inode& file = volume.map.Load<Inode>(link->inode).value;
+    if (!file.anonymous_version) return {};
+    return CheckGrowth(context, file.uncharged_bytes, file.attributes.user_id, file.uncharged_bytes);
+  }
+  return {};
+}
+
+void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file) {
+  if (IsLinked(&file.value) || file->GetChargedBytes() == 0 || context.feature_version < kFeatureVersion3) return;
+  context.volume.SetUnchargedBytes(file.value, file->attributes.allocated_bytes);
+  context.volume.SaveInode(file);
+}
+
+bool HasRoomForWriteLease(const OperationContext& context, const Mutation& mutation, const MutationResult& result) {
+  if (context.feature_version < kFeatureVersion3) return true;
+  if (context.is_space_low || !result.attributes) return false;
+  return !HasQuotas(context.volume) ||
+         (mutation.accepts_allowance &&
+          ComputeReservation(context, result.attributes->user_id, {}) >= kMinAllowanceBytes);
+}
+
+void GrantAllowance(const OperationContext& context, const Mutation& mutation, MutationResult& result) {
+  const bool begins_lease = mutation.requests_write_lease && result.lease_epoch;
+  if ((!begins_lease && !context.is_buffered) || !result.attributes || context.feature_version < kFeatureVersion3) {
+    return;
+  }
+  LiveVolume& volume = context.volume;
+  if (!HasQuotas(volume)) return;
+  Cached<Inode>& file = volume.map.Load<Inode>(result.attributes->inode);
+  Allowance allowance = begins_lease ? Allowance{.epoch = result.lease_epoch, .is_reserved = true}
+                                     : volume.FindAllowance(file.value).value_or(Allowance());
+  if (allowance.is_reserved) {
+    const uint64_t reserved_bytes = ComputeReservation(context, file->attributes.user_id, allowance);
+    allowance.limit_bytes = std::max(allowance.limit_bytes, allowance.committed_bytes + reserved_bytes);
+    volume.SetAllowance(file.value, allowance);
+    volume.SaveInode(file);
+  }
+  result.allowance = WriteAllowance{allowance.is_reserved ? allowance.limit_bytes : 0};
+}
+
+std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time) {
+  if (volume.header.quotas.reservation.reserved_bytes == 0) return {};
+  if (const auto* set = std::get_if<SetAttributes>(&operation);
+      set != nullptr && IsBlockedByOwnAllowance(volume, *set)) {
+    return {set->inode};
+  }
+  Key prefix = volume.MakeKey(VolumeTable::kAllowances);
+  if (!GetVolumeBudget(volume).HasShortage(time)) {
+    const std::optional<uint32_t> user_id = FindChargedUser(volume, operation);
+    if (!user_id || !LoadUserBudget(volume, *user_id).HasShortage(time)) return {};
+    prefix = volume.MakeKey(VolumeTable::kAllowances, *user_id);
+  }
+  std::vector<InodeId> inodes;
+  ScanPrefix(volume.store(), prefix, [&](std::string_view key, std::string_view value) {
+    if (DecodeStored<Allowance>(volume.store(), SplitStamp(volume.store(), value).payload).GetReservedBytes() > 0) {
+      KeyReader reader = KeyReader::SkipVolumePrefix(key);
+      reader.ReadInteger();
+      inodes.emplace_back(reader.ReadInteger());
+    }
+    return inodes.size() < kMaxListedAllowanceCount;
+  });
+  return inodes;
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,38 @@
+// Enforces the quotas of a volume and of its users, and grants the allowances of write leases (WriteAllowance).
+//
+// An allowance is reserved from both the volume's quota and that of the file's owner, and a buffered write within it
+// never fails. Any other operation is kQuotaExceeded if the used bytes leave no room for it. If only reserved bytes
+// are in its way it is kRecallNeeded, and that quota grants no allowance until the operation has had time to retry.
+//
+// An allowance ends when its lease is broken, so the late writes need room as any others do. No write takes the used
+// bytes beyond a quota, except that those which were buffered when it was set count as earlier than the quota.
+#pragma once
+
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+// Admits the replacement of `range` of `file` with `mapped_bytes` of data. An overwrite needs no quota. After success
+// the operation must not fail, and must save `file`.
+Status AdmitWrite(const OperationContext& context, Inode& file, const ByteRange& range, uint64_t mapped_bytes);
+// kRecallNeeded if allowances may be in the way of the next change of the broken lease on `file`, which has
+// `payload_bytes`, or of its queued successors. Those cannot be retried, so their room must be freed beforehand.
+Status CheckLateChange(const OperationContext& context, const Inode& file, uint64_t payload_bytes);
+// For fallocate, which reserves nothing: kQuotaExceeded if the owner has no room for `file` to have `length` bytes of
+// data. The host checks the volume's quota.
+Status CheckAllocation(LiveVolume& volume, const Inode& file, uint64_t length);
+// Checks the operations that charge data which exists: a change of the owner, and the first link of an anonymous file.
+Status CheckChargeTransfer(const OperationContext& context, const Operation& operation);
+// Stops counting the present data of `file` if it has no link. Its reclamation has to wait for every session (I14).
+void UnchargeIfUnlinked(const OperationContext& context, Cached<Inode>& file);
+
+// These take a `mutation` that has just succeeded with `result`.
+// Whether the write lease that it requests could get an allowance, or needs none.
+bool HasRoomForWriteLease(const OperationContext& context, const Mutation& mutation, const MutationResult& result);
+// Sets `result.allowance`, if the mutation has begun a write lease or is a change of one.
+void GrantAllowance(const OperationContext& context, const Mutation& mutation, MutationResult& result);
+
+// Returns a bounded number of the files whose allowances have made `operation` fail with kRecallNeeded at about `time`.
+std::vector<InodeId> ListBlockingAllowances(LiveVolume& volume, const Operation& operation, WallTime time);
+
+}  // namespace rowan::volume

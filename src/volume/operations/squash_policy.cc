@@ -1,0 +1,155 @@
+#include "volume/operations/squash_policy.h"
+
+namespace rowan::volume {
+namespace {
+
+class SquashPolicy {
+ public:
+  SquashPolicy(LiveVolume& volume, Privilege privilege) : volume_(volume), privilege_(privilege) {}
+
+  Status Restrict(CreateInode& create) {
+    ROWAN_RETURN_IF_ERROR(CheckAccess(create.directory, kChangeEntryBits));
+    if (S_ISCHR(create.mode) || S_ISBLK(create.mode)) {
+      return MakeSquashError(ErrorCode::kNotPermitted, create.directory);
+    }
+    if (create.user_id == 0) create.user_id = kNobodyId;
+    if (create.group_id == 0) create.group_id = kNobodyId;
+    const auto parent = FindAttributes(create.directory);
+    if (parent && parent->group_id == 0 && (parent->mode & S_ISGID) != 0) create.mode &= ~S_ISGID;
+    return {};
+  }
+
+  // As with fs.protected_hardlinks.
+  Status Restrict(CreateLink& link) {
+    ROWAN_RETURN_IF_ERROR(CheckAccess(link.directory, kChangeEntryBits));
+    if (CheckOwner(link.inode).ok() || CheckAccess(link.inode, kLinkSourceBits).ok()) return {};
+    return MakeSquashError(ErrorCode::kNotPermitted, link.inode);
+  }
+
+  Status Restrict(RemoveEntry& remove) { return CheckEntry(remove.directory, remove.name); }
+
+  Status Restrict(RenameEntry& rename) {
+    ROWAN_RETURN_IF_ERROR(CheckEntry(rename.source_directory, rename.source_name));
+    ROWAN_RETURN_IF_ERROR(CheckEntry(rename.target_directory, rename.target_name));
+    if (rename.source_directory == rename.target_directory) return {};
+    ROWAN_RETURN_IF_ERROR(CheckNewParent(rename.source_directory, rename.source_name));
+    return rename.mode == RenameMode::kExchange ? CheckNewParent(rename.target_directory, rename.target_name)
+                                                : Status{};
+  }
+
+  Status Restrict(SetAttributes& set) {
+    const auto current = FindAttributes(set.inode);
+    if (!current) return {};
+    const uint32_t group_id = set.group_id.value_or(current->group_id);
+    const bool is_own_group = privilege_ == Privilege::kNobody ? group_id == kNobodyId : group_id != 0;
+    if (set.user_id.value_or(current->user_id) != current->user_id ||
+        (group_id != current->group_id && !is_own_group)) {
+      return MakeSquashError(ErrorCode::kNotPermitted, set.inode);
+    }
+    // The kernel adds a mode without the privilege bits to an unprivileged truncation.
+    if (set.size && set.mode && !MayActAsOwner(privilege_, *current)) set.mode.reset();
+    if (set.mode || set.user_id || set.group_id || set.access_time || set.modification_time) {
+      if (set.mode && !is_own_group) *set.mode &= ~S_ISGID;
+      ROWAN_RETURN_IF_ERROR(CheckOwner(set.inode));
+    }
+    set.clears_privilege_bits = true;
+    return MayActAsOwner(privilege_, *current) ? Status{} : CheckAccess(set.inode, S_IWOTH);
+  }
+
+  Status Restrict(SetXattr& set) {
+    if (IsAclName(set.name)) return CheckOwner(set.inode);
+    return set.name.starts_with("user.") ? CheckAccess(set.inode, S_IWOTH)
+                                         : MakeSquashError(ErrorCode::kNotPermitted, set.inode);
+  }
+
+  Status Restrict(ClearSetgid& clear) { return CheckOwner(clear.inode); }
+
+  Status Restrict(WriteData& write) {
+    if (write.buffered) ROWAN_RETURN_IF_ERROR(RestrictBufferedChange(write.inode, *write.buffered));
+    if (write.final_times) ROWAN_RETURN_IF_ERROR(CheckOwner(write.inode));
+    return RestrictDataChange(write.inode, write.clears_privilege_bits);
+  }
+  Status Restrict(CommitAttributes& commit) { return RestrictBufferedChange(commit.inode, commit.change); }
+  Status Restrict(AllocateRange& range) { return RestrictDataChange(range.inode, range.clears_privilege_bits); }
+  Status Restrict(CopyRange& copy) {
+    ROWAN_RETURN_IF_ERROR(CheckAccess(copy.source_inode, S_IROTH));
+    return RestrictDataChange(copy.target_inode, copy.clears_privilege_bits);
+  }
+
+  // Every operation is listed, so that a new one does not compile until it has a policy.
+  Status Restrict(OpenSession&) { return {}; }
+  Status Restrict(CloseSession&) { return {}; }
+  Status Restrict(SetLock&) { return {}; }
+  Status Restrict(ReturnLockDelegation&) { return {}; }
+  Status Restrict(ReturnWriteLease&) { return {}; }
+  Status Restrict(CloseFile&) { return {}; }
+  Status Restrict(CreatePin&) { return {}; }
+  Status Restrict(DeletePin&) { return {}; }
+  Status Restrict(MarkImport&) { return {}; }
+  Status Restrict(NoOperation&) { return {}; }
+  Status Restrict(UnchargeFile&) { return {}; }
+
+ private:
+  std::optional<Attributes> QueryAttributes(const Query& query) {
+    const Result<Answer> answer = volume_.GetReader().AnswerQuery(query);
+    return answer.ok() ? std::optional(std::get<Attributes>(*answer)) : std::nullopt;
+  }
+
+  std::optional<Attributes> FindAttributes(InodeId inode) { return QueryAttributes(GetAttributesQuery{inode}); }
+
+  Status CheckOwner(InodeId inode) {
+    const auto attributes = FindAttributes(inode);
+    if (!attributes || MayActAsOwner(privilege_, *attributes)) return {};
+    return MakeSquashError(ErrorCode::kNotPermitted, inode);
+  }
+
+  Status CheckAccess(InodeId inode, uint32_t bits) {
+    const auto attributes = FindAttributes(inode);
+    if (!attributes || MayAccess(privilege_, *attributes, bits)) return {};
+    const bool has_acl = volume_.GetReader().AnswerQuery(GetXattrQuery{inode, std::string(kAccessAclName)}).ok();
+    if (MayAccess(privilege_, *attributes, bits, has_acl)) return {};
+    return MakeSquashError(ErrorCode::kPermissionDenied, inode);
+  }
+
+  // Checks that `name` may be added, replaced or removed.
+  Status CheckEntry(InodeId directory, const std::string& name) {
+    ROWAN_RETURN_IF_ERROR(CheckAccess(directory, kChangeEntryBits));
+    const auto parent = FindAttributes(directory);
+    if (!parent || (parent->mode & S_ISVTX) == 0 || MayActAsOwner(privilege_, *parent)) return {};
+    const auto child = QueryAttributes(LookupQuery{directory, name});
+    return child ? CheckOwner(child->inode) : Status{};
+  }
+
+  // Moving a directory changes its ".." entry.
+  Status CheckNewParent(InodeId directory, const std::string& name) {
+    const auto child = QueryAttributes(LookupQuery{directory, name});
+    return child && S_ISDIR(child->mode) ? CheckAccess(child->inode, S_IWOTH) : Status{};
+  }
+
+  Status RestrictBufferedChange(InodeId inode, BufferedChange& change) {
+    // Only an owner may choose the times, so another user's write gets those of its commit.
+    if (!CheckOwner(inode).ok()) change.access_time = change.modification_time = change.change_time = std::nullopt;
+    SetAttributes set{inode, change.mode, change.user_id, change.group_id};
+    ROWAN_RETURN_IF_ERROR(Restrict(set));
+    change.mode = set.mode;
+    return {};
+  }
+
+  Status RestrictDataChange(InodeId inode, bool& clears_privilege_bits) {
+    clears_privilege_bits = true;
+    return CheckAccess(inode, S_IWOTH);
+  }
+
+  LiveVolume& volume_;
+  Privilege privilege_;
+};
+
+}  // namespace
+
+Result<Operation> SquashOperation(LiveVolume& volume, Privilege privilege, Operation operation) {
+  SquashPolicy policy(volume, privilege);
+  ROWAN_RETURN_IF_ERROR(std::visit([&](auto& typed) { return policy.Restrict(typed); }, operation));
+  return operation;
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,313 @@
+#include "volume/operations/unfinished_files.h"
+
+#include <algorithm>
+
+#include "volume/operations/quotas.h"
+#include "volume/operations/sessions.h"
+#include "volume/operations/write_leases.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kMaxPathBytes = 4096;
+// Also what a snapshot keeps, so all replicas of a shard must agree on it.
+constexpr size_t kMarksPerPage = 256;
+// In Inode::writers, it stands for a ReportedMark.
+constexpr SessionId kNoSession{};
+
+struct ImportMark {
+  using Format = StoredRecordFormat;
+  SessionId session;
+  std::string host_name;
+};
+
+// The row of kNoSession. The row of a session is just its host's name.
+struct ReportedMark {
+  using Format = StoredRecordFormat;
+  std::string host_name;
+  UnfinishedCause cause = UnfinishedCause::kOpen;
+};
+
+Key MakeMarkKey(const LiveVolume& volume, InodeId inode, SessionId writer) {
+  return volume.MakeKey(VolumeTable::kUnfinishedFiles, inode, writer);
+}
+
+std::string BuildPath(LiveVolume& volume, InodeId id) {
+  std::string path;
+  while (id && id != kRootInode && path.size() < kMaxPathBytes) {
+    const Inode& inode = volume.map.Load<Inode>(id).value;
+    path.insert(0, "/" + inode.name);
+    id = inode.parent;
+  }
+  return path;
+}
+
+// Returns false if `writer` has marked the file already.
+bool InsertWriter(Inode& file, SessionId writer) {
+  const auto position = std::ranges::lower_bound(file.writers, writer);
+  if (position != file.writers.end() && *position == writer) return false;
+  file.writers.insert(position, writer);
+  return true;
+}
+
+// Returns whether any mark was removed.
+bool RemoveMarks(LiveVolume& volume, Inode& file, auto should_remove) {
+  return std::erase_if(file.writers, [&](SessionId writer) {
+           if (!should_remove(writer)) return false;
+           volume.store().Delete(MakeMarkKey(volume, file.id(), writer));
+           std::erase_if(file.broken_leases, [&](const BrokenLease& lease) { return lease.holder == writer; });
+           return true;
+         }) > 0;
+}
+
+// Whether `writer` is `context.session`, or an expired session that it continues.
+bool IsOwnSession(const OperationContext& context, SessionId writer) {
+  if (writer == context.session) return true;
+  return std::ranges::count(LoadSession(context.volume, context.session)->continued_sessions, writer) > 0 &&
+         writer != kNoSession && !LoadSession(context.volume, writer).exists();
+}
+
+// kOpen if no writer has reported one.
+UnfinishedCause GetReportedCause(LiveVolume& volume, const Inode& file) {
+  if (file.writers.empty() || file.writers.front() != kNoSession) return UnfinishedCause::kOpen;
+  const auto mark = LoadStored<ReportedMark>(volume.store(), MakeMarkKey(volume, file.id(), kNoSession));
+  return mark ? mark->cause : UnfinishedCause::kOpen;
+}
+
+void AddReportedMark(const OperationContext& context, Inode& file, UnfinishedCause cause) {
+  LiveVolume& volume = context.volume;
+  if (cause <= GetReportedCause(volume, file)) return;
+  InsertWriter(file, kNoSession);
+  volume.store().Put(MakeMarkKey(volume, file.id(), kNoSession),
+                     EncodeToString(ReportedMark{LoadSession(volume, context.session)->host_name, cause}));
+}
+
+UnfinishedCause GetSessionCause(LiveVolume& volume, SessionId session) {
+  return LoadSession(volume, session).exists() ? UnfinishedCause::kOpen : UnfinishedCause::kSessionEnded;
+}
+
+// Leaves the path of a file empty.
+UnfinishedFile DecodeMark(LiveVolume& volume, VolumeTable table, const StoredPair& row) {
+  KeyReader key = KeyReader::SkipVolumePrefix(row.key);
+  if (table == VolumeTable::kImports) {
+    auto mark = DecodeStored<ImportMark>(volume.store(), row.value);
+    return {InodeId(), std::string(key.remaining()), std::move(mark.host_name), GetSessionCause(volume, mark.session)};
+  }
+  const InodeId inode(key.ReadInteger());
+  const SessionId writer(key.ReadInteger());
+  if (writer != kNoSession) return {inode, "", row.value, GetSessionCause(volume, writer)};
+  auto mark = DecodeStored<ReportedMark>(volume.store(), row.value);
+  return {inode, "", std::move(mark.host_name), mark.cause};
+}
+
+}  // namespace
+
+void MarkUnfinished(const OperationContext& context, Inode& file) {
+  LiveVolume& volume = context.volume;
+  if (volume.header.is_block || file.attributes.link_count == 0 || !InsertWriter(file, context.session)) return;
+  volume.store().Put(MakeMarkKey(volume, file.id(), context.session), LoadSession(volume, context.session)->host_name);
+}
+
+bool FinishFile(const OperationContext& context, Inode& file) {
+  LiveVolume& volume = context.volume;
+  const Session& session = LoadSession(volume, context.session).value;
+  if (!session.is_writer) return false;
+  return RemoveMarks(volume, file, [&](SessionId writer) {
+    if (IsOwnSession(context, writer)) return true;
+    // In an entry of feature version 1, a close also removes the marks of all sessions that have ended.
+    return context.feature_version < kFeatureVersion2 && writer != kNoSession && !LoadSession(volume, writer).exists();
+  });
+}
+
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode) {
+  const Result<Cached<Inode>*> file = context.volume.LoadInode(inode);
+  if (!file.ok() || (*file)->value.attributes.size != 0) return;
+  if (RemoveMarks(context.volume, (*file)->value, [&](SessionId writer) { return writer == context.session; })) {
+    context.volume.SaveInode(**file);
+  }
+}
+
+void ClearEndedMarks(const OperationContext& context, Inode& file) {
+  if (context.feature_version < kFeatureVersion2) return;
+  file.broken_leases.clear();
+  RemoveMarks(context.volume, file, [&](SessionId writer) { return !LoadSession(context.volume, writer).exists(); });
+}
+
+void ClearAllMarks(LiveVolume& volume, Inode& file) {
+  file.broken_leases.clear();  // Those of a restored inode need not match its marks.
+  RemoveMarks(volume, file, [](SessionId) { return true; });
+}
+
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command) {
+  if (!command.inode) {
+    const std::string key = volume.MakeNameKey(VolumeTable::kImports, command.import_path);
+    if (!volume.store().Get(key)) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+    volume.store().Delete(key);
+    return {};
+  }
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, volume.LoadInode(command.inode));
+  if (file->value.writers.empty()) return MakeError(ErrorCode::kNotFound, "it is not unfinished");
+  ++volume.header.version;
+  ClearAllMarks(volume, file->value);
+  volume.SaveInode(*file);
+  return {};
+}
+
+std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot, const Inode& file) {
+  if (file.writers.empty()) {
+    return std::nullopt;
+  }
+  UnfinishedFile mark{file.id()};
+  if (const UnfinishedList* list = map.Find<UnfinishedList>(snapshot, InodeId())) {
+    // A reported cause comes first.
+    if (const auto found = std::ranges::find(list->files, file.id(), &UnfinishedFile::inode);
+        found != list->files.end()) {
+      mark = *found;
+    }
+  }
+  // The holder's late changes cannot reach a copy.
+  if (!file.broken_leases.empty()) mark.cause = UnfinishedCause::kWriteBackFailed;
+  return mark;
+}
+
+void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark) {
+  ClearAllMarks(volume, file);
+  if (mark) {
+    InsertWriter(file, kNoSession);
+    const ReportedMark reported{mark->host_name, std::max(mark->cause, UnfinishedCause::kSessionEnded)};
+    volume.store().Put(MakeMarkKey(volume, file.id(), kNoSession), EncodeToString(reported));
+  }
+}
+
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks) {
+  const Key prefix = volume.MakeKey(VolumeTable::kImports);
+  for (const StoredPair& row : ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), SIZE_MAX)) {
+    if (DecodeMark(volume, VolumeTable::kImports, row).cause != UnfinishedCause::kOpen) {
+      volume.store().Delete(row.key);
+    }
+  }
+  for (const UnfinishedFile& mark : marks) {
+    if (!mark.inode) {
+      volume.store().Put(volume.MakeNameKey(VolumeTable::kImports, mark.path),
+                         EncodeToString(ImportMark{kNoSession, mark.host_name}));
+    }
+  }
+}
+
+void MarkLeaseBroken(Inode& file) {
+  const SessionId holder = file.attributes.write_lease_holder;
+  // Without the holder's mark, the file has been closed, accepted or unlinked.
+  if (!std::ranges::binary_search(file.writers, holder)) return;
+  std::erase_if(file.broken_leases, [&](const BrokenLease& lease) { return lease.holder == holder; });
+  file.broken_leases.push_back({holder, file.write_lease.epoch});
+}
+
+bool RecordLeaseOutcome(const OperationContext& context, Inode& file, const ReturnWriteLease& operation) {
+  if (context.feature_version < kFeatureVersion3) return false;
+  const auto is_own = [&](SessionId writer) { return IsOwnSession(context, writer); };
+  // The operation needs no write grant, because the loss of that grant may be the cause of the failure.
+  const bool is_failure = operation.has_lost_changes && std::ranges::any_of(file.writers, is_own);
+  if (is_failure) AddReportedMark(context, file, UnfinishedCause::kWriteBackFailed);
+  const auto is_returned = [&](const BrokenLease& lease) {
+    return lease.epoch <= operation.epoch && is_own(lease.holder);
+  };
+  return std::erase_if(file.broken_leases, is_returned) > 0 || is_failure;
+}
+
+Status CheckMayGetNewName(const OperationContext& context, const Inode& file) {
+  for (const BrokenLease& lease : file.broken_leases) {
+    // A holder sends a rename or a link only after it has saved the file's data.
+    if (IsOwnSession(context, lease.holder)) continue;
+    return MakeError(ErrorCode::kIoError,
+                     "{:?} may lack writes that the silent session {} has buffered; see `rowan volume unfinished`",
+                     file.name, lease.holder);
+  }
+  if (GetReportedCause(context.volume, file) != UnfinishedCause::kWriteBackFailed) return {};
+  return MakeError(ErrorCode::kIoError, "{:?} lacks writes that could not be saved; see `rowan volume unfinished`",
+                   file.name);
+}
+
+bool IsImporting(LiveVolume& volume, SessionId session) {
+  const Key prefix = volume.MakeKey(VolumeTable::kImports);
+  return std::ranges::any_of(
+      ListStored(volume.store(), prefix, prefix.GetPrefixEnd(), kMarksPerPage),
+      [&](const StoredPair& row) { return DecodeStored<ImportMark>(volume.store(), row.value).session == session; });
+}
+
+UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query) {
+  if (volume.header.backup.visible_snapshot) {
+    return std::get<UnfinishedPage>(*volume.GetVisibleReader().AnswerQuery(query));
+  }
+  UnfinishedPage page;
+  size_t examined_count = 0;
+  static_assert(VolumeTable::kImports < VolumeTable::kUnfinishedFiles, "the cursor is a key of either table");
+  for (const VolumeTable table : {VolumeTable::kImports, VolumeTable::kUnfinishedFiles}) {
+    const Key prefix = volume.MakeKey(table);
+    const Key end = prefix.GetPrefixEnd();
+    const std::string_view begin = std::max<std::string_view>(prefix, query.cursor);
+    if (begin >= end.view()) continue;
+    for (const StoredPair& row : ListStored(volume.store(), begin, end, kMarksPerPage + 1)) {
+      if (examined_count++ == kMarksPerPage) {
+        page.next_cursor = row.key;
+        return page;
+      }
+      UnfinishedFile file = DecodeMark(volume, table, row);
+      if (query.omits_open_files && file.cause == UnfinishedCause::kOpen) continue;
+      if (file.inode) file.path = BuildPath(volume, file.inode);
+      page.files.push_back(std::move(file));
+    }
+  }
+  return page;
+}
+
+Status CheckAllFinished(LiveVolume& volume) {
+  const std::vector<UnfinishedFile> files = ListUnfinished(volume, {}).files;
+  if (files.empty()) return {};
+  // A file that waiting cannot finish is the one to name.
+  return {ErrorCode::kBusy, DescribeUnfinishedFile(*std::ranges::max_element(files, {}, &UnfinishedFile::cause))};
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const CloseFile& operation) {
+  const std::optional<UnfinishedCause> failure = operation.failure;
+  if (failure && (failure < UnfinishedCause::kSessionEnded || failure > UnfinishedCause::kWriteBackFailed)) {
+    return MakeError(ErrorCode::kInvalidArgument, "failure cause {} is invalid", static_cast<int>(*failure));
+  }
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, context.volume.LoadInode(operation.inode));
+  // If the session has no mark, nothing that it wrote has applied, so nothing was cut short.
+  const bool had_mark = FinishFile(context, file->value);
+  const bool lacks_writes = failure == UnfinishedCause::kWriteBackFailed && file->value.attributes.link_count > 0;
+  if (failure && (had_mark || lacks_writes)) AddReportedMark(context, file->value, *failure);
+  const bool has_lease = file->value.attributes.write_lease_holder == context.session;
+  if (has_lease) EndWriteLease(context.volume, file->value);
+  // An anonymous file has no marks. It becomes an ordinary unlinked file, which CreateLink refuses.
+  const bool loses_linkability = failure == UnfinishedCause::kWriteBackFailed && file->value.anonymous_version &&
+                                 context.feature_version >= kFeatureVersion3;
+  if (loses_linkability) file->value.anonymous_version = Version();
+  if (had_mark || lacks_writes || has_lease || loses_linkability) context.volume.SaveInode(*file);
+  UnchargeIfUnlinked(context, *file);
+  return MakeResult(*file);
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const UnchargeFile& operation) {
+  ROWAN_ASSIGN_OR_RETURN(Cached<Inode> * file, context.volume.LoadInode(operation.inode));
+  UnchargeIfUnlinked(context, *file);
+  return MutationResult{};
+}
+
+OperationResult ApplyOperation(const OperationContext& context, const MarkImport& operation) {
+  LiveVolume& volume = context.volume;
+  if (operation.path.size() > kMaxPathBytes) {
+    return MakeError(ErrorCode::kNameTooLong, "import path has {} bytes, but the limit is {}", operation.path.size(),
+                     kMaxPathBytes);
+  }
+  const std::string key = volume.MakeNameKey(VolumeTable::kImports, operation.path);
+  if (operation.is_finished) {
+    volume.store().Delete(key);
+  } else {
+    volume.store().Put(key,
+                       EncodeToString(ImportMark{context.session, LoadSession(volume, context.session)->host_name}));
+  }
+  return MutationResult();
+}
+
+}  // namespace rowan::volume

@@ -1,0 +1,45 @@
+// The marks of the files and imports that no release may contain (rpc/schema/unfinished.h).
+//
+// Inode::writers lists the sessions that have marked a file, and SessionId() if a writer has reported that it was cut
+// short. The table kUnfinishedFiles has a row for each, which names the host, because a mark outlives its session.
+// Functions that take an Inode leave it to their caller to save it.
+#pragma once
+
+#include "volume/operations/operations.h"
+
+namespace rowan::volume {
+
+// Adds the mark of `context.session`, unless the volume is a block volume or `file` has no link.
+void MarkUnfinished(const OperationContext& context, Inode& file);
+// Removes the marks of `context.session` and of the sessions that it continues. Returns whether there were any.
+bool FinishFile(const OperationContext& context, Inode& file);
+// Removes the session's mark from a file that it has created, unless the file has received data since.
+void FinishAbandonedCreation(const OperationContext& context, InodeId inode);
+// For a truncation to zero: removes every mark but those of open sessions, and forgets the broken leases.
+void ClearEndedMarks(const OperationContext& context, Inode& file);
+void ClearAllMarks(LiveVolume& volume, Inode& file);
+// kNotFound if the file or import has no mark.
+Status AcceptUnfinished(LiveVolume& volume, const AcceptUnfinishedCommand& command);
+
+// Returns the mark that a copy of `file`, which is of `snapshot`, must have. Its host is unknown, and empty, if the
+// snapshot's list omits it.
+std::optional<UnfinishedFile> FindSnapshotMark(VolumeMap& map, Version snapshot, const Inode& file);
+// These two are for restored or mirrored content. No close can end the new marks. Imports that are running keep theirs.
+void ReplaceMarks(LiveVolume& volume, Inode& file, const std::optional<UnfinishedFile>& mark);
+void ReplaceImportMarks(LiveVolume& volume, const std::vector<UnfinishedFile>& marks);
+
+// Whether `session` has an unfinished import. Examines a bounded number of marks.
+bool IsImporting(LiveVolume& volume, SessionId session);
+// Records that the holder of the write lease on `file`, which is about to be broken, may have unsaved changes.
+void MarkLeaseBroken(Inode& file);
+// Records whether the session has saved or lost the changes of the lease that it returns. Returns whether `file`
+// changed.
+bool RecordLeaseOutcome(const OperationContext& context, Inode& file, const ReturnWriteLease& operation);
+// kIoError if `file` lacks, or may lack, changes that were acknowledged to a writer. A new name would publish it.
+Status CheckMayGetNewName(const OperationContext& context, const Inode& file);
+// Examines a bounded number of marks.
+UnfinishedPage ListUnfinished(LiveVolume& volume, const ListUnfinishedQuery& query);
+// kBusy, with a path and a host, if a file or import is unfinished.
+Status CheckAllFinished(LiveVolume& volume);
+
+}  // namespace rowan::volume

@@ -1,0 +1,274 @@
+// The entries of a shard's log. Applying a command of type T yields a std::any that holds Result<T::Response>.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "base/feature_version.h"
+#include "rpc/schema/shard.h"
+#include "rpc/schema/shard_admin.h"
+#include "rpc/schema/volume_move.h"
+#include "volume/backup/backup_commands.h"
+
+namespace rowan {
+
+// The leader derives each of these from the request of the same name, which documents its fields. No command's `group`
+// is read, and `lease_return` is empty; format 1 has both.
+
+struct CommitCommand {
+  using Format = LogEntryFormat;
+  using Response = CommitResponse;
+  GroupId group;
+  NodeId node;
+  Generation generation;
+  uint64_t object_watermark = 0;
+  std::vector<Mutation> mutations;
+  std::vector<Relocation> relocations;
+  LeaseReturn lease_return;
+  bool is_space_low = false;
+};
+
+struct AttachCommand {
+  using Format = LogEntryFormat;
+  using Response = AttachResponse;
+  GroupId group;
+  NodeId node;
+  Generation replaced_generation;
+};
+
+struct SetFenceCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  NodeId node;
+  bool is_fenced = false;
+  RequestId request_id;
+};
+
+struct CreateShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t block_size_bytes = 0;
+  uint64_t quota_bytes = 0;
+  uint32_t root_user_id = 0;
+  uint32_t root_group_id = 0;
+
+  static constexpr size_t kBaseFieldCount = 6;
+  VolumeId mirror_source;
+};
+
+struct DeleteShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+};
+
+struct ResizeShardVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::optional<uint64_t> block_size_bytes;
+  std::optional<uint64_t> quota_bytes;
+  RequestId request_id;
+};
+
+struct SetUserQuotaCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::optional<uint32_t> user_id;
+  std::optional<uint64_t> quota_bytes;
+  RequestId request_id;
+};
+
+struct HoldVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+  Duration timeout{};
+};
+
+struct ResumeVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  uint64_t hold_id = 0;
+};
+
+struct CreateSnapshotCommand {
+  using Format = LogEntryFormat;
+  using Response = SnapshotInfo;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  uint64_t hold_id = 0;
+  Version source_snapshot;
+  LogIndex attempt;
+
+  static constexpr size_t kBaseFieldCount = 7;
+  std::string client_name;
+};
+
+struct DeleteSnapshotCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  LogIndex attempt;
+};
+
+struct SetSnapshotDeletedCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  std::string name;
+  RequestId request_id;
+  bool is_deleted = false;
+
+  static constexpr size_t kBaseFieldCount = 5;
+  std::string client_name;
+};
+
+struct AcceptUnfinishedCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  GroupId group;
+  VolumeId volume;
+  InodeId inode;
+  std::string import_path;
+  RequestId request_id;
+};
+
+struct ReceiveVolumeCommand {
+  using Format = LogEntryFormat;
+  using Response = ArrivalState;
+  GroupId group;
+  VolumeId volume;
+  MoveAttempt attempt;
+  uint64_t page_number = 0;
+  std::vector<RecordChange> changes;
+  bool is_last = false;
+};
+
+// The leader proposes the others by itself.
+
+// Fences a silent attachment, if `generation` is still the node's current one.
+struct ExpireAttachment {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  NodeId node;
+  Generation generation;
+};
+
+struct ExpireSessions {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  std::vector<SessionId> sessions;
+};
+
+// Lets others go on without the buffered changes of a silent holder, if the file's lease still has `epoch` (I18).
+struct BreakWriteLeaseCommand {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  InodeId inode;
+  Version epoch;
+};
+
+struct PurgeDeletedSnapshots {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  Duration min_age{};
+};
+
+// Drops the volume's audit records that have outlived kAuditLifetime. Feature version 3.
+struct ExpireAuditRecords {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+};
+
+// Queues for reclamation the inodes that were unlinked at or before `as_of_version`, except `held_inodes` (I14).
+struct FreeUnlinkedInodes {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  Version as_of_version;
+  std::vector<InodeId> held_inodes;
+};
+
+// Does a bounded amount of deferred work: freed inodes, truncated ranges, deleted snapshots and deleted volumes.
+struct ReclaimRecords {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+};
+
+// Forwards those of `objects` that are still referenced to `target`, a fresh object of the attachment of `node` that is
+// their concatenation. The response is the number of bytes forwarded.
+struct ForwardObjects {
+  using Format = LogEntryFormat;
+  using Response = uint64_t;
+  NodeId node;
+  ObjectId target;
+  std::vector<ObjectRange> objects;  // Each is a whole object.
+};
+
+// Drops dead objects that have been deleted from the stores.
+struct ForgetObjects {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  std::vector<ObjectId> objects;
+};
+
+enum class MigrationStep : uint8_t {
+  kFreeze,  // The volume stops serving here, and keeps its records.
+  kThaw,    // A frozen volume serves again.
+  kFinish,  // A frozen volume's records are deleted, but not its objects.
+};
+
+struct AdvanceMigration {
+  using Format = LogEntryFormat;
+  using Response = Empty;
+  VolumeId volume;
+  MigrationStep step = MigrationStep::kFreeze;
+};
+
+using ShardOperation =
+    std::variant<CommitCommand, AttachCommand, SetFenceCommand, CreateShardVolumeCommand, DeleteShardVolumeCommand,
+                 ResizeShardVolumeCommand, HoldVolumeCommand, ResumeVolumeCommand, CreateSnapshotCommand,
+                 DeleteSnapshotCommand, ExpireAttachment, ExpireSessions, FreeUnlinkedInodes, ReclaimRecords,
+                 ForgetObjects, AdvanceMigration, ReceiveVolumeCommand, SetSnapshotDeletedCommand,
+                 PurgeDeletedSnapshots, AcceptUnfinishedCommand, BreakWriteLeaseCommand, ForwardObjects,
+                 SetSnapshotScheduleCommand, TakeScheduledSnapshotCommand, PurgeSnapshotCommand, RevertVolumeCommand,
+                 AdvanceRevertCommand, UpdateMirrorCommand, PromoteMirrorCommand, SetUserQuotaCommand,
+                 DemoteVolumeCommand, ResyncVolumeCommand, ExpireAuditRecords>;
+
+// For the commands whose Response is Empty.
+inline Result<Empty> ConvertToResult(Status status) { return status.ok() ? Result<Empty>(Empty()) : std::move(status); }
+
+struct ShardCommand {
+  using Format = LogEntryFormat;
+  // The leader's wall clock, for timestamps.
+  WallTime time{};
+  ShardOperation operation;
+
+  static constexpr size_t kBaseFieldCount = 2;
+  // What the leader knew to be committed. It selects the meaning of an operation whose behaviour has changed.
+  FeatureVersion feature_version = kFeatureVersion1;
+};
+
+}  // namespace rowan

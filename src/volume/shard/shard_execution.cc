@@ -1,0 +1,324 @@
+#include "volume/shard/shard_execution.h"
+
+#include "volume/backup/shard_backups.h"
+#include "volume/backup/staged_changes.h"
+#include "volume/map/reclamation.h"
+#include "volume/operations/audit_trail.h"
+#include "volume/operations/mutation_dispatch.h"
+#include "volume/operations/sessions.h"
+#include "volume/operations/snapshots.h"
+#include "volume/operations/unfinished_files.h"
+#include "volume/operations/user_quotas.h"
+#include "volume/operations/write_leases.h"
+#include "volume/shard/live_shard.h"
+#include "volume/shard/shard_migrations.h"
+
+namespace rowan::volume {
+namespace {
+
+constexpr size_t kMaxRequestOutcomes = 1024;
+
+class CommandExecutor {
+ public:
+  CommandExecutor(LiveShard& shard, const ShardCommand& command)
+      : shard_(shard), time_(command.time), feature_version_(command.feature_version) {}
+
+  // As Execute, but an operation with a request id that has applied before returns its first outcome.
+  template <typename T>
+  Result<typename T::Response> ExecuteOnce(const T& operation);
+
+ private:
+  Result<CommitResponse> Execute(const CommitCommand& command);
+  OperationResult ExecuteMutation(const Mutation& mutation, const CommitCommand& command, Status admission);
+  Status ExecuteRelocation(const Relocation& relocation, Generation generation);
+  Result<AttachResponse> Execute(const AttachCommand& command);
+  Empty Execute(const SetFenceCommand& command);
+  Empty Execute(const ExpireAttachment& command);
+  Result<Empty> Execute(const CreateShardVolumeCommand& command);
+  Empty Execute(const DeleteShardVolumeCommand& command);
+  Result<Empty> Execute(const ResizeShardVolumeCommand& command);
+  Result<Empty> Execute(const SetUserQuotaCommand& command);
+  Result<Empty> Execute(const HoldVolumeCommand& command);
+  Result<Empty> Execute(const ResumeVolumeCommand& command);
+  Result<SnapshotInfo> Execute(const CreateSnapshotCommand& command);
+  Result<Empty> Execute(const DeleteSnapshotCommand& command);
+  Result<Empty> Execute(const SetSnapshotDeletedCommand& command);
+  Result<Empty> Execute(const PurgeDeletedSnapshots& command);
+  Result<Empty> Execute(const AcceptUnfinishedCommand& command);
+  Result<Empty> Execute(const BreakWriteLeaseCommand& command);
+  Result<Empty> Execute(const ExpireSessions& command);
+  Result<Empty> Execute(const ExpireAuditRecords& command);
+  Result<Empty> Execute(const FreeUnlinkedInodes& command);
+  Empty Execute(const ReclaimRecords&);
+  Empty Execute(const ForgetObjects& command);
+  Result<uint64_t> Execute(const ForwardObjects& command);
+  Empty Execute(const AdvanceMigration& command) { return ShardMigrations(shard_).Execute(command); }
+  Result<ArrivalState> Execute(const ReceiveVolumeCommand& command) { return ShardMigrations(shard_).Execute(command); }
+  template <BackupCommand T>
+  Result<typename T::Response> Execute(const T& command) {
+    ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+    return ApplyBackupCommand({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
+  }
+
+  LiveShard& shard_;
+  const WallTime time_;
+  const FeatureVersion feature_version_;
+};
+
+template <typename T>
+Result<typename T::Response> CommandExecutor::ExecuteOnce(const T& operation) {
+  using Outcome = Result<typename T::Response>;
+  if constexpr (requires { operation.request_id; }) {
+    if (operation.request_id) {
+      ROWAN_ASSIGN_OR_RETURN(const std::string* recorded, shard_.header.requests.FindOutcome(operation.request_id));
+      if (recorded != nullptr) {
+        ROWAN_ASSIGN_OR_RETURN(Outcome outcome, Decode<Outcome>(*recorded));
+        return outcome;
+      }
+      Outcome outcome = Execute(operation);
+      // The sender repeats the request until a moving volume has arrived. Release 0.1 records that refusal too, and
+      // all replicas must agree.
+      if (outcome.code() != ErrorCode::kVolumeMoved || feature_version_ < kFeatureVersion2) {
+        shard_.header.requests.RecordOutcome(operation.request_id, EncodeToString(outcome), kMaxRequestOutcomes);
+      }
+      return outcome;
+    }
+  }
+  return Execute(operation);
+}
+
+Result<CommitResponse> CommandExecutor::Execute(const CommitCommand& command) {
+  const Status attachment_status = shard_.lifecycle.CheckGeneration(command.node, command.generation);
+  CommitResponse response;
+  response.mutation_results.reserve(command.mutations.size());
+  for (const Mutation& mutation : command.mutations) {
+    const auto* write = std::get_if<WriteData>(&mutation.operation);
+    if (write != nullptr) shard_.prefetcher.Add(mutation.volume, write->inode, write->offset);
+  }
+  shard_.prefetcher.Prefetch(/*includes_objects=*/true);
+  for (const Mutation& mutation : command.mutations) {
+    response.mutation_results.push_back(ExecuteMutation(mutation, command, attachment_status));
+    shard_.cache.Trim();
+  }
+  for (const Relocation& relocation : command.relocations) {
+    response.relocation_results.push_back(attachment_status.ok() ? ExecuteRelocation(relocation, command.generation)
+                                                                 : attachment_status);
+    shard_.cache.Trim();
+  }
+  if (attachment_status.ok()) shard_.lifecycle.AdvanceWatermark(command.generation, command.object_watermark);
+  return response;
+}
+
+OperationResult CommandExecutor::ExecuteMutation(const Mutation& mutation, const CommitCommand& command,
+                                                 Status admission) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(mutation.volume));
+  const auto* write = std::get_if<WriteData>(&mutation.operation);
+  // This also refuses a write without payload, which a gateway sends only to learn the result of an earlier attempt.
+  if (admission.ok() && write != nullptr) {
+    admission = shard_.lifecycle.CheckCommittable(command.generation, write->payload.range.object);
+  }
+  const SessionId session = std::holds_alternative<OpenSession>(mutation.operation)
+                                ? SessionId(shard_.group.value() << kShardCounterBits) + ++shard_.header.session_counter
+                                : mutation.session;
+  const bool is_buffered =
+      write != nullptr ? write->buffered.has_value() : std::holds_alternative<CommitAttributes>(mutation.operation);
+  return ApplyMutation(
+      {*volume, session, time_, command.is_space_low, feature_version_, is_buffered, mutation.client_name}, mutation,
+      admission);
+}
+
+Status CommandExecutor::ExecuteRelocation(const Relocation& relocation, Generation generation) {
+  const ObjectId& object = relocation.payload.range.object;
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(object.volume));
+  ROWAN_RETURN_IF_ERROR(shard_.lifecycle.CheckCommittable(generation, object));
+  return ApplyRelocation(*volume, relocation, feature_version_);
+}
+
+Result<AttachResponse> CommandExecutor::Execute(const AttachCommand& command) {
+  const auto current = shard_.header.lifecycle.generations.find(command.node);
+  if (current != shard_.header.lifecycle.generations.end() && current->second != command.replaced_generation) {
+    return AttachResponse{current->second};
+  }
+  ROWAN_ASSIGN_OR_RETURN(const Generation generation, shard_.lifecycle.Attach(command.node));
+  return AttachResponse{generation, /*is_new=*/true};
+}
+
+Empty CommandExecutor::Execute(const SetFenceCommand& command) {
+  shard_.lifecycle.SetFence(command.node, command.is_fenced);
+  return {};
+}
+
+Empty CommandExecutor::Execute(const ExpireAttachment& command) {
+  if (shard_.lifecycle.CheckGeneration(command.node, command.generation).ok()) shard_.lifecycle.Detach(command.node);
+  return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const CreateShardVolumeCommand& command) {
+  const VolumeId id = command.volume;
+  if (!id) return MakeError(ErrorCode::kInvalidArgument, "volume id is 0");
+  ROWAN_RETURN_IF_ERROR(ValidateRange({0, command.block_size_bytes}));
+  if (const auto found = shard_.FindVolume(id); found.code() != ErrorCode::kVolumeMoved) {
+    return ConvertToResult(found.status());
+  }
+  if (shard_.store.Get(Key(Table::kMovedVolumes, id))) return Empty();
+  VolumeHeader header{.is_block = command.block_size_bytes > 0, .usage = {.quota_bytes = command.quota_bytes}};
+  if (command.mirror_source) {
+    header.backup.mirror = {.source_volume = command.mirror_source, .source_time = time_};
+  }
+  LiveVolume& volume =
+      shard_.volumes.try_emplace(id, shard_.cache, id, std::move(header), shard_.lifecycle).first->second;
+  volume.is_header_dirty = true;
+  shard_.store.Put(Key(Table::kVolumeList, id), {});
+  CreateRootInode({volume, SessionId(), time_}, command);
+  return Empty();
+}
+
+// An unknown volume also gets a tombstone, so that a delayed creation cannot follow its deletion.
+Empty CommandExecutor::Execute(const DeleteShardVolumeCommand& command) {
+  const VolumeId id = command.volume;
+  shard_.store.Put(Key(Table::kDeletedVolumes, id), {});
+  if (shard_.StopServing(id)) shard_.BeginRecordDeletion(id);
+  return {};
+}
+
+Result<Empty> CommandExecutor::Execute(const SetUserQuotaCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(SetUserQuota(*volume, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const ResizeShardVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
+  Cached<Inode>& root = volume->map.Load<Inode>(kRootInode);
+  if (const std::optional<uint64_t> size = command.block_size_bytes) {
+    ROWAN_RETURN_IF_ERROR(ValidateRange({0, *size}));
+    if (!volume->header.is_block) return MakeError(ErrorCode::kInvalidArgument, "a file volume has no block size");
+    if (*size < root->attributes.size) {
+      return MakeError(ErrorCode::kInvalidArgument, "block volume of {} bytes cannot shrink to {}",
+                       root->attributes.size, *size);
+    }
+  }
+  ++volume->header.version;
+  volume->header.usage.quota_bytes = command.quota_bytes.value_or(volume->header.usage.quota_bytes);
+  if (command.block_size_bytes) {
+    root->attributes.size = *command.block_size_bytes;
+    OperationContext{*volume, SessionId(), time_}.SaveModified(root);
+  }
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const HoldVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(BeginHold(*volume, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const ResumeVolumeCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  EndHold(*volume, command.hold_id);
+  return Empty();
+}
+
+Result<SnapshotInfo> CommandExecutor::Execute(const CreateSnapshotCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return CreateNamedSnapshot({.volume = *volume, .time = time_, .feature_version = feature_version_}, command);
+}
+
+Result<Empty> CommandExecutor::Execute(const DeleteSnapshotCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(DeleteNamedSnapshot(*volume, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const SetSnapshotDeletedCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  return ConvertToResult(SetSnapshotDeleted(*volume, command, time_));
+}
+
+Result<Empty> CommandExecutor::Execute(const PurgeDeletedSnapshots& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  PurgeSnapshots(*volume, time_, command.min_age);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const AcceptUnfinishedCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ROWAN_RETURN_IF_ERROR(CheckNotStaging(volume->header));
+  return ConvertToResult(AcceptUnfinished(*volume, command));
+}
+
+Result<Empty> CommandExecutor::Execute(const BreakWriteLeaseCommand& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  BreakWriteLease(*volume, command, feature_version_);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const ExpireSessions& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  ++volume->header.version;
+  for (const SessionId session : command.sessions) EndSession(*volume, session);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const ExpireAuditRecords& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  DropAuditRecords(volume->header.audit, time_);
+  return Empty();
+}
+
+Result<Empty> CommandExecutor::Execute(const FreeUnlinkedInodes& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.volume));
+  BeginInodeSweep(*volume, command);
+  return Empty();
+}
+
+Empty CommandExecutor::Execute(const ReclaimRecords&) {
+  if (!shard_.header.deletion_cursors.empty()) {
+    shard_.DeleteVolumeRecords(shard_.header.deletion_cursors.begin()->first);
+  }
+  for (size_t work_count = 0; work_count < kReclamationBudget;) {
+    LiveVolume* volume = shard_.FindReclaimableVolume();
+    if (volume == nullptr) break;
+    volume->is_header_dirty = true;
+    shard_.header.last_reclaimed_volume = volume->map.volume();
+    work_count += ReclaimBatch(*volume);
+    shard_.cache.Trim();
+  }
+  return {};
+}
+
+Result<uint64_t> CommandExecutor::Execute(const ForwardObjects& command) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolumeForUpdate(command.target.volume));
+  ObjectLifecycle& lifecycle = shard_.lifecycle;
+  ROWAN_RETURN_IF_ERROR(lifecycle.CheckGeneration(command.node, command.target.generation));
+  ROWAN_RETURN_IF_ERROR(lifecycle.CheckCommittable(command.target.generation, command.target));
+  StoredRange target{{command.target}};
+  for (const ObjectRange& source : command.objects) target.object_size += source.length;
+  uint64_t forwarded_bytes = 0;
+  for (const auto& [object, offset, length] : command.objects) {
+    target.range.length = length;
+    // A later commit could name an unsealed object again, after its forward has gone with its last reference.
+    const bool is_sealed = lifecycle.IsSealed(object) || !lifecycle.IsOwnGeneration(object.generation);
+    if (is_sealed && volume->map.objects().Forward(object, target)) forwarded_bytes += length;
+    target.range.offset += length;
+    shard_.cache.Trim();
+  }
+  return forwarded_bytes;
+}
+
+Empty CommandExecutor::Execute(const ForgetObjects& command) {
+  shard_.lifecycle.ForgetObjects(command.objects);
+  return {};
+}
+
+}  // namespace
+
+std::any ApplyCommand(LiveShard& shard, const ShardCommand& command) {
+  shard.is_header_dirty = true;
+  shard.lifecycle.set_time(command.time);
+  CommandExecutor executor(shard, command);
+  std::any result =
+      std::visit([&](const auto& operation) { return std::any(executor.ExecuteOnce(operation)); }, command.operation);
+  shard.cache.Trim();
+  return result;
+}
+
+}  // namespace rowan::volume

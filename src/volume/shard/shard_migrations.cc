@@ -1,0 +1,92 @@
+#include "volume/shard/shard_migrations.h"
+
+#include "volume/shard/live_shard.h"
+
+namespace rowan::volume {
+namespace {
+
+// Kept for ever, so that a delayed page cannot activate an old copy.
+struct Arrival {
+  using Format = StoredRecordFormat;
+  MoveAttempt attempt;
+  uint64_t next_page_number = 0;
+  bool is_activated = false;
+};
+
+}  // namespace
+
+bool ShardMigrations::IsMovePending(VolumeId id, LogIndex move_id) {
+  const auto found = shard_.volumes.find(id);
+  if (found != shard_.volumes.end()) return found->second.header.last_move_id < move_id;
+  return shard_.header.frozen_volumes.contains(id) && shard_.ReadVolumeHeader(id).last_move_id < move_id;
+}
+
+void ShardMigrations::BeginExport(VolumeId id) { shard_.exporter.emplace(shard_.store, id); }
+
+void ShardMigrations::EndExport() { shard_.exporter.reset(); }
+
+ExportPage ShardMigrations::ReadExportPage() {
+  ROWAN_CHECK(shard_.exporter.has_value());
+  if (!shard_.exporter->is_scanning() && shard_.exporter->GetBacklogCount() == 0) shard_.FlushCaches();
+  return {shard_.exporter->ReadPage(shard_.options.page_record_count), shard_.exporter->is_scanning(),
+          shard_.exporter->GetBacklogCount()};
+}
+
+Empty ShardMigrations::Execute(const AdvanceMigration& command) {
+  const VolumeId id = command.volume;
+  if (command.step == MigrationStep::kFreeze) {
+    if (!shard_.StopServing(id)) return {};
+    shard_.header.frozen_volumes.insert(id);
+    shard_.store.Put(Key(Table::kMovedVolumes, id), {});
+  } else if (shard_.header.frozen_volumes.erase(id) > 0) {
+    command.step == MigrationStep::kThaw ? static_cast<void>(shard_.StartServing(id)) : shard_.BeginRecordDeletion(id);
+  }
+  return {};
+}
+
+Result<ArrivalState> ShardMigrations::Execute(const ReceiveVolumeCommand& command) {
+  const VolumeId id = command.volume;
+  const Key key(Table::kArrivals, id);
+  Arrival arrival = LoadStored<Arrival>(shard_.store, key).value_or(Arrival());
+  if (arrival.is_activated && command.attempt.move_id <= arrival.attempt.move_id) return ArrivalState::kActivated;
+  if (shard_.volumes.contains(id) || shard_.header.frozen_volumes.contains(id) || command.attempt < arrival.attempt) {
+    return MakeError(ErrorCode::kConflict, "move {} of volume {} is superseded", command.attempt.move_id, id);
+  }
+  if (command.attempt > arrival.attempt) {
+    arrival = {command.attempt};
+    shard_.BeginRecordDeletion(id);
+  }
+  if (shard_.header.deletion_cursors.contains(id)) shard_.DeleteVolumeRecords(id);
+  const bool is_clearing = shard_.header.deletion_cursors.contains(id);
+  if (!is_clearing && command.page_number == arrival.next_page_number) {
+    ROWAN_RETURN_IF_ERROR(ApplyArrivingPage(command));
+    ++arrival.next_page_number;
+    arrival.is_activated = command.is_last;
+  }
+  shard_.store.Put(key, EncodeToString(arrival));
+  return arrival.is_activated ? ArrivalState::kActivated
+         : is_clearing        ? ArrivalState::kClearing
+                              : ArrivalState::kReceiving;
+}
+
+Status ShardMigrations::ApplyArrivingPage(const ReceiveVolumeCommand& command) {
+  const Key prefix(Table::kVolumeData, command.volume);
+  for (const auto& [key, value] : command.changes) {
+    if (!key.starts_with(prefix.view())) {
+      return MakeError(ErrorCode::kInvalidArgument, "a record is of another volume");
+    }
+    value ? shard_.store.Put(key, *value) : shard_.store.Delete(key);
+  }
+  if (!command.is_last) return {};
+  LiveVolume& volume = shard_.StartServing(command.volume);
+  // If the volume has been here before, the cache has its old records, and a delayed commit of a generation from that
+  // time could name an object that the other shard has since found dead (I13).
+  if (std::exchange(volume.header.last_move_id, command.attempt.move_id)) {
+    shard_.cache.Clear();
+    for (const auto& [node, generation] : std::map(shard_.header.lifecycle.generations)) shard_.lifecycle.Detach(node);
+  }
+  volume.is_header_dirty = true;
+  return {};
+}
+
+}  // namespace rowan::volume

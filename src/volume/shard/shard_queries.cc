@@ -1,0 +1,180 @@
+#include "volume/shard/shard_queries.h"
+
+#include "volume/map/difference.h"
+#include "volume/operations/audit_trail.h"
+#include "volume/operations/mutation_dispatch.h"
+#include "volume/operations/sessions.h"
+#include "volume/operations/snapshots.h"
+#include "volume/operations/unfinished_files.h"
+#include "volume/shard/live_shard.h"
+
+namespace rowan::volume {
+namespace {
+
+Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
+  if (const auto* lock_query = std::get_if<TestLockQuery>(&query)) return TestLock(volume, *lock_query);
+  if (const auto* list = std::get_if<ListSnapshotsQuery>(&query)) {
+    if (list->name.empty()) {
+      return Answer(ListNamedSnapshots(volume, list->lists_deleted));
+    }
+    const std::optional<NamedSnapshot> snapshot = FindNamedSnapshot(volume, list->name, list->lists_deleted);
+    return Answer(snapshot ? std::vector{snapshot->GetInfo()} : std::vector<SnapshotInfo>());
+  }
+  if (const auto* list = std::get_if<ListUnfinishedQuery>(&query)) return Answer(ListUnfinished(volume, *list));
+  if (std::holds_alternative<GetUsageQuery>(query)) {
+    const VolumeHeader& header = volume.header;
+    const Usage& usage = volume.GetVisibleUsage();
+    return Answer(VolumeUsage{usage.used_bytes, usage.quota_bytes, usage.inode_count, header.session_count,
+                              header.snapshot_name_count});
+  }
+  return volume.GetVisibleReader().AnswerQuery(query);
+}
+
+// An overwrite also changes the records of the objects that it replaces.
+void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
+  const Result<Answer> answer = AnswerLiveQuery(volume, GetExtentsQuery{inode, range});
+  if (!answer.ok()) return;
+  for (const Extent& extent : std::get<ExtentMap>(*answer).extents) volume.map.objects().Load(extent.source.object);
+}
+
+template <typename T>
+void TouchOperation(LiveVolume& volume, const T& operation) {
+  if constexpr (requires { operation.inode; }) volume.map.Load<Inode>(operation.inode);
+  if constexpr (requires { operation.directory; }) {
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.directory, operation.name});
+  } else if constexpr (std::is_same_v<T, RenameEntry>) {
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.source_directory, operation.source_name});
+    std::ignore = AnswerLiveQuery(volume, LookupQuery{operation.target_directory, operation.target_name});
+  } else if constexpr (std::is_same_v<T, WriteData>) {
+    const uint64_t offset =
+        operation.is_append ? volume.map.Load<Inode>(operation.inode)->attributes.size : operation.offset;
+    volume.map.Load<Chunk>(operation.inode, offset / kChunkBytes);
+    TouchRange(volume, operation.inode, {offset, operation.payload.range.length});
+  }
+}
+
+// An audit record needs the directories above what it names.
+void TouchAncestors(LiveVolume& volume, const Operation& operation) {
+  for (const OperationTarget& target : GetProperties(operation).targets) BuildAuditPath(volume, target.inode, {});
+}
+
+}  // namespace
+
+void ShardQueries::TouchRecords(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(mutation.volume);
+  if (!volume.ok()) return;
+  LoadSession(**volume, mutation.session);
+  std::visit([&](const auto& operation) { TouchOperation(**volume, operation); }, mutation.operation);
+  if (IsAudited(mutation.operation)) TouchAncestors(**volume, mutation.operation);
+}
+
+void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {
+  for (const ViewQuery& query : queries) {
+    const auto* extents = std::get_if<GetExtentsQuery>(&query.query);
+    if (extents != nullptr) shard_.prefetcher.Add(query.view.volume, extents->inode, extents->range.offset);
+  }
+  shard_.prefetcher.Prefetch(/*includes_objects=*/false);
+}
+
+VersionedAnswer ShardQueries::AnswerQuery(const ViewQuery& query) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(query.view.volume);
+  if (!found.ok()) return {Version(), found.status()};
+  LiveVolume& volume = **found;
+  const Version version = volume.GetVisibleVersion();
+  const Version snapshot = query.view.snapshot;
+  if (snapshot && volume.map.history().HasSnapshot(snapshot)) {
+    return {snapshot, MapReader(volume.map, snapshot, snapshot).AnswerQuery(query.query)};
+  }
+  if (snapshot) return {version, MakeStaleSnapshotError(query.view)};
+  if (Status status = CheckFloor(volume, query.floor); !status.ok()) return {version, std::move(status)};
+  Result<Answer> answer = AnswerLiveQuery(volume, query.query);
+  if (const auto* read = std::get_if<GetExtentsQuery>(&query.query); read != nullptr && answer.ok()) {
+    volume.compaction_hints.RecordRead(read->inode, std::get<ExtentMap>(*answer).extents);
+  }
+  return {version, std::move(answer)};
+}
+
+Result<DifferencePage> ShardQueries::ReadDifference(const ReadDifferenceRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  RecordHistory& history = volume->map.history();
+  const Version base = request.base_snapshot;
+  const Version target = request.target_snapshot;
+  ROWAN_RETURN_IF_ERROR(CheckDifferenceSnapshots(history, base, target));
+  return ReadDifferencePage(history, base, target, request.cursor, shard_.options.page_record_count);
+}
+
+const std::map<NodeId, Generation>& ShardQueries::GetAttachments() { return shard_.header.lifecycle.generations; }
+
+const std::set<NodeId>& ShardQueries::GetFencedNodes() { return shard_.header.lifecycle.fenced_nodes; }
+
+std::vector<VolumeId> ShardQueries::ListVolumes() {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, volume] : shard_.volumes) ids.push_back(id);
+  return ids;
+}
+
+Result<VolumeSummary> ShardQueries::GetVolumeSummary(VolumeId id) {
+  ROWAN_ASSIGN_OR_RETURN(const LiveVolume* volume, shard_.FindVolume(id));
+  return VolumeSummary{volume->GetVisibleVersion(), volume->header.hold, volume->header.unlinked_inode_count > 0,
+                       volume->header.deleted_snapshot_count > 0, volume->header.last_move_id};
+}
+
+Result<AuditPage> ShardQueries::ListAuditRecords(const ListAuditRecordsRequest& request) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(request.volume));
+  return volume::ListAuditRecords(*volume, request, shard_.options.page_record_count);
+}
+
+bool ShardQueries::HasExpiredAuditRecords(VolumeId id, WallTime time) {
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() && (*found)->header.audit.HasExpiredSegment(time);
+}
+
+std::map<SessionId, Version> ShardQueries::ListSessions(VolumeId id) {
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() ? volume::ListSessions(**found) : std::map<SessionId, Version>();
+}
+
+bool ShardQueries::HasSession(VolumeId id, SessionId session, PrincipalId principal) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(id);
+  return found.ok() && IsOpenFor(LoadSession(**found, session), principal);
+}
+
+Result<Version> ShardQueries::GetLastBreakVersion(VolumeId id, SessionId session, PrincipalId principal) {
+  ROWAN_ASSIGN_OR_RETURN(LiveVolume * volume, shard_.FindVolume(id));
+  if (!HasSession(id, session, principal)) return MakeError(ErrorCode::kSessionExpired);
+  return LoadSession(*volume, session)->last_break_version;
+}
+
+bool ShardQueries::IsFinished(VolumeId id, InodeId inode) {
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  return volume.ok() && !(*volume)->header.is_block && (*volume)->map.Load<Inode>(inode)->writers.empty();
+}
+
+std::optional<HeldLease> ShardQueries::FindLease(VolumeId id, InodeId inode, LeaseKind kind) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(id);
+  if (!volume.ok()) return std::nullopt;
+  if (kind == LeaseKind::kLockDelegation) return FindLockDelegation(**volume, inode);
+  const Inode& file = (*volume)->map.Load<Inode>(inode).value;
+  if (!file.attributes.write_lease_holder) return std::nullopt;
+  return HeldLease{file.attributes.write_lease_holder, file.write_lease.epoch};
+}
+
+bool ShardQueries::MayExecute(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
+  return found.ok() && volume::MayExecute(**found, mutation);
+}
+
+DrainEffect ShardQueries::GetDrainEffect(const Mutation& mutation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> found = shard_.FindVolume(mutation.volume);
+  return found.ok() ? volume::GetDrainEffect(**found, mutation) : DrainEffect::kNone;
+}
+
+bool ShardQueries::HasOutcome(RequestId id) { return shard_.header.requests.outcomes.contains(id); }
+
+}  // namespace rowan::volume
