@@ -1,6 +1,6 @@
 #include "admin/admin_thread.h"
 
-#include "admin/delegable_session.h"
+#include "admin/delegable_client.h"
 
 namespace rowan {
 
@@ -25,15 +25,15 @@ AdminThread::~AdminThread() {
 }
 
 Status AdminThread::Run(const ConnectionOptions& options, const ServerPoolOptions& pool_options) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto pool, session->connection().ConnectPool(pool_options));
-  ClusterAccess access{session->groups(), *pool, session->IsClient()};
-  const CallReceiver receiver(session->runtime(), access);
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto pool, admin->connection().ConnectPool(pool_options));
+  ClusterAccess access{admin->groups(), *pool, admin->IsClient()};
+  const CallReceiver receiver(admin->runtime(), access);
   Future<Empty> stop_requested;
   remote_ = receiver.remote();
   stop_requested_ = &stop_requested;
   started_.set_value(Status());
-  session->runtime().Run(stop_requested.Get());
+  admin->runtime().Run(stop_requested.Get());
   return {};
 }
 

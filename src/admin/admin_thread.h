@@ -1,25 +1,25 @@
-// An AdminSession on a thread of its own, for a command that talks to two clusters: an event loop has the credentials
+// An AdminClient on a thread of its own, for a command that talks to two clusters: an event loop has the credentials
 // of only one.
 #pragma once
 
 #include <future>
 #include <thread>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "runtime/cross_loop.h"
 
 namespace rowan {
 
-// What coroutines use of an AdminSession.
+// What coroutines use of an AdminClient.
 struct ClusterAccess {
   GroupDirectory& groups;
   ServerPool& gateways;
-  bool is_client = false;  // As AdminSession::IsClient: `groups` cannot be used.
+  bool is_client = false;  // As AdminClient::IsClient: `groups` cannot be used.
 };
 
 class AdminThread {
  public:
-  // Blocks until the session is open. Its gateway pool gets `pool_options`.
+  // Blocks until the client is open. Its gateway pool gets `pool_options`.
   static Result<std::unique_ptr<AdminThread>> Start(const ConnectionOptions& options,
                                                     const ServerPoolOptions& pool_options);
   // Cancels the calls in progress.

@@ -64,12 +64,12 @@ Task<Status> FindAffectedFiles(ViewReader& reader, std::string path, Attributes 
 
 }  // namespace
 
-Status ListAffectedFiles(AdminSession& session, const VolumeInfo& volume, const std::set<ObjectId>& objects,
+Status ListAffectedFiles(AdminClient& admin, const VolumeInfo& volume, const std::set<ObjectId>& objects,
                          std::vector<std::string>& paths) {
-  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session.GetGatewayPool());
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin.GetGatewayPool());
   ViewReader reader(*pool, {volume.id});
-  ROWAN_ASSIGN_OR_RETURN(const Attributes root, session.runtime().Run(reader.RunQuery(GetAttributesQuery{kRootInode})));
-  return session.runtime().Run(
+  ROWAN_ASSIGN_OR_RETURN(const Attributes root, admin.runtime().Run(reader.RunQuery(GetAttributesQuery{kRootInode})));
+  return admin.runtime().Run(
       FindAffectedFiles(reader, volume.name + (volume.is_block ? "" : ":"), root, objects, paths));
 }
 

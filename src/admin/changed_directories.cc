@@ -31,16 +31,16 @@ Task<Result<bool>> AddAncestors(ViewReader& reader, volume::Inode inode, std::se
 }  // namespace
 
 // A change of a directory's entries, or of a file's data, changes its inode too. So the other records add nothing.
-Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminSession& session, ServerPool& pool,
+Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminClient& admin, ServerPool& pool,
                                                                       View old_view, View new_view) {
   ROWAN_CO_ASSIGN_OR_RETURN(const VolumeInfo info,
-                            co_await session.CallGroup(kCatalogGroup, LookUpVolumeRequest{.volume = new_view.volume}));
+                            co_await admin.CallGroup(kCatalogGroup, LookUpVolumeRequest{.volume = new_view.volume}));
   ViewReader reader(pool, new_view);
   std::set<InodeId> directories;
   ReadDifferenceRequest request{info.group, info.id, old_view.snapshot, new_view.snapshot};
   size_t inode_count = 0;
   do {
-    ROWAN_CO_ASSIGN_OR_RETURN(const DifferencePage page, co_await session.CallGroup(info.group, request));
+    ROWAN_CO_ASSIGN_OR_RETURN(const DifferencePage page, co_await admin.CallGroup(info.group, request));
     ROWAN_CO_ASSIGN_OR_RETURN(const auto changes, volume::DecodeChanges(page));
     std::vector<Task<Result<bool>>> searches;
     for (const volume::DecodedChange& change : changes) {

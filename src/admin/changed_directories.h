@@ -4,13 +4,13 @@
 #include <optional>
 #include <set>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 
 namespace rowan {
 
 // The directories of `new_view` that have changed or contain a changed inode, at any depth. Returns nullopt if all must
 // be searched: an inode records only its latest link, which does not locate a file that has or had hard links.
-Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminSession& session, ServerPool& pool,
+Task<Result<std::optional<std::set<InodeId>>>> FindChangedDirectories(AdminClient& admin, ServerPool& pool,
                                                                       View old_view, View new_view);
 
 }  // namespace rowan

@@ -16,15 +16,15 @@ constexpr Duration kConfirmationInterval = 1s;
 
 }  // namespace
 
-ObjectChecker::ObjectChecker(AdminSession& session, bool verifies_checksums)
-    : session_(session), inspector_(*session.connection().rpc_client, verifies_checksums, kSilenceTimeout) {}
+ObjectChecker::ObjectChecker(AdminClient& admin, bool verifies_checksums)
+    : admin_(admin), inspector_(*admin.connection().rpc_client, verifies_checksums, kSilenceTimeout) {}
 
 Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
                                                      const std::function<void(const VolumeCheckReport&)>& on_progress) {
   VolumeCheckReport report;
   std::vector<Inspection> suspects;
   for (ListVolumeObjectsRequest request{volume.group, volume.id};;) {
-    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, session_.CallShard(request));
+    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, admin_.CallShard(request));
     if (page.empty() || suspects.size() >= kMaxSuspectCount) {
       ROWAN_RETURN_IF_ERROR(ConfirmSuspects(volume.group, std::exchange(suspects, {}), report));
     }
@@ -37,7 +37,7 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
       ++report.object_count;
       report.object_bytes += usage.size;
     }
-    session_.runtime().Run(inspector_.InspectObjects(session_.topology(), inspections));
+    admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), inspections));
     for (const Inspection& inspection : inspections) {
       report.damaged_copy_count += inspection.damaged_count;
       report.stored_count += inspection.expected_count;
@@ -55,7 +55,7 @@ Result<VolumeCheckReport> ObjectChecker::CheckVolume(const VolumeInfo& volume,
 
 Status ObjectChecker::AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects) {
   for (ListVolumeObjectsRequest request{volume.group, volume.id}; objects.size() < kMaxListedObjects;) {
-    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, session_.CallShard(request));
+    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectUsage> page, admin_.CallShard(request));
     if (page.empty()) break;
     request.after = page.back().object;
     for (const ObjectUsage& usage : page) {
@@ -76,19 +76,19 @@ void ObjectChecker::CountConclusive(std::vector<Inspection>& inspections, Volume
 Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> suspects, VolumeCheckReport& report) {
   std::vector<PlacementGroup> inspected_groups;
   for (size_t count = 0; count < kConfirmationCount && !suspects.empty(); ++count) {
-    if (count > 0) session_.runtime().Run(session_.runtime().Sleep(kConfirmationInterval));
-    ROWAN_RETURN_IF_ERROR(session_.RefreshTopology());
-    inspected_groups = session_.topology().placement_groups;
-    session_.runtime().Run(inspector_.InspectObjects(session_.topology(), suspects));
+    if (count > 0) admin_.runtime().Run(admin_.runtime().Sleep(kConfirmationInterval));
+    ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
+    inspected_groups = admin_.topology().placement_groups;
+    admin_.runtime().Run(inspector_.InspectObjects(admin_.topology(), suspects));
     ROWAN_RETURN_IF_ERROR(RemoveUnreferenced(shard, suspects));
     CountConclusive(suspects, report);
   }
   if (suspects.empty()) return {};
-  ROWAN_RETURN_IF_ERROR(session_.RefreshTopology());
+  ROWAN_RETURN_IF_ERROR(admin_.RefreshTopology());
   AuditObjectsRequest audit{shard};
   for (const Inspection& suspect : suspects) {
     const PlacementGroupId id = suspect.usage.object.placement.group();
-    const PlacementGroup* group = FindPlacementGroup(session_.topology(), id);
+    const PlacementGroup* group = FindPlacementGroup(admin_.topology(), id);
     const bool has_moved = group != nullptr && (id.value() > inspected_groups.size() ||
                                                 ListHolders(*group) != ListHolders(inspected_groups[id.value() - 1]));
     if (suspect.IsReadable()) {
@@ -101,7 +101,7 @@ Status ObjectChecker::ConfirmSuspects(GroupId shard, std::vector<Inspection> sus
     }
   }
   // If it fails, `rowan status` learns of these objects only from the shard's own samples.
-  if (!audit.objects.empty()) std::ignore = session_.CallShard(audit);
+  if (!audit.objects.empty()) std::ignore = admin_.CallShard(audit);
   return {};
 }
 
@@ -111,7 +111,7 @@ Status ObjectChecker::RemoveUnreferenced(GroupId shard, std::vector<Inspection>&
     const auto batch = std::span(suspects).subspan(begin, std::min(kMaxStoreListSize, suspects.size() - begin));
     CheckObjectsRequest request{shard};
     for (const Inspection& suspect : batch) request.objects.push_back(suspect.usage.object);
-    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectState> states, session_.CallShard(request));
+    ROWAN_ASSIGN_OR_RETURN(const std::vector<ObjectState> states, admin_.CallShard(request));
     if (states.size() != batch.size()) {
       return MakeError(ErrorCode::kCorrupt, "{} states for {} objects", states.size(), batch.size());
     }

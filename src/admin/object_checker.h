@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "store_client/object_inspector.h"
 
 namespace rowan {
@@ -36,7 +36,7 @@ class ObjectChecker {
  public:
   static constexpr size_t kMaxListedObjects = 100'000;
 
-  ObjectChecker(AdminSession& session, bool verifies_checksums);
+  ObjectChecker(AdminClient& admin, bool verifies_checksums);
 
   // Calls `on_progress` after each page of objects.
   Result<VolumeCheckReport> CheckVolume(const VolumeInfo& volume,
@@ -53,7 +53,7 @@ class ObjectChecker {
   Status AddForwardedObjects(const VolumeInfo& volume, std::set<ObjectId>& objects);
   Status RemoveUnreferenced(GroupId shard, std::vector<Inspection>& suspects);
 
-  AdminSession& session_;
+  AdminClient& admin_;
   ObjectInspector inspector_;
 };
 

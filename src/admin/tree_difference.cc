@@ -115,13 +115,12 @@ class TreeComparison {
 
 }  // namespace
 
-Task<Result<std::vector<PathChange>>> CompareTrees(AdminSession& session, ServerPool& pool, std::string root_name,
+Task<Result<std::vector<PathChange>>> CompareTrees(AdminClient& admin, ServerPool& pool, std::string root_name,
                                                    std::optional<View> old_view, std::optional<View> new_view) {
   if (old_view == new_view) co_return std::vector<PathChange>();
   std::optional<std::set<InodeId>> changed_directories;
   if (old_view && new_view && old_view->volume == new_view->volume) {
-    ROWAN_CO_ASSIGN_OR_RETURN(changed_directories,
-                              co_await FindChangedDirectories(session, pool, *old_view, *new_view));
+    ROWAN_CO_ASSIGN_OR_RETURN(changed_directories, co_await FindChangedDirectories(admin, pool, *old_view, *new_view));
   }
   TreeComparison comparison(pool, old_view.value_or(View()), new_view.value_or(View()), std::move(changed_directories));
   co_return co_await comparison.Run(std::move(root_name));

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 
 namespace rowan {
 
@@ -22,7 +22,7 @@ struct PathChange {
 // Returns the changes sorted by path. Each path starts with `root_name`, and an absent view is an absent root. A file
 // is modified if it was replaced, or its data, attributes or xattrs were changed, even to equal values; a directory
 // only if its mode or owner differs. A change between a directory and a file is a removal and an addition.
-Task<Result<std::vector<PathChange>>> CompareTrees(AdminSession& session, ServerPool& pool, std::string root_name,
+Task<Result<std::vector<PathChange>>> CompareTrees(AdminClient& admin, ServerPool& pool, std::string root_name,
                                                    std::optional<View> old_view, std::optional<View> new_view);
 
 }  // namespace rowan

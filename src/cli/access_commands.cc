@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "catalog/names.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
@@ -148,9 +148,9 @@ Status CheckGranteeRole(const ClientConfig& config, const std::string& name) {
 }
 
 // Checks that, with `grant`, its client could publish the existing channels to which that applies.
-Status CheckPublishGrant(AdminSession& session, const Grant& grant) {
-  const std::vector<Grant>& grants = session.topology().grants;
-  ROWAN_ASSIGN_OR_RETURN(const auto channels, session.CallCatalog(ListChannelsRequest{}));
+Status CheckPublishGrant(AdminClient& admin, const Grant& grant) {
+  const std::vector<Grant>& grants = admin.topology().grants;
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin.CallCatalog(ListChannelsRequest{}));
   for (const ChannelOverview& channel : channels) {
     if (!channel.current || !CoversTarget(grant, channel.name)) {
       continue;
@@ -197,25 +197,25 @@ Status RunGrant(const GlobalOptions& options, const GrantArguments& arguments) {
   grant.may_publish = arguments.may_publish;
   grant.may_mirror = arguments.may_mirror;
   ROWAN_RETURN_IF_ERROR(ValidateGrant(grant));
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(CheckGranteeRole(session->connection().config, grant.client_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(CheckGranteeRole(admin->connection().config, grant.client_name));
   if (grant.may_publish) {
-    ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*session, grant));
+    ROWAN_RETURN_IF_ERROR(CheckPublishGrant(*admin, grant));
   }
   bool is_absent = false;
   if (grant.scope == GrantScope::kVolume && !HasPattern(grant)) {
-    const Result<VolumeInfo> volume = session->FindVolume(grant.target_name);
+    const Result<VolumeInfo> volume = admin->FindVolume(grant.target_name);
     if (volume.ok() && volume->is_block && grant.squashes_root) {
       return MakeError(ErrorCode::kInvalidArgument, "--root-squash: {:?} is a block volume, which has no users",
                        volume->name);
     }
     is_absent = volume.code() == ErrorCode::kNotFound;
   }
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetGrantRequest{session->CreateRequestId(), grant}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetGrantRequest{admin->CreateRequestId(), grant}));
   PrintResult(options, ConvertToJson(grant),
               fmt::format("Granted {} access ({}) to {} {}{}.{}", grant.client_name, DescribeRights(grant),
                           GetScopeName(grant.scope), grant.target_name, is_absent ? ", which does not exist yet" : "",
-                          DescribeOverlaps(session->topology().grants, grant)));
+                          DescribeOverlaps(admin->topology().grants, grant)));
   return {};
 }
 
@@ -254,8 +254,8 @@ Status RevokeCertificate(const GlobalOptions& options, const RevokeArguments& ar
     ROWAN_ASSIGN_OR_RETURN(const CertificateInfo certificate, LoadCertificateInfo(arguments.certificate_path));
     serial = certificate.identity.certificate_serial;
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(RevokeCertificateRequest{session->CreateRequestId(), serial}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RevokeCertificateRequest{admin->CreateRequestId(), serial}));
   PrintResult(options, {{"serial", serial}}, fmt::format("Revoked certificate {}.", serial));
   return {};
 }
@@ -267,8 +267,8 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
   }
   if (arguments.client_name.empty()) return RevokeCertificate(options, arguments);
   ROWAN_ASSIGN_OR_RETURN(const Grant grant, arguments.target.CreateGrant(arguments.client_name));
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  for (const Grant& other : session->topology().grants) {
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  for (const Grant& other : admin->topology().grants) {
     if (!grant.target_name.empty() && other.client_name == grant.client_name && other.scope == grant.scope &&
         other.target_name != grant.target_name && CoversTarget(other, grant.target_name)) {
       return MakeError(ErrorCode::kConflict,
@@ -276,8 +276,8 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
                        grant.client_name, GetScopeName(grant.scope), grant.target_name, other.target_name);
     }
   }
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(
-      RemoveGrantRequest{session->CreateRequestId(), grant.client_name, grant.scope, grant.target_name}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(
+      RemoveGrantRequest{admin->CreateRequestId(), grant.client_name, grant.scope, grant.target_name}));
   PrintResult(options, {{"client", grant.client_name}},
               grant.target_name.empty() ? fmt::format("Revoked all grants of {}.", grant.client_name)
                                         : fmt::format("Revoked the grant of {} on {} {}.", grant.client_name,
@@ -286,8 +286,8 @@ Status RunRevoke(const GlobalOptions& options, const RevokeArguments& arguments)
 }
 
 Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const Topology& topology = session->topology();
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const Topology& topology = admin->topology();
   Json grants = Json::array();
   Table table{{"CLIENT", "TARGET", "ACCESS"}};
   for (const Grant& grant : topology.grants) {
@@ -307,15 +307,15 @@ struct CertificatesArguments {
 };
 
 Status RunCertificates(const GlobalOptions& options, const CertificatesArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto certificates, ListIssuedCertificates(session->connection().config, arguments.name));
-  const std::vector<std::string>& serials = session->topology().revoked_certificate_serials;
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto certificates, ListIssuedCertificates(admin->connection().config, arguments.name));
+  const std::vector<std::string>& serials = admin->topology().revoked_certificate_serials;
   const std::set<std::string> revoked_serials(serials.begin(), serials.end());
   Json json = Json::array();
   Table table{{"NAME", "ROLE", "SERIAL", "EXPIRES", "STATE"}};
   for (const auto& [identity, expiry_time] : certificates) {
     const std::string role(GetRoleName(identity.role));
-    std::string state = expiry_time > session->runtime().GetWallTime() ? "valid" : "expired";
+    std::string state = expiry_time > admin->runtime().GetWallTime() ? "valid" : "expired";
     if (revoked_serials.contains(identity.certificate_serial)) {
       state = "revoked";
     }

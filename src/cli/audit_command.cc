@@ -6,7 +6,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/output.h"
 #include "cli/user_names.h"
 #include "rpc/schema/audit.h"
@@ -156,20 +156,20 @@ Status RunAudit(const GlobalOptions& options, const AuditArguments& arguments) {
   if (arguments.max_age && *arguments.max_age <= Duration::zero()) {
     return MakeError(ErrorCode::kInvalidArgument, "--since must be longer than 0");
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
   if (volume.is_block) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no audit trail", volume.name);
   }
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology().feature_version, kFeatureVersion3, "the audit trail"));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "the audit trail"));
   ListAuditRecordsRequest request{.group = volume.group, .volume = volume.id, .path = path};
-  if (arguments.max_age) request.min_time = session->runtime().GetWallTime() - *arguments.max_age;
+  if (arguments.max_age) request.min_time = admin->runtime().GetWallTime() - *arguments.max_age;
 
   RecordPrinter printer(options.is_json);
   std::optional<WallTime> dropped_until;
   // The first page sets the end, so that a busy volume cannot prolong the listing for ever.
   for (uint64_t end_index = UINT64_MAX; request.start_index < end_index && std::cout;) {
-    ROWAN_ASSIGN_OR_RETURN(const AuditPage page, session->CallVolume(request));
+    ROWAN_ASSIGN_OR_RETURN(const AuditPage page, admin->CallVolume(request));
     if (page.first_index > request.start_index && page.last_dropped_time >= request.min_time) {
       dropped_until = page.last_dropped_time;
     }

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/snapshot_arguments.h"
@@ -16,11 +16,11 @@ Status DescribeVolumeError(const VolumeInfo& volume, const Status& error) {
   return error.ok() ? error : MakeError(error.code, "volume {:?}: {}", volume.name, error);
 }
 
-Result<BackupStatus> WaitForRevert(AdminSession& session, const VolumeInfo& volume) {
+Result<BackupStatus> WaitForRevert(AdminClient& admin, const VolumeInfo& volume) {
   ProgressLine progress;
-  PosixRuntime& runtime = session.runtime();
+  PosixRuntime& runtime = admin.runtime();
   for (const TimePoint start_time = runtime.Now();; runtime.Run(runtime.Sleep(kPollInterval))) {
-    Result<BackupStatus> status = session.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
+    Result<BackupStatus> status = admin.CallVolume(GetBackupStatusRequest{volume.group, volume.id});
     if (!status.ok()) {
       return MakeError(status.code(), "{}; the cluster completes the change by itself: see `rowan volume show {}`",
                        status.status(), volume.name);
@@ -49,15 +49,15 @@ Status RunRevert(const GlobalOptions& options, const RevertArguments& arguments)
     return MakeError(ErrorCode::kInvalidArgument, "SNAPSHOT is required; `rowan snapshot list {}` has the names",
                      arguments.snapshot.reference.volume_name);
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.snapshot.reference.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.snapshot.reference.volume_name));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Revert all of volume {} to snapshot {}?{}", volume.name, name,
                                                   volume.is_block ? " Unmount any file system on it first." : ""),
                                       arguments.is_confirmed));
-  const std::string backup_name = "before-revert-" + MakeDefaultSnapshotName(session->runtime().GetWallTime());
-  const RevertVolumeRequest request{volume.group, volume.id, name, backup_name, session->CreateRequestId()};
-  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
-  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  const std::string backup_name = "before-revert-" + MakeDefaultSnapshotName(admin->runtime().GetWallTime());
+  const RevertVolumeRequest request{volume.group, volume.id, name, backup_name, admin->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*admin, volume));
   PrintResult(options,
               {{"name", volume.name},
                {"snapshot", name},
@@ -75,18 +75,18 @@ struct VolumeArguments {
 };
 
 // `reference` is VOLUME@SNAPSHOT.
-Result<bool> HasSnapshot(AdminSession& session, const std::string& reference) {
+Result<bool> HasSnapshot(AdminClient& admin, const std::string& reference) {
   const std::pair<std::string, std::string> names = absl::StrSplit(reference, '@');
-  const Result<VolumeInfo> volume = session.FindVolume(names.first);
+  const Result<VolumeInfo> volume = admin.FindVolume(names.first);
   if (volume.code() == ErrorCode::kNotFound) return false;
   ROWAN_RETURN_IF_ERROR(volume);
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(*volume, ListSnapshotsQuery()));
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(*volume, ListSnapshotsQuery()));
   return std::ranges::count(snapshots, names.second, &SnapshotInfo::name) > 0;
 }
 
 // Turns the commands of a channel into shell comments if this cluster lacks one of its snapshots, because another of
 // its volumes was not mirrored, or not up to that release.
-Status DisableUnusableCommands(AdminSession& session, std::vector<std::string>& commands) {
+Status DisableUnusableCommands(AdminClient& admin, std::vector<std::string>& commands) {
   std::map<std::string, std::string> missing_snapshots;  // By channel.
   for (std::string& command : commands) {
     const std::vector<std::string> words = absl::StrSplit(command, ' ');
@@ -94,7 +94,7 @@ Status DisableUnusableCommands(AdminSession& session, std::vector<std::string>& 
     const std::string& channel = words[3];
     for (const std::string& word : words) {
       if (word.find('@') == std::string::npos) continue;
-      ROWAN_ASSIGN_OR_RETURN(const bool has_snapshot, HasSnapshot(session, word));
+      ROWAN_ASSIGN_OR_RETURN(const bool has_snapshot, HasSnapshot(admin, word));
       if (!has_snapshot) missing_snapshots[channel] = word;
     }
     if (missing_snapshots.contains(channel)) {
@@ -105,23 +105,23 @@ Status DisableUnusableCommands(AdminSession& session, std::vector<std::string>& 
 }
 
 Status RunDemote(const GlobalOptions& options, const VolumeArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
-  const DemoteVolumeRequest request{volume.group, volume.id, session->CreateRequestId()};
-  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
-  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*session, volume));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
+  const DemoteVolumeRequest request{volume.group, volume.id, admin->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(const BackupStatus status, WaitForRevert(*admin, volume));
   PrintResult(options, {{"name", volume.name}, {"version", status.version.value()}},
               fmt::format("Volume {0} is read-only. `rowan volume promote {0}` undoes this.", volume.name));
   return {};
 }
 
 Status RunPromote(const GlobalOptions& options, const VolumeArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
-  const PromoteMirrorRequest request{volume.group, volume.id, session->CreateRequestId()};
-  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
-  ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*session, volume));
-  ROWAN_RETURN_IF_ERROR(DisableUnusableCommands(*session, status.recovery_commands));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
+  const PromoteMirrorRequest request{volume.group, volume.id, admin->CreateRequestId()};
+  ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
+  ROWAN_ASSIGN_OR_RETURN(BackupStatus status, WaitForRevert(*admin, volume));
+  ROWAN_RETURN_IF_ERROR(DisableUnusableCommands(*admin, status.recovery_commands));
   const MirrorStatus mirror = status.mirror.value_or(MirrorStatus());
   std::string text = fmt::format("Volume {} is writable.", volume.name);
   if (status.mirror) {
@@ -162,14 +162,14 @@ Status RunSchedule(const GlobalOptions& options, const ScheduleArguments& argume
   if (arguments.keep_count == 0U) {
     return MakeError(ErrorCode::kInvalidArgument, "--keep: the count must not be 0; --off ends the schedule");
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.volume_name));
   if (arguments.interval || arguments.is_off) {
     const SetSnapshotScheduleRequest request{volume.group, volume.id, arguments.interval.value_or(Duration()),
-                                             arguments.keep_count.value_or(0), session->CreateRequestId()};
-    ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, session->CallVolume(request).status()));
+                                             arguments.keep_count.value_or(0), admin->CreateRequestId()};
+    ROWAN_RETURN_IF_ERROR(DescribeVolumeError(volume, admin->CallVolume(request).status()));
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto status, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
+  ROWAN_ASSIGN_OR_RETURN(const auto status, admin->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
   PrintResult(options,
               {{"volume", volume.name},
                {"interval_seconds", ConvertToSeconds(status.snapshot_interval)},

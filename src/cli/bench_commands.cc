@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "bench/asset_tree.h"
 #include "bench/history_checker.h"
 #include "bench/reports.h"
@@ -136,7 +136,7 @@ struct LoadArguments {
 // Does nothing without an administrator's configuration: the volumes must then exist.
 Status CreateLoadVolumes(const GlobalOptions& options, const ClientConfig& config, const LoadOptions& load) {
   if (config.catalog.empty()) return {};
-  ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<AdminSession> admin, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::unique_ptr<AdminClient> admin, AdminClient::Open(options));
   for (const std::string& name : load.volume_names) {
     const Result<VolumeInfo> volume =
         admin->CallCatalog(CreateVolumeRequest{admin->CreateRequestId(), name, load.volume_bytes});

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "admin/tree_difference.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -48,19 +48,19 @@ Result<Release> FindRelease(const std::vector<ChannelOverview>& channels, const 
 }
 
 Status RunReleaseDiff(const GlobalOptions& options, const ReleaseDiffArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto channels, session->CallCatalog(ListChannelsRequest{arguments.channel}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto channels, admin->CallCatalog(ListChannelsRequest{arguments.channel}));
   ROWAN_ASSIGN_OR_RETURN(const Release old_release, FindRelease(channels, arguments.channel, arguments.old_number));
   ROWAN_ASSIGN_OR_RETURN(const Release new_release, FindRelease(channels, arguments.channel, arguments.new_number));
   std::map<std::string, std::pair<std::optional<View>, std::optional<View>>> views_by_name;
   for (const ReleasedVolume& volume : old_release.volumes) views_by_name[volume.name].first = volume.view;
   for (const ReleasedVolume& volume : new_release.volumes) views_by_name[volume.name].second = volume.view;
 
-  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin->GetGatewayPool());
   std::vector<PathChange> changes;
   for (const auto& [name, views] : views_by_name) {
     ROWAN_ASSIGN_OR_RETURN(std::vector<PathChange> volume_changes,
-                           session->runtime().Run(CompareTrees(*session, *pool, name, views.first, views.second)));
+                           admin->runtime().Run(CompareTrees(*admin, *pool, name, views.first, views.second)));
     std::ranges::move(volume_changes, std::back_inserter(changes));
   }
   PrintChanges(options, changes);
@@ -80,13 +80,13 @@ struct SnapshotDiffArguments {
 };
 
 // A pin keeps the live volume at one version during the comparison.
-Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminSession& session, ServerPool& pool, std::string name,
+Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminClient& admin, ServerPool& pool, std::string name,
                                                             View old_view) {
   const VolumeClientOptions options{.volume_name = name, .host_name = GetHostName(), .is_writer = false};
   ROWAN_CO_ASSIGN_OR_RETURN(const auto client, co_await VolumeClient::Open(pool, options));
   const Result<MutationResult> pin = co_await client->Mutate(CreatePin{});
   const Result<std::vector<PathChange>> changes =
-      pin.ok() ? co_await CompareTrees(session, pool, name, old_view, View{client->volume().id, pin->version})
+      pin.ok() ? co_await CompareTrees(admin, pool, name, old_view, View{client->volume().id, pin->version})
                : pin.status();
   // A session that cannot be closed expires, and its pin with it.
   std::ignore = co_await client->Close();
@@ -94,9 +94,9 @@ Task<Result<std::vector<PathChange>>> CompareWithLiveVolume(AdminSession& sessio
 }
 
 Status RunSnapshotDiff(const GlobalOptions& options, const SnapshotDiffArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->RunVolumeQuery(volume, ListSnapshotsQuery{}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin->RunVolumeQuery(volume, ListSnapshotsQuery{}));
   const auto find_view = [&](const std::string& name) -> Result<View> {
     const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
     if (found != snapshots.end()) return View{volume.id, found->version};
@@ -107,11 +107,10 @@ Status RunSnapshotDiff(const GlobalOptions& options, const SnapshotDiffArguments
   if (!arguments.new_name.empty()) {
     ROWAN_ASSIGN_OR_RETURN(new_view, find_view(arguments.new_name));
   }
-  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
-  ROWAN_ASSIGN_OR_RETURN(
-      const std::vector<PathChange> changes,
-      session->runtime().Run(new_view ? CompareTrees(*session, *pool, volume.name, old_view, new_view)
-                                      : CompareWithLiveVolume(*session, *pool, volume.name, old_view)));
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin->GetGatewayPool());
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<PathChange> changes,
+                         admin->runtime().Run(new_view ? CompareTrees(*admin, *pool, volume.name, old_view, new_view)
+                                                       : CompareWithLiveVolume(*admin, *pool, volume.name, old_view)));
   PrintChanges(options, changes);
   return {};
 }

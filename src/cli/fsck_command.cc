@@ -20,13 +20,13 @@ struct FsckArguments {
   }
 };
 
-Result<std::vector<VolumeInfo>> SelectVolumes(AdminSession& session, const std::vector<std::string>& names) {
+Result<std::vector<VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vector<std::string>& names) {
   std::vector<VolumeInfo> volumes;
   for (const std::string& name : names) {
-    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), session.FindVolume(name));
+    ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), admin.FindVolume(name));
   }
   if (!names.empty()) return volumes;
-  ROWAN_ASSIGN_OR_RETURN(const auto overviews, session.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest{.includes_deleted = true}));
   for (const VolumeOverview& overview : overviews) volumes.push_back(overview.info);
   return volumes;
 }
@@ -94,7 +94,7 @@ struct FsckReport {
   }
 };
 
-void CheckVolume(AdminSession& session, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
+void CheckVolume(AdminClient& admin, ObjectChecker& checker, const VolumeInfo& volume, FsckReport& report) {
   ProgressLine progress_line;
   const Result<VolumeCheckReport> result = checker.CheckVolume(volume, [&](const VolumeCheckReport& partial) {
     progress_line.Update(fmt::format("Checking {}: {} objects, {}", volume.name, partial.object_count,
@@ -102,7 +102,7 @@ void CheckVolume(AdminSession& session, ObjectChecker& checker, const VolumeInfo
   });
   if (!result.ok()) {
     // A volume may be purged during the check.
-    const auto location = session.CallCatalog(LocateVolumeRequest{volume.id});
+    const auto location = admin.CallCatalog(LocateVolumeRequest{volume.id});
     if (location.ok() && !*location) return;
     const Status failure = MakeError(result.code(), "volume {:?} was not checked: {}", volume.name, result.status());
     report.problems.push_back(failure.message);
@@ -111,16 +111,16 @@ void CheckVolume(AdminSession& session, ObjectChecker& checker, const VolumeInfo
   }
   report.AddVolume(volume.name, *result);
   if (result->lost_objects.empty()) return;
-  const Status status = ListAffectedFiles(session, volume, result->lost_objects, report.affected_files);
+  const Status status = ListAffectedFiles(admin, volume, result->lost_objects, report.affected_files);
   if (!status.ok()) report.problems.push_back(fmt::format("cannot list the files of {:?}: {}", volume.name, status));
 }
 
 Status RunFsck(const GlobalOptions& options, const FsckArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, SelectVolumes(*session, arguments.volume_names));
-  ObjectChecker checker(*session, /*verifies_checksums=*/!arguments.is_quick);
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<VolumeInfo> volumes, SelectVolumes(*admin, arguments.volume_names));
+  ObjectChecker checker(*admin, /*verifies_checksums=*/!arguments.is_quick);
   FsckReport report;
-  for (const VolumeInfo& volume : volumes) CheckVolume(*session, checker, volume, report);
+  for (const VolumeInfo& volume : volumes) CheckVolume(*admin, checker, volume, report);
   for (const auto& [name, failure] : checker.store_failures()) {
     report.problems.push_back(fmt::format("{} did not answer: {}", name, failure));
   }

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "node/config_fields.h"
@@ -17,17 +17,17 @@ struct FenceArguments {
 
 template <bool kIsFenced>
 Status RunSetFence(const GlobalOptions& options, const FenceArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, admin->FindNode(arguments.name));
   if (node.kind != NodeKind::kGateway) {
     return MakeError(ErrorCode::kInvalidArgument, "node {:?} has role {}, not gateway", node.name,
                      GetNodeKindName(node.kind));
   }
   std::vector<Task<Result<Empty>>> calls;
-  for (const GroupId shard : session->ListShards()) {
-    calls.push_back(session->CallGroup(shard, SetFenceRequest{shard, node.id, kIsFenced, session->CreateRequestId()}));
+  for (const GroupId shard : admin->ListShards()) {
+    calls.push_back(admin->CallGroup(shard, SetFenceRequest{shard, node.id, kIsFenced, admin->CreateRequestId()}));
   }
-  for (const Result<Empty>& result : session->runtime().Run(RunAll(std::move(calls)))) {
+  for (const Result<Empty>& result : admin->runtime().Run(RunAll(std::move(calls)))) {
     if (result.ok()) continue;
     return MakeError(result.code(), "not every shard has committed the change, so repeat the command: {}",
                      result.status());

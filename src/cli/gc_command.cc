@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "rpc/schema/shard_admin.h"
@@ -22,13 +22,13 @@ struct GcArguments {
 
 class GarbageCollection {
  public:
-  GarbageCollection(AdminSession& session, Duration timeout) : session_(session), timeout_(timeout) {}
+  GarbageCollection(AdminClient& admin, Duration timeout) : admin_(admin), timeout_(timeout) {}
 
   Task<> Run() {
     TaskGroup tasks;
-    for (const GroupId shard : session_.ListShards()) tasks.Spawn(CollectShard(shard));
+    for (const GroupId shard : admin_.ListShards()) tasks.Spawn(CollectShard(shard));
     co_await tasks.Join();
-    for (const auto& [id, node] : session_.topology().nodes) {
+    for (const auto& [id, node] : admin_.topology().nodes) {
       if (node.kind == NodeKind::kStore && node.state != NodeState::kRemoved) tasks.Spawn(CollectStore(node));
     }
     co_await tasks.Join();
@@ -57,8 +57,8 @@ class GarbageCollection {
   Task<> CollectShard(GroupId shard) {
     CollectGarbageRequest request{shard};
     request.progress = CollectionProgress();
-    for (const TimePoint deadline = session_.runtime().GetDeadline(timeout_); session_.runtime().Now() < deadline;) {
-      const auto report = co_await session_.CallGroup(shard, request, kShardRoundTimeout);
+    for (const TimePoint deadline = admin_.runtime().GetDeadline(timeout_); admin_.runtime().Now() < deadline;) {
+      const auto report = co_await admin_.CallGroup(shard, request, kShardRoundTimeout);
       if (!report.ok()) {
         problems_.push_back(fmt::format("{}: {}", GetGroupName(shard), report.status()));
         co_return;
@@ -75,8 +75,8 @@ class GarbageCollection {
   }
 
   Task<> CollectStore(NodeInfo store) {
-    const auto report = co_await session_.connection().rpc_client->Call(store.address, CollectStoreGarbageRequest{},
-                                                                        timeout_, kStoreSilenceTimeout);
+    const auto report = co_await admin_.connection().rpc_client->Call(store.address, CollectStoreGarbageRequest{},
+                                                                      timeout_, kStoreSilenceTimeout);
     if (!report.ok()) {
       problems_.push_back(fmt::format("{}: {}", store.name, report.status()));
       co_return;
@@ -86,7 +86,7 @@ class GarbageCollection {
     progress_line_.Update(FormatTotals());
   }
 
-  AdminSession& session_;
+  AdminClient& admin_;
   Duration timeout_;
   GarbageReport shard_totals_;
   StoreGarbageReport store_totals_;
@@ -95,9 +95,9 @@ class GarbageCollection {
 };
 
 Status RunGc(const GlobalOptions& options, const GcArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  GarbageCollection collection(*session, arguments.timeout);
-  session->runtime().Run(collection.Run());
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  GarbageCollection collection(*admin, arguments.timeout);
+  admin->runtime().Run(collection.Run());
   PrintResult(options, collection.ConvertToJson(), collection.FormatTotals());
   if (collection.problems().empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "collection is incomplete: {}", fmt::join(collection.problems(), "; "));

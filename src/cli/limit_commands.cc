@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/user_names.h"
@@ -46,12 +46,12 @@ std::string FormatLimits(const RateLimits& limits) {
   return FormatTable(table);
 }
 
-Status SetLimit(AdminSession& session, const std::string& key, const RateLimit& limit) {
-  if (SplitKey(key).first != "client" && !session.topology().HasFeatureVersion(kFeatureVersion3)) {
+Status SetLimit(AdminClient& admin, const std::string& key, const RateLimit& limit) {
+  if (SplitKey(key).first != "client" && !admin.topology().HasFeatureVersion(kFeatureVersion3)) {
     return MakeError(ErrorCode::kNotSupported,
                      "a limit of a host or user needs feature version 3; run `rowan cluster upgrade`");
   }
-  return session.CallCatalog(SetRateLimitRequest{session.CreateRequestId(), key, limit}).status();
+  return admin.CallCatalog(SetRateLimitRequest{admin.CreateRequestId(), key, limit}).status();
 }
 
 struct NameArguments {
@@ -100,10 +100,10 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
                      "a rate must not be 0; use `rowan limit remove` or `rowan access revoke`");
   }
   if (limit == RateLimit()) return MakeError(ErrorCode::kInvalidArgument, "pass --requests, --bytes or both");
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(SetLimit(*session, name, limit));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(SetLimit(*admin, name, limit));
   std::string text = FormatLimits({{name, limit}});
-  if (name == arguments.client_name && std::ranges::count(session->topology().grants, name, &Grant::client_name) == 0) {
+  if (name == arguments.client_name && std::ranges::count(admin->topology().grants, name, &Grant::client_name) == 0) {
     text += fmt::format("\nNo grant names {}; `rowan top` shows the names in use.", name);
   }
   PrintResult(options, ConvertToJson(name, limit), text);
@@ -112,15 +112,15 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
 
 Status RunRemove(const GlobalOptions& options, const NameArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(const std::string key, arguments.MakeKey());
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(SetLimit(*session, key, {}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(SetLimit(*admin, key, {}));
   PrintResult(options, ConvertToJson(key, {}), fmt::format("Removed the rate limit of {}.", DescribeKey(key)));
   return {};
 }
 
 Status RunList(const GlobalOptions& options, const NoArguments& /*arguments*/) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const RateLimits& limits = session->topology().rate_limits;
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const RateLimits& limits = admin->topology().rate_limits;
   Json json = Json::array();
   for (const auto& [name, limit] : limits) json.push_back(ConvertToJson(name, limit));
   PrintResult(options, json, FormatLimits(limits));

@@ -16,7 +16,7 @@
 #include <fstream>
 #include <random>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/output.h"
 #include "cli/pid_file.h"
 #include "rpc/schema/catalog_admin.h"
@@ -98,9 +98,9 @@ Status StartMissingNodes(const ClusterDirectory& directory, const std::vector<st
 }
 
 // Returns why `condition` does not hold yet, or "" if it does. A heartbeat from before a node's start does not count.
-std::string FindStartProblem(AdminSession& session, const StartedNodes& started, StartCondition condition) {
-  const TimePoint request_time = session.runtime().Now();
-  const Result<ClusterStatus> status = session.CallCatalog(GetClusterStatusRequest{}, 500ms);
+std::string FindStartProblem(AdminClient& admin, const StartedNodes& started, StartCondition condition) {
+  const TimePoint request_time = admin.runtime().Now();
+  const Result<ClusterStatus> status = admin.CallCatalog(GetClusterStatusRequest{}, 500ms);
   if (!status.ok()) return status.status().ToString();
   for (const NodeStatus& node : status->nodes) {
     const auto found = started.find(node.info.name);
@@ -177,8 +177,8 @@ Result<PlannedNode> PlanLocalNode(NodeKind kind, const std::string& name, uint32
 Result<size_t> StartLocalNodes(const ClusterDirectory& directory, const std::vector<std::string>& names,
                                StartCondition condition, Duration timeout) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(directory.GetAdminConfigPath()));
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Create(std::move(config)));
-  PosixRuntime& runtime = session->runtime();
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Create(std::move(config)));
+  PosixRuntime& runtime = admin->runtime();
   const TimePoint deadline = runtime.Now() + timeout;
   StartedNodes started;
   ProgressLine progress;
@@ -186,7 +186,7 @@ Result<size_t> StartLocalNodes(const ClusterDirectory& directory, const std::vec
     const size_t previous_count = started.size();
     ROWAN_RETURN_IF_ERROR(StartMissingNodes(directory, names, runtime, started));
     if (was_ready && started.size() == previous_count) return started.size();
-    const std::string problem = FindStartProblem(*session, started, condition);
+    const std::string problem = FindStartProblem(*admin, started, condition);
     was_ready = problem.empty();
     if (!was_ready && runtime.Now() >= deadline) {
       return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy after {:g} s: {}",

@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/delegable_session.h"
+#include "admin/delegable_client.h"
 #include "admin/mirror/resync.h"
 #include "admin/mirror/volume_mirror.h"
 #include "base/log.h"
@@ -168,12 +168,12 @@ Task<Status> WaitForStop(PosixRuntime& runtime, bool is_periodic) {
 }
 
 // A volume that does not exist has only its name if `allows_missing`.
-Result<std::vector<VolumeInfo>> FindVolumes(AdminSession& session, const std::vector<std::string>& names,
+Result<std::vector<VolumeInfo>> FindVolumes(AdminClient& admin, const std::vector<std::string>& names,
                                             bool allows_missing) {
   std::vector<VolumeInfo> volumes;
   for (const std::string& name : std::set(names.begin(), names.end())) {
     ROWAN_RETURN_IF_ERROR(ValidateName("volume", name));
-    Result<VolumeInfo> volume = session.FindVolume(name);
+    Result<VolumeInfo> volume = admin.FindVolume(name);
     if (allows_missing && volume.code() == ErrorCode::kNotFound) volume = VolumeInfo{.name = name};
     ROWAN_ASSIGN_OR_RETURN(volumes.emplace_back(), std::move(volume));
   }
@@ -194,16 +194,16 @@ Task<Result<VolumeId>> FindDeletedSource(MirrorLink& link, std::string name) {
 }
 
 // `target_cluster` is as in MakeMirrorSnapshotPrefix.
-Status DetachMirrors(const GlobalOptions& options, AdminSession& session, const std::vector<VolumeInfo>& volumes,
+Status DetachMirrors(const GlobalOptions& options, AdminClient& admin, const std::vector<VolumeInfo>& volumes,
                      ClusterId target_cluster) {
   ROWAN_RETURN_IF_ERROR(ConfirmAction("Detach the mirrors? Only a complete new copy can replace them.", false));
   size_t deleted_count = 0;
   for (const VolumeInfo& volume : volumes) {
-    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(volume, ListSnapshotsQuery()));
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(volume, ListSnapshotsQuery()));
     for (const SnapshotInfo& snapshot : snapshots) {
       if (snapshot.name.starts_with(MakeMirrorSnapshotPrefix(target_cluster))) {
-        ROWAN_RETURN_IF_ERROR(session.CallVolume(
-            DeleteSnapshotRequest{volume.group, volume.id, snapshot.name, session.CreateRequestId()}));
+        ROWAN_RETURN_IF_ERROR(
+            admin.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshot.name, admin.CreateRequestId()}));
         ++deleted_count;
       }
     }
@@ -238,15 +238,14 @@ Status UpdateMirrors(const GlobalOptions& options, const MirrorArguments& argume
   const ServerPoolOptions pool_options{.uses_leases = false, .direct_path = {.is_enabled = false}};
   // Lost data shows only as a timeout, and an update's other calls do not wait longer either.
   ServerPoolOptions source_options = pool_options;
-  source_options.io_timeout = AdminSession::kCallTimeout;
+  source_options.io_timeout = AdminClient::kCallTimeout;
   ROWAN_ASSIGN_OR_RETURN(const auto source, AdminThread::Start(options, source_options));
-  const auto session =
-      arguments.resyncs ? AdminSession::Open(arguments.target) : OpenDelegableSession(arguments.target);
-  const auto pool = session.ok() ? (*session)->connection().ConnectPool(pool_options) : session.status();
+  const auto admin = arguments.resyncs ? AdminClient::Open(arguments.target) : OpenDelegableClient(arguments.target);
+  const auto pool = admin.ok() ? (*admin)->connection().ConnectPool(pool_options) : admin.status();
   if (!pool.ok()) {
     return DescribeTargetError(pool.status());
   }
-  AdminSession& target = **session;
+  AdminClient& target = **admin;
   MirrorLink link(source->remote(), {target.groups(), **pool, target.IsClient()}, target.connection().config.cluster_id,
                   arguments.rate_limit.bytes);
   for (VolumeInfo& volume : volumes) {
@@ -294,20 +293,19 @@ Status RunMirror(const GlobalOptions& options, const MirrorArguments& arguments)
     }
     target_cluster = config->cluster_id;
   }
-  ROWAN_ASSIGN_OR_RETURN(auto session,
-                         arguments.detaches ? AdminSession::Open(options) : OpenDelegableSession(options));
-  const ClusterId source_cluster = session->connection().config.cluster_id;
+  ROWAN_ASSIGN_OR_RETURN(auto admin, arguments.detaches ? AdminClient::Open(options) : OpenDelegableClient(options));
+  const ClusterId source_cluster = admin->connection().config.cluster_id;
   if (source_cluster == target_cluster) {
     return MakeError(ErrorCode::kInvalidArgument, "--to: {:?} names the same cluster as --config",
                      arguments.target.config_path);
   }
   ROWAN_ASSIGN_OR_RETURN(
       std::vector<VolumeInfo> volumes,
-      FindVolumes(*session, arguments.volume_names, /*allows_missing=*/!arguments.detaches && !arguments.resyncs));
+      FindVolumes(*admin, arguments.volume_names, /*allows_missing=*/!arguments.detaches && !arguments.resyncs));
   if (arguments.detaches) {
-    return DetachMirrors(options, *session, volumes, target_cluster);
+    return DetachMirrors(options, *admin, volumes, target_cluster);
   }
-  session.reset();  // A thread runs one event loop.
+  admin.reset();  // A thread runs one event loop.
   if (arguments.resyncs) {
     ROWAN_RETURN_IF_ERROR(
         ConfirmAction("Make the volumes in --to read-only mirrors? Their present content becomes a snapshot.", false));

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/user_names.h"
@@ -84,11 +84,11 @@ std::string FormatLoad(const ClusterSample& sample, const Json& load, size_t row
 }
 
 // Returns a sampler that has its first sample.
-Result<std::unique_ptr<ClusterSampler>> StartSampler(AdminSession& session) {
+Result<std::unique_ptr<ClusterSampler>> StartSampler(AdminClient& admin) {
   std::vector<Address> addresses;
-  for (const Endpoint& endpoint : session.connection().config.catalog) addresses.push_back(endpoint.address);
-  auto sampler = std::make_unique<ClusterSampler>(*session.connection().rpc_client, std::move(addresses));
-  session.runtime().Run(sampler->Update());
+  for (const Endpoint& endpoint : admin.connection().config.catalog) addresses.push_back(endpoint.address);
+  auto sampler = std::make_unique<ClusterSampler>(*admin.connection().rpc_client, std::move(addresses));
+  admin.runtime().Run(sampler->Update());
   // An outage is displayed and polled again, but an error such as a refused certificate ends the command.
   const Status& error = sampler->sample().catalog_error;
   if (!error.ok() && !IsRetryable(error.code)) return error;
@@ -104,12 +104,12 @@ Status RunTop(const GlobalOptions& options, const TopArguments& arguments) {
     return MakeError(ErrorCode::kInvalidArgument, "--sort {:?} is neither requests nor bytes", arguments.order);
   }
   const LoadOrder order = arguments.order == "bytes" ? LoadOrder::kBytes : LoadOrder::kRequests;
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto sampler, StartSampler(*session));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto sampler, StartSampler(*admin));
   const bool is_one_shot = arguments.is_one_shot || options.is_json || isatty(STDOUT_FILENO) == 0;
   do {
-    session->runtime().Run(session->runtime().Sleep(arguments.interval));
-    session->runtime().Run(sampler->Update());
+    admin->runtime().Run(admin->runtime().Sleep(arguments.interval));
+    admin->runtime().Run(sampler->Update());
     const Json load = ConvertLoadToJson(sampler->sample(), arguments.row_limit, order);
     const std::string clear_screen = is_one_shot ? "" : "\x1b[H\x1b[J";
     PrintResult(options, load, clear_screen + FormatLoad(sampler->sample(), load, arguments.row_limit));
@@ -129,9 +129,9 @@ struct DashboardArguments {
 Status RunDashboard(const GlobalOptions& options, const DashboardArguments& arguments) {
   // Unlike Open, Create does not contact the cluster, so the dashboard can start during an outage.
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Create(std::move(config)));
-  PosixRuntime& runtime = session->runtime();
-  ROWAN_ASSIGN_OR_RETURN(const auto sampler, StartSampler(*session));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Create(std::move(config)));
+  PosixRuntime& runtime = admin->runtime();
+  ROWAN_ASSIGN_OR_RETURN(const auto sampler, StartSampler(*admin));
   ROWAN_ASSIGN_OR_RETURN(const auto server, HttpServer::Listen(runtime, arguments.address));
   const Dashboard dashboard(runtime, *sampler, *server);
   const std::string url = fmt::format("http://{}/", server->address());

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "catalog/names.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
@@ -93,10 +93,10 @@ Status CheckLocalCluster(const ClusterDirectory& directory, const Topology& topo
 }
 
 // Registers the nodes with the catalog, which assigns their ids, and writes their directories.
-Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, std::vector<PlannedNode>& nodes) {
-  const ClientConfig& config = session.connection().config;
+Status RegisterNodes(AdminClient& admin, const ClusterDirectory& directory, std::vector<PlannedNode>& nodes) {
+  const ClientConfig& config = admin.connection().config;
   ROWAN_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(config));
-  AddNodesRequest request{session.CreateRequestId()};
+  AddNodesRequest request{admin.CreateRequestId()};
   for (const PlannedNode& node : nodes) {
     ROWAN_RETURN_IF_ERROR(ValidateName("node", node.info.name));
     if (const std::string path = directory.GetNodePath(node.info.name); access(path.c_str(), F_OK) == 0) {
@@ -104,24 +104,24 @@ Status RegisterNodes(AdminSession& session, const ClusterDirectory& directory, s
     }
     request.nodes.push_back(node.info);
   }
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<NodeInfo> added_nodes, session.CallCatalog(request));
-  ROWAN_RETURN_IF_ERROR(session.RefreshTopology());
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<NodeInfo> added_nodes, admin.CallCatalog(request));
+  ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes[index].info = added_nodes.at(index);
-    ROWAN_RETURN_IF_ERROR(directory.AddNode(nodes[index], config.cluster_id, session.topology(), authority));
+    ROWAN_RETURN_IF_ERROR(directory.AddNode(nodes[index], config.cluster_id, admin.topology(), authority));
   }
-  return directory.UpdateAdminConfig(session.topology());
+  return directory.UpdateAdminConfig(admin.topology());
 }
 
 Status RunAdd(const GlobalOptions& options, const AddArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
-                                                   options.config_path, session->connection().config.cluster_id));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto directory,
+                         ClusterDirectory::FromConfigPath(options.config_path, admin->connection().config.cluster_id));
   ROWAN_ASSIGN_OR_RETURN(const Settings settings, directory.LoadSettings());
   PortReservation ports;
-  ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, session->topology(), settings, ports));
-  if (arguments.IsLocal()) ROWAN_RETURN_IF_ERROR(CheckLocalCluster(directory, session->topology()));
-  ROWAN_RETURN_IF_ERROR(RegisterNodes(*session, directory, nodes));
+  ROWAN_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, PlanNodes(arguments, admin->topology(), settings, ports));
+  if (arguments.IsLocal()) ROWAN_RETURN_IF_ERROR(CheckLocalCluster(directory, admin->topology()));
+  ROWAN_RETURN_IF_ERROR(RegisterNodes(*admin, directory, nodes));
 
   std::vector<std::string> names;
   Json json = Json::array();
@@ -155,9 +155,9 @@ struct RestoreArguments {
 
 Status RunRestore(const GlobalOptions& options, const RestoreArguments& arguments) {
   const std::string& name = arguments.name;
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const ClientConfig& config = session->connection().config;
-  ROWAN_ASSIGN_OR_RETURN(const NodeInfo info, session->FindNode(name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const ClientConfig& config = admin->connection().config;
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo info, admin->FindNode(name));
   ROWAN_ASSIGN_OR_RETURN(const Authority authority, LoadAuthority(config));
   ROWAN_ASSIGN_OR_RETURN(const auto directory,
                          ClusterDirectory::FromConfigPath(options.config_path, config.cluster_id));
@@ -175,7 +175,7 @@ Status RunRestore(const GlobalOptions& options, const RestoreArguments& argument
     return MakeError(ErrorCode::kNotFound, "{:?} lists no node {:?}", path, name);
   }
   node->info = info;
-  ROWAN_RETURN_IF_ERROR(directory.AddNode(*node, config.cluster_id, session->topology(), authority));
+  ROWAN_RETURN_IF_ERROR(directory.AddNode(*node, config.cluster_id, admin->topology(), authority));
   PrintResult(options, {{"name", name}, {"address", info.address}, {"directory", directory.GetNodePath(name)}},
               fmt::format("Wrote {}, with a new certificate. Move it to {} and start the node.",
                           directory.GetNodePath(name), GetAddressHost(info.address)));
@@ -212,12 +212,12 @@ size_t CountDependentGroups(const ClusterStatus& status, NodeId id) {
 }
 
 Status RunDrain(const GlobalOptions& options, const DrainArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
-  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(session->topology(), node));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(DrainNodeRequest{session->CreateRequestId(), node.name}));
-  for (ProgressLine progress; !arguments.skips_wait; session->runtime().Run(session->runtime().Sleep(200ms))) {
-    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, session->CallCatalog(GetClusterStatusRequest{}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, admin->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(admin->topology(), node));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(DrainNodeRequest{admin->CreateRequestId(), node.name}));
+  for (ProgressLine progress; !arguments.skips_wait; admin->runtime().Run(admin->runtime().Sleep(200ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{}));
     const size_t group_count = CountDependentGroups(status, node.id);
     if (group_count == 0) break;
     progress.Update(fmt::format("Draining {}: {} groups remain", node.name, group_count));
@@ -239,38 +239,38 @@ struct RemoveArguments {
 };
 
 // `rowan status` advises the removal of a store that fails its check, seconds before the catalog records it as down.
-Status WaitUntilFailureIsRecorded(AdminSession& session, const NodeInfo& store) {
+Status WaitUntilFailureIsRecorded(AdminClient& admin, const NodeInfo& store) {
   constexpr Duration kTimeout = 30s;
-  auto& runtime = session.runtime();
+  auto& runtime = admin.runtime();
   for (const TimePoint deadline = runtime.Now() + kTimeout;
-       session.topology().nodes.at(store.id).is_live && runtime.Now() < deadline;) {
+       admin.topology().nodes.at(store.id).is_live && runtime.Now() < deadline;) {
     ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
-                           session.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+                           admin.CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
     if (std::ranges::any_of(status.nodes,
                             [&](const NodeStatus& node) { return node.info.id == store.id && node.info.is_live; })) {
       break;
     }
     runtime.Run(runtime.Sleep(200ms));
-    ROWAN_RETURN_IF_ERROR(session.RefreshTopology());
+    ROWAN_RETURN_IF_ERROR(admin.RefreshTopology());
   }
   return {};
 }
 
 Status RunRemove(const GlobalOptions& options, const RemoveArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, session->FindNode(arguments.name));
-  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(session->topology(), node));
-  ROWAN_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::FromConfigPath(
-                                                   options.config_path, session->connection().config.cluster_id));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const NodeInfo node, admin->FindNode(arguments.name));
+  ROWAN_RETURN_IF_ERROR(CheckNotLastGateway(admin->topology(), node));
+  ROWAN_ASSIGN_OR_RETURN(const auto directory,
+                         ClusterDirectory::FromConfigPath(options.config_path, admin->connection().config.cluster_id));
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Remove node {} permanently?", node.name), arguments.is_confirmed));
   if (node.kind == NodeKind::kStore) {
-    ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(*session, node));
+    ROWAN_RETURN_IF_ERROR(WaitUntilFailureIsRecorded(*admin, node));
   }
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(RemoveNodeRequest{session->CreateRequestId(), node.name}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(RemoveNodeRequest{admin->CreateRequestId(), node.name}));
   ROWAN_RETURN_IF_ERROR(StopLocalNodes(directory, {node.name}));
   ROWAN_RETURN_IF_ERROR(directory.ArchiveNode(node));
-  ROWAN_RETURN_IF_ERROR(session->RefreshTopology());
-  ROWAN_RETURN_IF_ERROR(directory.UpdateAdminConfig(session->topology()));
+  ROWAN_RETURN_IF_ERROR(admin->RefreshTopology());
+  ROWAN_RETURN_IF_ERROR(directory.UpdateAdminConfig(admin->topology()));
   PrintResult(options, {{"name", node.name}}, fmt::format("Removed {}.", node.name));
   return {};
 }

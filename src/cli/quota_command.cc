@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/output.h"
 #include "cli/user_names.h"
 #include "cli/volume_space.h"
@@ -43,9 +43,9 @@ Status ValidateArguments(const QuotaArguments& arguments) {
 }
 
 // Returns the users of all pages, or only `user_id`.
-Result<UserQuotaPage> FetchQuotas(AdminSession& session, const VolumeInfo& volume, std::optional<uint32_t> user_id) {
+Result<UserQuotaPage> FetchQuotas(AdminClient& admin, const VolumeInfo& volume, std::optional<uint32_t> user_id) {
   ListUserQuotasRequest request{volume.group, volume.id, user_id.value_or(0)};
-  ROWAN_ASSIGN_OR_RETURN(UserQuotaPage quotas, session.CallVolume(request));
+  ROWAN_ASSIGN_OR_RETURN(UserQuotaPage quotas, admin.CallVolume(request));
   if (user_id) {
     const UserQuota unused{.quota_bytes = GetDefaultQuota(*user_id, quotas.default_quota_bytes)};
     quotas.users = {*quotas.users.try_emplace(*user_id, unused).first};
@@ -53,7 +53,7 @@ Result<UserQuotaPage> FetchQuotas(AdminSession& session, const VolumeInfo& volum
   }
   while (quotas.next_user_id) {
     request.first_user_id = *quotas.next_user_id;
-    ROWAN_ASSIGN_OR_RETURN(UserQuotaPage page, session.CallVolume(request));
+    ROWAN_ASSIGN_OR_RETURN(UserQuotaPage page, admin.CallVolume(request));
     quotas.users.merge(page.users);
     quotas.next_user_id = page.next_user_id;
   }
@@ -90,18 +90,18 @@ Status RunQuota(const GlobalOptions& options, const QuotaArguments& arguments) {
   if (arguments.user) {
     ROWAN_ASSIGN_OR_RETURN(user_id, ParseUserId(*arguments.user));
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
   if (volume.is_block) {
     return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", volume.name);
   }
-  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(session->topology().feature_version, kFeatureVersion3, "a user quota"));
+  ROWAN_RETURN_IF_ERROR(CheckFeatureVersion(admin->topology().feature_version, kFeatureVersion3, "a user quota"));
   if (arguments.size || arguments.removes_quota) {
-    SetUserQuotaRequest request{volume.group, volume.id, user_id, std::nullopt, session->CreateRequestId()};
+    SetUserQuotaRequest request{volume.group, volume.id, user_id, std::nullopt, admin->CreateRequestId()};
     if (arguments.size) request.quota_bytes = arguments.size->bytes;
-    ROWAN_RETURN_IF_ERROR(session->CallVolume(request));
+    ROWAN_RETURN_IF_ERROR(admin->CallVolume(request));
   }
-  ROWAN_ASSIGN_OR_RETURN(const UserQuotaPage quotas, FetchQuotas(*session, volume, user_id));
+  ROWAN_ASSIGN_OR_RETURN(const UserQuotaPage quotas, FetchQuotas(*admin, volume, user_id));
   PrintQuotas(options, quotas);
   return {};
 }

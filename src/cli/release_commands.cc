@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/delegable_session.h"
+#include "admin/delegable_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
@@ -43,9 +43,9 @@ std::vector<std::string> ListVolumeNames(const Release& release) {
 
 // Adds the volumes of release `number`, and the release that it repeats, to a result. The release is already current,
 // so a failure only leaves them out.
-void AddReleaseContent(AdminSession& session, const std::string& channel, ReleaseNumber number, Json& json,
+void AddReleaseContent(AdminClient& admin, const std::string& channel, ReleaseNumber number, Json& json,
                        std::string& text) {
-  const auto channels = CallDelegable(session, ListChannelsRequest{channel});
+  const auto channels = CallDelegable(admin, ListChannelsRequest{channel});
   if (!channels.ok() || channels->empty()) return;
   for (const ReleaseOverview& overview : channels->front().releases) {
     if (overview.release.number != number) continue;
@@ -56,11 +56,11 @@ void AddReleaseContent(AdminSession& session, const std::string& channel, Releas
   }
 }
 
-Status FollowPublish(const GlobalOptions& options, AdminSession& session, RequestId request_id,
+Status FollowPublish(const GlobalOptions& options, AdminClient& admin, RequestId request_id,
                      const std::string& channel) {
   ProgressLine progress;
   for (;;) {
-    const Result<PublishStatus> status = CallDelegable(session, GetPublishStatusRequest{request_id, kProgressInterval});
+    const Result<PublishStatus> status = CallDelegable(admin, GetPublishStatusRequest{request_id, kProgressInterval});
     if (!status.ok()) {
       return MakeError(status.code(), "{}; the publish continues: see `rowan release status {}`", status.status(),
                        channel);
@@ -71,7 +71,7 @@ Status FollowPublish(const GlobalOptions& options, AdminSession& session, Reques
       Json json{{"channel", channel}, {"release", status->number.value()}, {"sites", ConvertToJson(status->sites)}};
       std::string text = fmt::format("Published release {} of {}, staged on {}.", status->number, channel,
                                      DescribeStaging(status->sites));
-      AddReleaseContent(session, channel, status->number, json, text);
+      AddReleaseContent(admin, channel, status->number, json, text);
       PrintResult(options, json, text);
       return {};
     }
@@ -102,9 +102,9 @@ struct PublishArguments {
 };
 
 Status RunPublish(const GlobalOptions& options, const PublishArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
   PublishReleaseRequest request{
-      .request_id = session->CreateRequestId(),
+      .request_id = admin->CreateRequestId(),
       .channel = arguments.channel,
       .unfinished_file_timeout = arguments.unfinished_file_timeout,
       .allows_unfinished_snapshots = arguments.allows_unfinished_snapshots,
@@ -112,8 +112,8 @@ Status RunPublish(const GlobalOptions& options, const PublishArguments& argument
   for (const VolumeReference& volume : arguments.volumes) {
     request.sources.push_back({volume.volume_name, volume.snapshot_name});
   }
-  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, request));
-  return FollowPublish(options, *session, request.request_id, arguments.channel);
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
+  return FollowPublish(options, *admin, request.request_id, arguments.channel);
 }
 
 struct RollbackArguments {
@@ -128,11 +128,11 @@ struct RollbackArguments {
 
 Status RunRollback(const GlobalOptions& options, const RollbackArguments& arguments) {
   if (arguments.number == 0) return MakeError(ErrorCode::kNotFound, "release 0 does not exist: numbers start at 1");
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  const RollBackReleaseRequest request{session->CreateRequestId(), arguments.channel,
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  const RollBackReleaseRequest request{admin->CreateRequestId(), arguments.channel,
                                        ReleaseNumber(arguments.number.value_or(0))};
-  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, request));
-  return FollowPublish(options, *session, request.request_id, arguments.channel);
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, request));
+  return FollowPublish(options, *admin, request.request_id, arguments.channel);
 }
 
 struct ListArguments {
@@ -142,8 +142,8 @@ struct ListArguments {
 };
 
 Status PrintReleases(const GlobalOptions& options, const ListChannelsRequest& request) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, CallDelegable(*session, request));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const std::vector<ChannelOverview> channels, CallDelegable(*admin, request));
   Json json = Json::array();
   Table table{{"CHANNEL", "RELEASE", "STATE", "CREATED", "VOLUMES", "HOLDS", "HOSTS"}};
   if (request.includes_sites) table.back().emplace_back("STAGED ON");
@@ -196,10 +196,10 @@ struct HoldArguments {
 };
 
 Status RunHold(const GlobalOptions& options, const HoldArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(SetReleaseHoldRequest{session->CreateRequestId(), arguments.channel,
-                                                                   ReleaseNumber(arguments.number), arguments.hold_name,
-                                                                   !arguments.is_removal}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(SetReleaseHoldRequest{admin->CreateRequestId(), arguments.channel,
+                                                                 ReleaseNumber(arguments.number), arguments.hold_name,
+                                                                 !arguments.is_removal}));
   PrintResult(options,
               {{"channel", arguments.channel},
                {"release", arguments.number},
@@ -221,9 +221,9 @@ struct RetainArguments {
 };
 
 Status RunRetain(const GlobalOptions& options, const RetainArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(
-      SetRetentionRequest{session->CreateRequestId(), arguments.channel, arguments.retention_count}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_RETURN_IF_ERROR(
+      admin->CallCatalog(SetRetentionRequest{admin->CreateRequestId(), arguments.channel, arguments.retention_count}));
   PrintResult(options, {{"channel", arguments.channel}, {"retention_count", arguments.retention_count}},
               fmt::format("Channel {} keeps its newest {} releases.", arguments.channel, arguments.retention_count));
   return {};
@@ -236,8 +236,8 @@ struct CancelArguments {
 };
 
 Status RunCancel(const GlobalOptions& options, const CancelArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_RETURN_IF_ERROR(CallDelegable(*session, CancelPublishRequest{session->CreateRequestId(), arguments.channel}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_RETURN_IF_ERROR(CallDelegable(*admin, CancelPublishRequest{admin->CreateRequestId(), arguments.channel}));
   PrintResult(options, {{"channel", arguments.channel}},
               fmt::format("Cancelled the unfinished publishes of {}.", arguments.channel));
   return {};
@@ -256,17 +256,17 @@ struct DeleteArguments {
 };
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
   const auto count_hosts = [&]() -> Result<uint64_t> {
-    ROWAN_ASSIGN_OR_RETURN(const auto channels, session->CallCatalog(ListChannelsRequest{arguments.channel}));
+    ROWAN_ASSIGN_OR_RETURN(const auto channels, admin->CallCatalog(ListChannelsRequest{arguments.channel}));
     return channels.empty() ? 0 : uint64_t{channels.front().host_count};
   };
   if (!arguments.is_forced) {
-    ROWAN_RETURN_IF_ERROR(session->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
+    ROWAN_RETURN_IF_ERROR(admin->CheckUnmounted(fmt::format("channel {:?}", arguments.channel), count_hosts));
   }
   ROWAN_RETURN_IF_ERROR(
       ConfirmAction(fmt::format("Delete channel {} and all its releases?", arguments.channel), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(DeleteChannelRequest{session->CreateRequestId(), arguments.channel}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(DeleteChannelRequest{admin->CreateRequestId(), arguments.channel}));
   PrintResult(options, {{"channel", arguments.channel}},
               fmt::format("Deleted channel {}. Its releases retire as hosts stop using them.", arguments.channel));
   return {};

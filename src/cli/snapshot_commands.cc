@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/delegable_session.h"
+#include "admin/delegable_client.h"
 #include "cli/backup_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -21,11 +21,11 @@ Json ConvertToJson(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
 
 Status RunCreate(const GlobalOptions& options, const SnapshotArguments& arguments) {
   ROWAN_ASSIGN_OR_RETURN(std::string name, arguments.GetSnapshotName());
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.reference.volume_name));
-  if (name.empty()) name = MakeDefaultSnapshotName(session->runtime().GetWallTime());
-  const CreateSnapshotRequest request{volume.group, volume.id, name, session->CreateRequestId()};
-  ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, CallDelegable(*session, request));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.reference.volume_name));
+  if (name.empty()) name = MakeDefaultSnapshotName(admin->runtime().GetWallTime());
+  const CreateSnapshotRequest request{volume.group, volume.id, name, admin->CreateRequestId()};
+  ROWAN_ASSIGN_OR_RETURN(const SnapshotInfo snapshot, CallDelegable(*admin, request));
   PrintResult(options, ConvertToJson(volume, snapshot), fmt::format("Created snapshot {}@{}.", volume.name, name));
   return {};
 }
@@ -41,10 +41,10 @@ struct ListArguments {
 };
 
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.volume_name));
   ROWAN_ASSIGN_OR_RETURN(const auto snapshots,
-                         session->RunVolumeQuery(volume, ListSnapshotsQuery{arguments.lists_deleted}));
+                         admin->RunVolumeQuery(volume, ListSnapshotsQuery{arguments.lists_deleted}));
   Json json = Json::array();
   Table table{{"NAME", "VERSION", "CREATED", arguments.lists_deleted ? "DELETED" : ""}};
   for (const SnapshotInfo& snapshot : snapshots) {
@@ -69,33 +69,32 @@ struct NamedSnapshots {
   std::string GetReference() const { return fmt::format("{}@{}", volume.name, name); }
 };
 
-Result<NamedSnapshots> FindSnapshots(AdminSession& session, const SnapshotArguments& arguments) {
+Result<NamedSnapshots> FindSnapshots(AdminClient& admin, const SnapshotArguments& arguments) {
   NamedSnapshots found;
   ROWAN_ASSIGN_OR_RETURN(found.name, arguments.GetSnapshotName());
   if (found.name.empty()) return MakeError(ErrorCode::kInvalidArgument, "the snapshot's NAME is required");
-  ROWAN_ASSIGN_OR_RETURN(found.volume, session.FindVolume(arguments.reference.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(found.volume, admin.FindVolume(arguments.reference.volume_name));
   for (const bool is_deleted : {false, true}) {
-    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session.RunVolumeQuery(found.volume, ListSnapshotsQuery{is_deleted}));
+    ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin.RunVolumeQuery(found.volume, ListSnapshotsQuery{is_deleted}));
     (is_deleted ? found.has_deleted : found.has_live) =
         std::ranges::count(snapshots, found.name, &SnapshotInfo::name) > 0;
   }
   return found;
 }
 
-Status SetDeleted(AdminSession& session, const NamedSnapshots& snapshots, bool is_deleted) {
+Status SetDeleted(AdminClient& admin, const NamedSnapshots& snapshots, bool is_deleted) {
   const VolumeInfo& volume = snapshots.volume;
-  const SetSnapshotDeletedRequest request{volume.group, volume.id, snapshots.name, session.CreateRequestId(),
-                                          is_deleted};
-  return CallDelegable(session, request).status();
+  const SetSnapshotDeletedRequest request{volume.group, volume.id, snapshots.name, admin.CreateRequestId(), is_deleted};
+  return CallDelegable(admin, request).status();
 }
 
-Status PurgeSnapshot(AdminSession& session, const NamedSnapshots& snapshots) {
+Status PurgeSnapshot(AdminClient& admin, const NamedSnapshots& snapshots) {
   const VolumeInfo& volume = snapshots.volume;
-  const RequestId request_id = session.CreateRequestId();
+  const RequestId request_id = admin.CreateRequestId();
   if (!snapshots.has_live) {
-    return session.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
+    return admin.CallVolume(PurgeSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
   }
-  return session.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
+  return admin.CallVolume(DeleteSnapshotRequest{volume.group, volume.id, snapshots.name, request_id}).status();
 }
 
 struct DeleteArguments {
@@ -113,9 +112,9 @@ struct DeleteArguments {
 };
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session,
-                         arguments.is_permanent ? AdminSession::Open(options) : OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments.snapshot));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin,
+                         arguments.is_permanent ? AdminClient::Open(options) : OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*admin, arguments.snapshot));
   const std::string reference = snapshots.GetReference();
   const bool is_permanent = arguments.is_permanent;
   if (!snapshots.has_live && !(is_permanent && snapshots.has_deleted)) {
@@ -129,8 +128,8 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
   }
   ROWAN_RETURN_IF_ERROR(ConfirmAction(
       fmt::format("Delete snapshot {}{}?", reference, is_permanent ? " permanently" : ""), arguments.is_confirmed));
-  ROWAN_RETURN_IF_ERROR(is_permanent ? PurgeSnapshot(*session, snapshots)
-                                     : SetDeleted(*session, snapshots, /*is_deleted=*/true));
+  ROWAN_RETURN_IF_ERROR(is_permanent ? PurgeSnapshot(*admin, snapshots)
+                                     : SetDeleted(*admin, snapshots, /*is_deleted=*/true));
   std::string text = fmt::format("Deleted snapshot {} permanently.", reference);
   if (!is_permanent) {
     text = fmt::format(
@@ -143,13 +142,13 @@ Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments)
 }
 
 Status RunRestore(const GlobalOptions& options, const SnapshotArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, OpenDelegableSession(options));
-  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*session, arguments));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, OpenDelegableClient(options));
+  ROWAN_ASSIGN_OR_RETURN(const NamedSnapshots snapshots, FindSnapshots(*admin, arguments));
   if (!snapshots.has_deleted) {
     return MakeError(ErrorCode::kNotFound, "volume {:?} has no deleted snapshot {:?}", snapshots.volume.name,
                      snapshots.name);
   }
-  ROWAN_RETURN_IF_ERROR(SetDeleted(*session, snapshots, /*is_deleted=*/false));
+  ROWAN_RETURN_IF_ERROR(SetDeleted(*admin, snapshots, /*is_deleted=*/false));
   PrintResult(options, {{"volume", snapshots.volume.name}, {"name", snapshots.name}},
               fmt::format("Restored snapshot {}.", snapshots.GetReference()));
   return {};

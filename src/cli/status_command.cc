@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/authority.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -54,25 +54,24 @@ std::string FormatStatus(const ClusterStatus& status, FeatureVersion feature_ver
 }
 
 // The certificates that `cluster init` issued all expire together, which would stop the whole cluster.
-void WarnOfCertificateExpiry(AdminSession& session) {
+void WarnOfCertificateExpiry(AdminClient& admin) {
   constexpr Duration kWarningPeriod = 60 * 24h;
-  const std::string& path = session.connection().config.tls.certificate;
+  const std::string& path = admin.connection().config.tls.certificate;
   const Result<CertificateInfo> certificate = LoadCertificateInfo(path);
-  if (!certificate.ok() || certificate->expiry_time > session.runtime().GetWallTime() + kWarningPeriod) return;
+  if (!certificate.ok() || certificate->expiry_time > admin.runtime().GetWallTime() + kWarningPeriod) return;
   fmt::print(stderr,
              "Certificate {:?} expires at {}. Renew it, and all others of its age, with `rowan access issue`.\n", path,
              FormatTime(certificate->expiry_time));
 }
 
 Status RunStatus(const GlobalOptions& options, const StatusArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status,
-                         session->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
-  const FeatureVersion feature_version = session->topology().feature_version;
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const ClusterStatus status, admin->CallCatalog(GetClusterStatusRequest{.checks_nodes = true}));
+  const FeatureVersion feature_version = admin->topology().feature_version;
   Json json = ConvertToJson(status);
   json["feature_version"] = feature_version.value();
   PrintResult(options, json, FormatStatus(status, feature_version));
-  WarnOfCertificateExpiry(*session);
+  WarnOfCertificateExpiry(*admin);
   if (!arguments.requires_health || status.problems.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "the cluster is not healthy: {}", status.problems.front());
 }

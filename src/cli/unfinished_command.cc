@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/volume_reference.h"
@@ -51,12 +51,12 @@ Task<Result<std::vector<UnfinishedFile>>> ListAllUnfinished(ViewReader& reader) 
 }
 
 // The files and imports among `files` that `path` names. It may be any link of a file.
-Result<std::vector<UnfinishedFile>> SelectByPath(AdminSession& session, ViewReader& reader,
+Result<std::vector<UnfinishedFile>> SelectByPath(AdminClient& admin, ViewReader& reader,
                                                  std::vector<UnfinishedFile> files, const std::string& path) {
   std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   std::erase(names, ".");
   const std::string absolute_path = fmt::format("/{}", fmt::join(names, "/"));
-  const Result<Attributes> found = session.runtime().Run(reader.ResolvePath(absolute_path));
+  const Result<Attributes> found = admin.runtime().Run(reader.ResolvePath(absolute_path));
   std::erase_if(files, [&](const UnfinishedFile& file) {
     return file.path != absolute_path && !(found.ok() && file.inode == found->inode);
   });
@@ -66,17 +66,17 @@ Result<std::vector<UnfinishedFile>> SelectByPath(AdminSession& session, ViewRead
 }
 
 // Accepts nothing unless every path is unfinished.
-Status AcceptPaths(AdminSession& session, const VolumeInfo& volume, ViewReader& reader,
+Status AcceptPaths(AdminClient& admin, const VolumeInfo& volume, ViewReader& reader,
                    const std::vector<std::string>& paths) {
-  ROWAN_ASSIGN_OR_RETURN(const auto files, session.runtime().Run(ListAllUnfinished(reader)));
+  ROWAN_ASSIGN_OR_RETURN(const auto files, admin.runtime().Run(ListAllUnfinished(reader)));
   std::vector<UnfinishedFile> accepted_files;
   for (const std::string& path : paths) {
-    ROWAN_ASSIGN_OR_RETURN(auto selected_files, SelectByPath(session, reader, files, path));
+    ROWAN_ASSIGN_OR_RETURN(auto selected_files, SelectByPath(admin, reader, files, path));
     std::ranges::move(selected_files, std::back_inserter(accepted_files));
   }
   for (const UnfinishedFile& file : accepted_files) {
-    const auto result = session.CallVolume(
-        AcceptUnfinishedRequest{volume.group, volume.id, file.inode, file.path, session.CreateRequestId()});
+    const auto result = admin.CallVolume(
+        AcceptUnfinishedRequest{volume.group, volume.id, file.inode, file.path, admin.CreateRequestId()});
     // The first request for a file removes all of its marks.
     if (result.code() != ErrorCode::kNotFound) ROWAN_RETURN_IF_ERROR(result);
   }
@@ -89,18 +89,18 @@ Status RunUnfinished(const GlobalOptions& options, const UnfinishedArguments& ar
     return MakeError(ErrorCode::kReadOnly, "snapshot {} cannot change; publish it with --allow-unfinished",
                      reference.ToString());
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(reference.volume_name));
-  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, session->GetGatewayPool());
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(reference.volume_name));
+  ROWAN_ASSIGN_OR_RETURN(ServerPool* const pool, admin->GetGatewayPool());
   View view{volume.id};
   if (!reference.snapshot_name.empty()) {
-    ROWAN_ASSIGN_OR_RETURN(view.snapshot, session->runtime().Run(FindSnapshot(*pool, volume, reference.snapshot_name)));
+    ROWAN_ASSIGN_OR_RETURN(view.snapshot, admin->runtime().Run(FindSnapshot(*pool, volume, reference.snapshot_name)));
   }
   ViewReader reader(*pool, view);
   if (!arguments.accepted_paths.empty()) {
-    ROWAN_RETURN_IF_ERROR(AcceptPaths(*session, volume, reader, arguments.accepted_paths));
+    ROWAN_RETURN_IF_ERROR(AcceptPaths(*admin, volume, reader, arguments.accepted_paths));
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto files, session->runtime().Run(ListAllUnfinished(reader)));
+  ROWAN_ASSIGN_OR_RETURN(const auto files, admin->runtime().Run(ListAllUnfinished(reader)));
   Json json = Json::array();
   Table table{{"PATH", "KIND", "HOST", "CAUSE"}};
   for (const UnfinishedFile& file : files) {

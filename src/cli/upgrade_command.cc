@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/output.h"
 #include "rpc/schema/upgrade.h"
 
@@ -10,10 +10,10 @@ namespace rowan {
 namespace {
 
 Status RunUpgrade(const GlobalOptions& options, const NoArguments& /*arguments*/) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const FeatureVersion previous_version = session->topology().feature_version;
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const FeatureVersion previous_version = admin->topology().feature_version;
   const FeatureVersion version = std::max(previous_version, kLatestFeatureVersion);
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(UpgradeClusterRequest{version}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(UpgradeClusterRequest{version}));
   PrintResult(
       options, {{"previous_feature_version", previous_version.value()}, {"feature_version", version.value()}},
       fmt::format("The cluster {} has feature version {}.", version == previous_version ? "already" : "now", version));

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/audit_command.h"
 #include "cli/backup_status.h"
 #include "cli/commands.h"
@@ -62,15 +62,15 @@ Status RunCreate(const GlobalOptions& options, const CreateArguments& arguments)
   if (GetBytes(arguments.block_size) == 0) {
     return MakeError(ErrorCode::kInvalidArgument, "--block: size 0 is invalid for a block volume");
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const CreateVolumeRequest request{.request_id = session->CreateRequestId(),
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const CreateVolumeRequest request{.request_id = admin->CreateRequestId(),
                                     .name = arguments.name,
                                     .block_size_bytes = GetBytes(arguments.block_size).value_or(0),
                                     .quota_bytes = arguments.quota.bytes,
                                     .root_user_id = geteuid(),
                                     .root_group_id = getegid(),
                                     .redundancy = arguments.redundancy};
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
   PrintResult(options, ConvertToJson(volume), fmt::format("Created {} volume {}.", GetTypeName(volume), volume.name));
   return {};
 }
@@ -93,14 +93,14 @@ std::vector<std::string> FormatSpace(const std::optional<VolumeSpace>& space) {
 }
 
 Status RunList(const GlobalOptions& options, const ListArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(auto volumes, session->CallCatalog(ListVolumesRequest{arguments.lists_deleted}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(auto volumes, admin->CallCatalog(ListVolumesRequest{arguments.lists_deleted}));
   std::erase_if(volumes, [&](const VolumeOverview& volume) { return IsDeleted(volume) != arguments.lists_deleted; });
   std::set<GroupId> shards;
   for (const VolumeOverview& volume : volumes) {
     shards.insert(volume.info.group);
   }
-  const std::map<VolumeId, VolumeSpace> spaces = FetchVolumeSpaces(*session, shards);
+  const std::map<VolumeId, VolumeSpace> spaces = FetchVolumeSpaces(*admin, shards);
   Json json = Json::array();
   Table table{{"NAME", "TYPE", "SHARD", "CREATED", "SIZE", "USED", "QUOTA", "SNAPSHOTS",
                arguments.lists_deleted ? "DELETED" : ""}};
@@ -128,16 +128,16 @@ struct ShowArguments {
 };
 
 Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session->RunVolumeQuery(volume, GetUsageQuery{}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, admin->RunVolumeQuery(volume, GetUsageQuery{}));
   Json json = ConvertToJson(volume);
   Table table{{"Name", volume.name},
               {"Type", GetTypeName(volume)},
               {"Shard", GetGroupName(volume.group)},
               {"Redundancy", std::string(GetRedundancyName(volume.redundancy))}};
   if (volume.is_block) {
-    ROWAN_ASSIGN_OR_RETURN(const Attributes device, session->RunVolumeQuery(volume, GetAttributesQuery{kRootInode}));
+    ROWAN_ASSIGN_OR_RETURN(const Attributes device, admin->RunVolumeQuery(volume, GetAttributesQuery{kRootInode}));
     json["size_bytes"] = device.size;
     table.push_back({"Size", FormatSize(device.size)});
   }
@@ -151,13 +151,13 @@ Status RunShow(const GlobalOptions& options, const ShowArguments& arguments) {
                              {"Inodes", std::to_string(usage.inode_count)},
                              {"Snapshots", std::to_string(usage.snapshot_count)},
                              {"Sessions", std::to_string(usage.session_count)}});
-  if (const auto spaces = FetchVolumeSpaces(*session, {volume.group}); spaces.contains(volume.id)) {
+  if (const auto spaces = FetchVolumeSpaces(*admin, {volume.group}); spaces.contains(volume.id)) {
     json["snapshot_bytes"] = spaces.at(volume.id).snapshot_bytes;
     table.push_back({"Snapshot space", FormatSize(spaces.at(volume.id).snapshot_bytes)});
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto backup, session->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
-  AddBackupStatus(backup, session->runtime().GetWallTime(), json, table);
-  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, session->RunVolumeQuery(volume, ListSnapshotsQuery()));
+  ROWAN_ASSIGN_OR_RETURN(const auto backup, admin->CallVolume(GetBackupStatusRequest{volume.group, volume.id}));
+  AddBackupStatus(backup, admin->runtime().GetWallTime(), json, table);
+  ROWAN_ASSIGN_OR_RETURN(const auto snapshots, admin->RunVolumeQuery(volume, ListSnapshotsQuery()));
   PrintResult(options, json, FormatTable(table) + DescribeMirrorSnapshots(volume.name, snapshots));
   return {};
 }
@@ -180,12 +180,12 @@ Status RunResize(const GlobalOptions& options, const ResizeArguments& arguments)
   if (arguments.size.has_value() == (arguments.block_size || arguments.quota)) {
     return MakeError(ErrorCode::kInvalidArgument, "pass either SIZE, or one or both of --block and --quota");
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
   ResizeShardVolumeRequest request{volume.group, volume.id, GetBytes(arguments.block_size), GetBytes(arguments.quota),
-                                   session->CreateRequestId()};
+                                   admin->CreateRequestId()};
   if (arguments.size) (volume.is_block ? request.block_size_bytes : request.quota_bytes) = arguments.size->bytes;
-  ROWAN_RETURN_IF_ERROR(session->CallVolume(request));
+  ROWAN_RETURN_IF_ERROR(admin->CallVolume(request));
   std::vector<std::string> changes;
   if (request.block_size_bytes) changes.push_back("a size of " + FormatSize(*request.block_size_bytes));
   if (request.quota_bytes) {
@@ -210,9 +210,9 @@ Status RunSet(const GlobalOptions& options, const SetArguments& arguments) {
   if (!arguments.redundancy) {
     return MakeError(ErrorCode::kInvalidArgument, "pass --redundancy auto or --redundancy copies");
   }
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const SetRedundancyRequest request{session->CreateRequestId(), arguments.name, *arguments.redundancy};
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const SetRedundancyRequest request{admin->CreateRequestId(), arguments.name, *arguments.redundancy};
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
   PrintResult(options, ConvertToJson(volume),
               fmt::format("Volume {} has the redundancy {}. Its existing data is converted in the background.",
                           volume.name, GetRedundancyName(volume.redundancy)));
@@ -230,15 +230,14 @@ struct MoveArguments {
 };
 
 Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const std::vector<GroupId> shards = session->ListShards();
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const std::vector<GroupId> shards = admin->ListShards();
   const auto target = std::ranges::find(shards, arguments.shard_name, GetGroupName);
   if (target == shards.end()) return MakeError(ErrorCode::kNotFound, "shard {:?} does not exist", arguments.shard_name);
-  ROWAN_RETURN_IF_ERROR(session->CallCatalog(MoveVolumeRequest{session->CreateRequestId(), arguments.name, *target}));
+  ROWAN_RETURN_IF_ERROR(admin->CallCatalog(MoveVolumeRequest{admin->CreateRequestId(), arguments.name, *target}));
   ProgressLine progress;
-  for (const TimePoint start_time = session->runtime().Now();;
-       session->runtime().Run(session->runtime().Sleep(100ms))) {
-    ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->FindVolume(arguments.name));
+  for (const TimePoint start_time = admin->runtime().Now();; admin->runtime().Run(admin->runtime().Sleep(100ms))) {
+    ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->FindVolume(arguments.name));
     if (volume.group == *target) {
       progress.Update("");
       PrintResult(options, ConvertToJson(volume),
@@ -246,7 +245,7 @@ Status RunMove(const GlobalOptions& options, const MoveArguments& arguments) {
       return {};
     }
     progress.Update(fmt::format("Copying the map of {} to {}: {:.0f} s", volume.name, arguments.shard_name,
-                                ConvertToSeconds(session->runtime().Now() - start_time)));
+                                ConvertToSeconds(admin->runtime().Now() - start_time)));
   }
 }
 
@@ -264,24 +263,24 @@ struct DeleteArguments {
   }
 };
 
-Status CheckUnmounted(AdminSession& session, const VolumeInfo& volume) {
-  return session.CheckUnmounted(fmt::format("volume {:?}", volume.name), [&]() -> Result<uint64_t> {
-    ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, session.RunVolumeQuery(volume, GetUsageQuery{}));
+Status CheckUnmounted(AdminClient& admin, const VolumeInfo& volume) {
+  return admin.CheckUnmounted(fmt::format("volume {:?}", volume.name), [&]() -> Result<uint64_t> {
+    ROWAN_ASSIGN_OR_RETURN(const VolumeUsage usage, admin.RunVolumeQuery(volume, GetUsageQuery{}));
     return usage.session_count;
   });
 }
 
 Status RunDelete(const GlobalOptions& options, const DeleteArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const Result<VolumeInfo> volume = session->FindVolume(arguments.name);
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const Result<VolumeInfo> volume = admin->FindVolume(arguments.name);
   // --purge also applies to a volume that is already deleted.
   if (!volume.ok() && !(arguments.is_permanent && volume.code() == ErrorCode::kNotFound)) return volume.status();
   ROWAN_RETURN_IF_ERROR(ConfirmAction(fmt::format("Delete volume {} and its snapshots{}?", arguments.name,
                                                   arguments.is_permanent ? " permanently" : ""),
                                       arguments.is_confirmed));
-  if (volume.ok() && !arguments.is_forced) ROWAN_RETURN_IF_ERROR(CheckUnmounted(*session, *volume));
+  if (volume.ok() && !arguments.is_forced) ROWAN_RETURN_IF_ERROR(CheckUnmounted(*admin, *volume));
   ROWAN_RETURN_IF_ERROR(
-      session->CallCatalog(DeleteVolumeRequest{session->CreateRequestId(), arguments.name, arguments.is_permanent}));
+      admin->CallCatalog(DeleteVolumeRequest{admin->CreateRequestId(), arguments.name, arguments.is_permanent}));
   PrintResult(
       options, {{"name", arguments.name}, {"restorable", !arguments.is_permanent}},
       arguments.is_permanent
@@ -301,15 +300,15 @@ struct PurgeArguments {
 };
 
 Status RunPurge(const GlobalOptions& options, const PurgeArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(auto volumes, session->CallCatalog(ListVolumesRequest{.includes_deleted = true}));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(auto volumes, admin->CallCatalog(ListVolumesRequest{.includes_deleted = true}));
   std::erase_if(volumes,
                 [&](const VolumeOverview& volume) { return volume.info.name != arguments.name || !IsDeleted(volume); });
   if (volumes.empty()) return MakeError(ErrorCode::kNotFound, "there is no deleted volume named {:?}", arguments.name);
   ROWAN_RETURN_IF_ERROR(
       ConfirmAction(fmt::format("Purge every deleted volume named {}?", arguments.name), arguments.is_confirmed));
   for (const VolumeOverview& volume : volumes) {
-    ROWAN_RETURN_IF_ERROR(session->CallCatalog(PurgeVolumeRequest{volume.info.id, volume.deletion_time}));
+    ROWAN_RETURN_IF_ERROR(admin->CallCatalog(PurgeVolumeRequest{volume.info.id, volume.deletion_time}));
   }
   PrintResult(options, {{"name", arguments.name}, {"purged_count", volumes.size()}},
               fmt::format("Purged every deleted volume named {}.", arguments.name));
@@ -327,9 +326,9 @@ struct RestoreArguments {
 };
 
 Status RunRestore(const GlobalOptions& options, const RestoreArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  const RestoreVolumeRequest request{session->CreateRequestId(), arguments.name, arguments.new_name};
-  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, session->CallCatalog(request));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  const RestoreVolumeRequest request{admin->CreateRequestId(), arguments.name, arguments.new_name};
+  ROWAN_ASSIGN_OR_RETURN(const VolumeInfo volume, admin->CallCatalog(request));
   PrintResult(options, ConvertToJson(volume), fmt::format("Restored volume {}.", volume.name));
   return {};
 }

@@ -18,16 +18,16 @@ struct UsageArguments {
   void Declare(Command& command) { command.AddParameter("[NAME]", names, "The volumes (default: all file volumes)"); }
 };
 
-Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminSession& session, const std::vector<std::string>& names) {
+Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminClient& admin, const std::vector<std::string>& names) {
   std::map<std::string, VolumeInfo> volumes;
   for (const std::string& name : names) {
-    ROWAN_ASSIGN_OR_RETURN(volumes[name], session.FindVolume(name));
+    ROWAN_ASSIGN_OR_RETURN(volumes[name], admin.FindVolume(name));
     if (volumes[name].is_block) {
       return MakeError(ErrorCode::kInvalidArgument, "{:?} is a block volume, which has no users", name);
     }
   }
   if (names.empty()) {
-    ROWAN_ASSIGN_OR_RETURN(const auto overviews, session.CallCatalog(ListVolumesRequest{}));
+    ROWAN_ASSIGN_OR_RETURN(const auto overviews, admin.CallCatalog(ListVolumesRequest{}));
     for (const VolumeOverview& overview : overviews) {
       if (!overview.info.is_block) {
         volumes[overview.info.name] = overview.info;
@@ -37,11 +37,11 @@ Result<std::map<std::string, VolumeInfo>> SelectVolumes(AdminSession& session, c
   return volumes;
 }
 
-Status AddUserUsage(AdminSession& session, const VolumeInfo& volume, std::map<uint32_t, UserUsage>& users) {
+Status AddUserUsage(AdminClient& admin, const VolumeInfo& volume, std::map<uint32_t, UserUsage>& users) {
   ProgressLine progress;
   uint64_t inode_count = 0;
   for (ScanUserUsageRequest request{volume.group, volume.id, kRootInode}; request.first_inode;) {
-    ROWAN_ASSIGN_OR_RETURN(const UserUsagePage page, session.CallVolume(request));
+    ROWAN_ASSIGN_OR_RETURN(const UserUsagePage page, admin.CallVolume(request));
     for (const auto& [user_id, usage] : page.users) {
       users[user_id].used_bytes += usage.used_bytes;
       users[user_id].inode_count += usage.inode_count;
@@ -54,11 +54,11 @@ Status AddUserUsage(AdminSession& session, const VolumeInfo& volume, std::map<ui
 }
 
 Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
-  ROWAN_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(options));
-  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*session, arguments.names));
+  ROWAN_ASSIGN_OR_RETURN(const auto admin, AdminClient::Open(options));
+  ROWAN_ASSIGN_OR_RETURN(const auto volumes, SelectVolumes(*admin, arguments.names));
   std::map<uint32_t, UserUsage> users;
   for (const auto& [name, volume] : volumes) {
-    ROWAN_RETURN_IF_ERROR(AddUserUsage(*session, volume, users));
+    ROWAN_RETURN_IF_ERROR(AddUserUsage(*admin, volume, users));
   }
   std::vector<std::pair<uint32_t, UserUsage>> rows(users.begin(), users.end());
   std::ranges::sort(rows, std::greater(), [](const auto& row) { return std::pair(row.second.used_bytes, row.first); });
@@ -76,14 +76,14 @@ Status RunUsage(const GlobalOptions& options, const UsageArguments& arguments) {
 
 }  // namespace
 
-std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const std::set<GroupId>& shards) {
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std::set<GroupId>& shards) {
   std::vector<Task<Result<ListVolumeSpaceRequest::Response>>> calls;
   calls.reserve(shards.size());
   for (const GroupId shard : shards) {
-    calls.push_back(session.CallGroup(shard, ListVolumeSpaceRequest{shard}, kSpaceTimeout));
+    calls.push_back(admin.CallGroup(shard, ListVolumeSpaceRequest{shard}, kSpaceTimeout));
   }
   std::map<VolumeId, VolumeSpace> spaces;
-  for (const auto& response : session.runtime().Run(RunAll(std::move(calls)))) {
+  for (const auto& response : admin.runtime().Run(RunAll(std::move(calls)))) {
     if (response.ok()) {
       spaces.insert(response->begin(), response->end());
     }

@@ -3,14 +3,14 @@
 
 #include <set>
 
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 #include "cli/command.h"
 #include "rpc/schema/volume_space.h"
 
 namespace rowan {
 
 // Asks all `shards` concurrently. It omits the volumes of a shard that does not answer within a few seconds.
-std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminSession& session, const std::set<GroupId>& shards);
+std::map<VolumeId, VolumeSpace> FetchVolumeSpaces(AdminClient& admin, const std::set<GroupId>& shards);
 
 // A `quota_bytes` of 0 is unlimited.
 std::string FormatQuota(uint64_t quota_bytes);

@@ -26,13 +26,13 @@ size_t GetMaxCount(const WorkerOptions& options, size_t core_count) {
   return std::max<size_t>(options.max_count > 0 ? options.max_count : default_count, options.min_count);
 }
 
-// False if one session causes nearly all of the load.
+// False if one link causes nearly all of the load.
 bool IsDivisible(const WorkerLoad& load) {
   double sum = 0;
   double largest = 0;
-  for (const SessionLoad& session : load.sessions) {
-    sum += session.utilization;
-    largest = std::max(largest, session.utilization);
+  for (const LinkLoad& link : load.links) {
+    sum += link.utilization;
+    largest = std::max(largest, link.utilization);
   }
   return std::min(sum, load.utilization - largest) > kMinImbalance * load.utilization;
 }
@@ -42,55 +42,55 @@ class MovePlanner {
  public:
   MovePlanner(std::vector<WorkerLoad>& loads, size_t active_count)
       : loads_(loads), active_loads_(std::span(loads).first(active_count)) {
-    for (WorkerLoad& load : loads_) std::ranges::sort(load.sessions, {}, &SessionLoad::utilization);
+    for (WorkerLoad& load : loads_) std::ranges::sort(load.links, {}, &LinkLoad::utilization);
   }
 
   void EmptyInactiveWorkers() {
     for (WorkerLoad& load : loads_.subspan(active_loads_.size())) {
-      while (!load.sessions.empty()) MoveToLeastBusy(load, load.sessions.end() - 1);
+      while (!load.links.empty()) MoveToLeastBusy(load, load.links.end() - 1);
     }
   }
 
-  // Sessions may be idle, so this evens out their counts.
+  // Links may be idle, so this evens out their counts.
   void EmptyMainLoop() {
     std::vector<size_t> arrival_counts(active_loads_.size());
-    for (const SessionLoad& session : std::exchange(loads_.front().sessions, {})) {
+    for (const LinkLoad& link : std::exchange(loads_.front().links, {})) {
       const auto target = std::ranges::min_element(active_loads_.subspan(1), {}, [&](const WorkerLoad& load) {
-        return load.sessions.size() + arrival_counts[&load - loads_.data()];
+        return load.links.size() + arrival_counts[&load - loads_.data()];
       });
       ++arrival_counts[&*target - loads_.data()];
-      moves_.emplace_back(session.link_id, 0, &*target - loads_.data());
+      moves_.emplace_back(link.link_id, 0, &*target - loads_.data());
     }
   }
 
-  // Moves the largest sessions that do not reverse the order of two workers, so that few sessions move.
+  // Moves the largest links that do not reverse the order of two workers, so that few links move.
   void EqualizeLoads(double min_difference) {
     while (true) {
       const auto [least_busy, busiest] = std::ranges::minmax_element(active_loads_, {}, &WorkerLoad::utilization);
       const double difference = busiest->utilization - least_busy->utilization;
-      std::vector<SessionLoad>& sessions = busiest->sessions;
+      std::vector<LinkLoad>& links = busiest->links;
       const auto too_large =
-          std::ranges::upper_bound(sessions, (difference + min_difference) / 2, {}, &SessionLoad::utilization);
-      if (difference <= min_difference || too_large == sessions.begin()) return;
+          std::ranges::upper_bound(links, (difference + min_difference) / 2, {}, &LinkLoad::utilization);
+      if (difference <= min_difference || too_large == links.begin()) return;
       if (too_large[-1].utilization < kMinGain * difference) return;
       MoveToLeastBusy(*busiest, too_large - 1);
     }
   }
 
-  std::vector<SessionMove> TakeMoves() { return std::move(moves_); }
+  std::vector<LinkMove> TakeMoves() { return std::move(moves_); }
 
  private:
-  void MoveToLeastBusy(WorkerLoad& source, std::vector<SessionLoad>::iterator session) {
+  void MoveToLeastBusy(WorkerLoad& source, std::vector<LinkLoad>::iterator link) {
     WorkerLoad& target = *std::ranges::min_element(active_loads_, {}, &WorkerLoad::utilization);
-    moves_.emplace_back(session->link_id, &source - loads_.data(), &target - loads_.data());
-    source.utilization -= session->utilization;
-    target.utilization += session->utilization;
-    source.sessions.erase(session);
+    moves_.emplace_back(link->link_id, &source - loads_.data(), &target - loads_.data());
+    source.utilization -= link->utilization;
+    target.utilization += link->utilization;
+    source.links.erase(link);
   }
 
   std::span<WorkerLoad> loads_;
   std::span<WorkerLoad> active_loads_;
-  std::vector<SessionMove> moves_;
+  std::vector<LinkMove> moves_;
 };
 
 }  // namespace
@@ -100,16 +100,16 @@ bool ShouldSpreadShortRequests(const WorkerOptions& options, size_t core_count) 
 }
 
 WorkerBalancer::WorkerBalancer(const WorkerOptions& options, size_t core_count)
-    : options_(options), max_count_(GetMaxCount(options, core_count)), session_counts_(options.min_count) {}
+    : options_(options), max_count_(GetMaxCount(options, core_count)), link_counts_(options.min_count) {}
 
-size_t WorkerBalancer::AssignSession() {
+size_t WorkerBalancer::AssignLink() {
   const auto fewest =
-      std::ranges::min_element(std::span(session_counts_).subspan(is_crowded_ && active_count() > 1 ? 1 : 0));
+      std::ranges::min_element(std::span(link_counts_).subspan(is_crowded_ && active_count() > 1 ? 1 : 0));
   ++*fewest;
-  return &*fewest - session_counts_.data();
+  return &*fewest - link_counts_.data();
 }
 
-std::vector<SessionMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLoad> loads) {
+std::vector<LinkMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLoad> loads) {
   const bool should_equalize = UpdateActiveCount(now, loads);
   loads.resize(std::max(loads.size(), active_count()));
   MovePlanner planner(loads, active_count());
@@ -121,28 +121,28 @@ std::vector<SessionMove> WorkerBalancer::Update(TimePoint now, std::vector<Worke
     planner.EmptyMainLoop();
   } else if (should_equalize)
     planner.EqualizeLoads(kMinImbalance * options_.saturated_utilization);
-  std::vector<SessionMove> moves = planner.TakeMoves();
-  for (size_t index = 0; index < active_count(); ++index) session_counts_[index] = loads[index].sessions.size();
-  for (const SessionMove& move : moves) ++session_counts_[move.target_index];
+  std::vector<LinkMove> moves = planner.TakeMoves();
+  for (size_t index = 0; index < active_count(); ++index) link_counts_[index] = loads[index].links.size();
+  for (const LinkMove& move : moves) ++link_counts_[move.target_index];
   return moves;
 }
 
-void WorkerBalancer::LimitActiveCount(size_t count) { session_counts_.resize(std::min(count, active_count())); }
+void WorkerBalancer::LimitActiveCount(size_t count) { link_counts_.resize(std::min(count, active_count())); }
 
 bool WorkerBalancer::UpdateActiveCount(TimePoint now, const std::vector<WorkerLoad>& loads) {
   double total_utilization = 0;
   bool is_saturated = false;
-  size_t session_count = 0;
+  size_t link_count = 0;
   for (const WorkerLoad& load : loads) {
-    session_count += load.sessions.size();
+    link_count += load.links.size();
     total_utilization += load.utilization / options_.saturated_utilization;
     is_saturated |= load.utilization >= options_.saturated_utilization && IsDivisible(load);
   }
   const size_t needed_count =
       std::max<size_t>(std::lround(std::ceil(total_utilization / kShrinkUtilization)), options_.min_count);
-  is_crowded_ = options_.crowded_session_count > 0 && session_count >= options_.crowded_session_count &&
+  is_crowded_ = options_.crowded_link_count > 0 && link_count >= options_.crowded_link_count &&
                 max_count_ >= kMinCrowdedWorkerCount;
-  if (is_crowded_) session_counts_.resize(max_count_);
+  if (is_crowded_) link_counts_.resize(max_count_);
   if (is_crowded_ || is_saturated || needed_count >= active_count()) last_needed_time_ = now;
   if (now - last_needed_time_ >= options_.shrink_delay) LimitActiveCount(needed_count);
 
@@ -151,7 +151,7 @@ bool WorkerBalancer::UpdateActiveCount(TimePoint now, const std::vector<WorkerLo
   saturated_interval_count_ = 0;
   // A saturated worker does not show how much more its clients would send, so the count doubles.
   if (total_utilization > kGrowthUtilization * static_cast<double>(active_count())) {
-    session_counts_.resize(std::min(2 * active_count(), max_count_));
+    link_counts_.resize(std::min(2 * active_count(), max_count_));
   }
   return true;
 }

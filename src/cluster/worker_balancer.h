@@ -1,7 +1,7 @@
-// Decides how many of a node's workers are in use, and which sessions move between them. It does no I/O.
+// Decides how many of a node's workers are in use, and which links move between them. It does no I/O.
 //
 // Spreading requests makes batches smaller and so costs CPU time, and a move costs a handshake and the client's leases.
-// So sessions move only away from a saturated worker, or after the load has been low for a while (journal/workers.md).
+// So links move only away from a saturated worker, or after the load has been low for a while (journal/workers.md).
 #pragma once
 
 #include <cstddef>
@@ -21,9 +21,9 @@ struct WorkerOptions {
   double saturated_utilization = 0.9;
   // How long the load must be low before fewer workers are used.
   Duration shrink_delay = 10s;
-  // From this many sessions on, all workers stay active, and the main loop gets sessions only while the others are
+  // From this many links on, all workers stay active, and the main loop gets links only while the others are
   // busy. It is for a role whose clients start together, and whose main loop has work that no other can do. 0 is never.
-  size_t crowded_session_count = 0;
+  size_t crowded_link_count = 0;
 };
 
 // False by default for a node whose share of its machine is under 4 cores. Only bulk traffic then adds workers, because
@@ -31,7 +31,7 @@ struct WorkerOptions {
 bool ShouldSpreadShortRequests(const WorkerOptions& options, size_t core_count);
 
 // Utilizations are shares of one core during the last interval.
-struct SessionLoad {
+struct LinkLoad {
   uint64_t link_id = 0;
   double utilization = 0;
   // Requests per second, with bytes converted to requests.
@@ -42,11 +42,11 @@ struct SessionLoad {
 struct WorkerLoad {
   double utilization = 0;
   // Those that can move.
-  std::vector<SessionLoad> sessions;
+  std::vector<LinkLoad> links;
   bool has_waiting_requests = false;
 };
 
-struct SessionMove {
+struct LinkMove {
   uint64_t link_id = 0;
   size_t source_index = 0;
   size_t target_index = 0;
@@ -56,13 +56,13 @@ class WorkerBalancer {
  public:
   WorkerBalancer(const WorkerOptions& options, size_t core_count);
 
-  // The workers with lower indexes get sessions.
-  size_t active_count() const { return session_counts_.size(); }
+  // The workers with lower indexes get links.
+  size_t active_count() const { return link_counts_.size(); }
   size_t max_count() const { return max_count_; }
-  // Returns the index of the worker for a new session.
-  size_t AssignSession();
+  // Returns the index of the worker for a new link.
+  size_t AssignLink();
   // `loads` has an element for every worker that exists, active or not. active_count() may grow beyond them.
-  std::vector<SessionMove> Update(TimePoint now, std::vector<WorkerLoad> loads);
+  std::vector<LinkMove> Update(TimePoint now, std::vector<WorkerLoad> loads);
   // For when no further worker can be started at present.
   void LimitActiveCount(size_t count);
 
@@ -73,7 +73,7 @@ class WorkerBalancer {
   const WorkerOptions options_;
   const size_t max_count_;
   // By active worker.
-  std::vector<size_t> session_counts_;
+  std::vector<size_t> link_counts_;
   bool is_crowded_ = false;
   size_t saturated_interval_count_ = 0;
   // The last time at which the load needed all active workers.

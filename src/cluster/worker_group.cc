@@ -32,7 +32,7 @@ class WorkerGroup::Member {
   RpcServer& server() const { return context_.rpc_server; }
   const Worker& worker() const { return *worker_; }
 
-  // Since the previous call. A session's utilization is the share that would move with it, estimated from its traffic.
+  // Since the previous call. A link's utilization is the share that would move with it, estimated from its traffic.
   Task<Result<WorkerLoad>> MeasureLoad(bool spreads_short_requests) {
     const bool counts_only_bulk = !spreads_short_requests || worker_->ForwardsAllRequests();
     const TimePoint start_time = std::exchange(measurement_time_, context_.runtime.Now());
@@ -42,17 +42,17 @@ class WorkerGroup::Member {
     absl::flat_hash_map<uint64_t, Traffic> initial_traffic = std::exchange(traffic_by_link_, {});
     load.has_waiting_requests = server().GetWaitingRequestCount() > 0;
     double total_work = 1;
-    for (const RpcServer::SessionInfo& session : server().ListSessions()) {
-      traffic_by_link_[session.link_id] = {session.request_count, session.byte_count, session.host_io_count};
-      const Traffic initial = initial_traffic[session.link_id];
-      const auto request_work = static_cast<double>(session.request_count - initial.request_count);
-      const double byte_work = static_cast<double>(session.byte_count - initial.byte_count) / kBytesPerWorkUnit;
+    for (const RpcServer::LinkInfo& link : server().ListLinks()) {
+      traffic_by_link_[link.link_id] = {link.request_count, link.byte_count, link.host_io_count};
+      const Traffic initial = initial_traffic[link.link_id];
+      const auto request_work = static_cast<double>(link.request_count - initial.request_count);
+      const double byte_work = static_cast<double>(link.byte_count - initial.byte_count) / kBytesPerWorkUnit;
       total_work += byte_work + request_work;
       const double movable_work = counts_only_bulk ? std::max(byte_work - request_work, 0.0) : byte_work + request_work;
-      load.sessions.push_back({session.link_id, movable_work, (byte_work + request_work) / seconds,
-                               session.host_io_count > initial.host_io_count});
+      load.links.push_back({link.link_id, movable_work, (byte_work + request_work) / seconds,
+                            link.host_io_count > initial.host_io_count});
     }
-    for (SessionLoad& session : load.sessions) session.utilization *= load.utilization / total_work;
+    for (LinkLoad& link : load.links) link.utilization *= load.utilization / total_work;
     co_return load;
   }
 
@@ -84,7 +84,7 @@ WorkerGroup::WorkerGroup(NodeContext main, const WorkerOptions& options, WorkerF
     : main_(main),
       create_worker_(std::move(create_worker)),
       balancer_(options, main.runtime.GetCoreCount()),
-      light_sessions_(options),
+      light_links_(options),
       spreads_short_requests_(ShouldSpreadShortRequests(options, main.runtime.GetCoreCount())),
       main_member_(std::make_unique<Member>(main, create_worker_)),
       main_receiver_(main.runtime, *main_member_),
@@ -110,9 +110,9 @@ Task<> WorkerGroup::Drain() {
 std::optional<Remote<RpcServer>> WorkerGroup::RouteConnection(const Hello& hello) {
   const auto move = moves_.extract(hello.previous_link_id);
   if (move && move.mapped().source_index == kLightWorkerIndex) {
-    light_sessions_.ExcludeSession(hello.link_id, main_.runtime.Now());
+    light_links_.ExcludeLink(hello.link_id, main_.runtime.Now());
   }
-  const size_t index = move ? move.mapped().target_index : balancer_.AssignSession();
+  const size_t index = move ? move.mapped().target_index : balancer_.AssignLink();
   // A worker that is still starting has no server yet.
   return index > 0 && workers_.contains(index) ? std::optional(workers_.at(index).server) : std::nullopt;
 }
@@ -128,17 +128,17 @@ Task<> WorkerGroup::BalanceLoad() {
     if (workers_.contains(kLightWorkerIndex)) {
       light_load = std::move(loads.back());
       loads.pop_back();
-      metrics.GetValue("node_light_sessions") = light_load.sessions.size();
+      metrics.GetValue("node_light_sessions") = light_load.links.size();
     }
     is_idle = balancer_.active_count() == 1 && loads.front().utilization + light_load.utilization < kMaxIdleUtilization;
     const TimePoint now = main_.runtime.Now();
-    std::vector<SessionMove> moves;
-    if (!main_member_->worker().ForwardsAllRequests()) moves = light_sessions_.Update(now, loads, light_load);
+    std::vector<LinkMove> moves;
+    if (!main_member_->worker().ForwardsAllRequests()) moves = light_links_.Update(now, loads, light_load);
     if (!moves.empty()) co_await TryStartWorker(kLightWorkerIndex);
     std::ranges::copy(balancer_.Update(now, std::move(loads)), std::back_inserter(moves));
     co_await StartActiveWorkers();
     if (!moves.empty()) moves_.clear();
-    for (const SessionMove& move : moves) {
+    for (const LinkMove& move : moves) {
       if (!workers_.contains(move.target_index) || !moves_.emplace(move.link_id, move).second) continue;
       ++metrics.GetValue("node_session_moves_total");
       workers_.at(move.source_index).member.Post([move](Member& member) {

@@ -1,6 +1,6 @@
 // The workers of a gateway, site or store. A worker is an event loop with its own connections, to clients and to other
 // nodes. The main loop is the first one; the others start when the load first needs them, and later only sleep.
-// An overloaded gateway or site has one more for its light sessions.
+// An overloaded gateway or site has one more for its light links.
 //
 // A worker registers handlers for the frequent requests, and the others are forwarded to the main loop. All connections
 // of one client reach the same worker, and a client moves by reconnecting, which fails none of its calls.
@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "cluster/light_sessions.h"
+#include "cluster/light_links.h"
 #include "cluster/worker_balancer.h"
 
 namespace rowan {
@@ -62,7 +62,7 @@ class WorkerGroup {
   const NodeContext main_;
   const WorkerFactory create_worker_;
   WorkerBalancer balancer_;
-  LightSessionSelector light_sessions_;
+  LightLinkSelector light_links_;
   const bool spreads_short_requests_;
   const std::unique_ptr<Member> main_member_;
   CallReceiver<Member> main_receiver_;
@@ -70,7 +70,7 @@ class WorkerGroup {
   // By worker index, so the light worker is last.
   std::map<size_t, Handle> workers_;
   // The latest ones, by link id.
-  std::map<uint64_t, SessionMove> moves_;
+  std::map<uint64_t, LinkMove> moves_;
   TaskGroup tasks_;
 };
 

@@ -61,8 +61,8 @@ struct MetaServer::State {
     groups.emplace(id, HostedGroup{std::move(loop), served.first});
     for (const Method& method : served.second) AddForwarding(id, method);
     // A link that was opened for this group before it ran would be forwarded for ever.
-    for (const RpcServer::SessionInfo& session : context.rpc_server.ListSessions()) {
-      context.rpc_server.RequestReconnect(session.link_id);
+    for (const RpcServer::LinkInfo& link : context.rpc_server.ListLinks()) {
+      context.rpc_server.RequestReconnect(link.link_id);
     }
     context.cluster.RequestHeartbeat();
     co_return {};

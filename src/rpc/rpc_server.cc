@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "base/log.h"
-#include "rpc/server_session.h"
+#include "rpc/server_channel.h"
 
 namespace rowan {
 namespace {
@@ -19,7 +19,7 @@ struct PendingHandshake : internal::ListHook {
   Future<Status> eviction;
 };
 
-// The server of another event loop that has a link. The link's session owns it.
+// The server of another event loop that has a link. The link's channel owns it.
 using LinkRoute = std::shared_ptr<const Remote<RpcServer>>;
 
 }  // namespace
@@ -33,7 +33,7 @@ struct RpcServer::State {
   // Null if this loop serves the connection's link.
   LinkRoute FindRoute(const NegotiatedConnection& accepted);
   Task<> AdoptConnection(NegotiatedConnection accepted, LinkRoute route);
-  ServerSession* FindSession(uint64_t link_id);
+  ServerChannel* FindChannel(uint64_t link_id);
 
   ServerContext context;
   CallReceiver<RpcServer> receiver;
@@ -44,7 +44,7 @@ struct RpcServer::State {
   Semaphore handshake_permits{context.options.max_handshakes};
   // Oldest first.
   internal::IntrusiveList<PendingHandshake> handshakes;
-  internal::IntrusiveList<ServerSession> sessions;
+  internal::IntrusiveList<ServerChannel> channels;
   TaskGroup tasks;
 };
 
@@ -128,19 +128,19 @@ LinkRoute RpcServer::State::FindRoute(const NegotiatedConnection& accepted) {
 Task<> RpcServer::State::AdoptConnection(NegotiatedConnection accepted, [[maybe_unused]] LinkRoute route) {
   if (context.peers->IsRevoked(accepted.connection->peer())) co_return;  // Since the handshake.
   if (accepted.hello.is_bulk != 0) {
-    if (ServerSession* session = FindSession(accepted.hello.link_id)) {
-      session->link()->AddBulkConnection(std::move(accepted));
+    if (ServerChannel* channel = FindChannel(accepted.hello.link_id)) {
+      channel->link()->AddBulkConnection(std::move(accepted));
     }
     co_return;
   }
-  ServerSession session(context, std::move(accepted));
-  sessions.push_back(session);
-  co_await session.Run();
+  ServerChannel channel(context, std::move(accepted));
+  channels.push_back(channel);
+  co_await channel.Run();
 }
 
-ServerSession* RpcServer::State::FindSession(uint64_t link_id) {
-  for (ServerSession& session : sessions) {
-    if (session.link() != nullptr && session.link()->id() == link_id) return &session;
+ServerChannel* RpcServer::State::FindChannel(uint64_t link_id) {
+  for (ServerChannel& channel : channels) {
+    if (channel.link() != nullptr && channel.link()->id() == link_id) return &channel;
   }
   return nullptr;
 }
@@ -165,8 +165,8 @@ void RpcServer::RefuseRequests(Method exempt_method) { state_->context.only_admi
 
 // Polling keeps notifications off the path of each request.
 Task<> RpcServer::WaitUntilIdle() {
-  const auto is_idle = [](const ServerSession& session) { return session.IsIdle(); };
-  while (!std::all_of(state_->sessions.begin(), state_->sessions.end(), is_idle)) {
+  const auto is_idle = [](const ServerChannel& channel) { return channel.IsIdle(); };
+  while (!std::all_of(state_->channels.begin(), state_->channels.end(), is_idle)) {
     co_await state_->context.runtime.Sleep(kIdlePollInterval);
   }
 }
@@ -179,10 +179,10 @@ Duration RpcServer::GetQueueingDelay() const {
 
 RpcServer::SendProgressMap RpcServer::ListSendProgress() const {
   SendProgressMap connections;
-  for (const ServerSession& session : state_->sessions) {
-    for (size_t lane = 0; lane < kLaneCount && session.link() != nullptr; ++lane) {
-      if (const std::optional<SendProgress> progress = session.link()->GetSendProgress(static_cast<Lane>(lane))) {
-        connections[{session.link()->id(), lane}] = *progress;
+  for (const ServerChannel& channel : state_->channels) {
+    for (size_t lane = 0; lane < kLaneCount && channel.link() != nullptr; ++lane) {
+      if (const std::optional<SendProgress> progress = channel.link()->GetSendProgress(static_cast<Lane>(lane))) {
+        connections[{channel.link()->id(), lane}] = *progress;
       }
     }
   }
@@ -190,9 +190,9 @@ RpcServer::SendProgressMap RpcServer::ListSendProgress() const {
 }
 
 void RpcServer::SetPeerDirectory(std::shared_ptr<const PeerDirectory> peers) {
-  for (const ServerSession& session : state_->sessions) {
-    if (session.link() == nullptr || !peers->IsRevoked(session.peer())) continue;
-    session.link()->Fail(MakeError(ErrorCode::kPermissionDenied));
+  for (const ServerChannel& channel : state_->channels) {
+    if (channel.link() == nullptr || !peers->IsRevoked(channel.peer())) continue;
+    channel.link()->Fail(MakeError(ErrorCode::kPermissionDenied));
   }
   state_->context.peers = std::move(peers);
 }
@@ -209,19 +209,19 @@ Status RpcServer::CheckSender(NodeId node, const PeerIdentity& peer) const {
   return state_->context.peers->CheckSender(node, peer);
 }
 
-std::vector<RpcServer::SessionInfo> RpcServer::ListSessions() const {
-  std::vector<SessionInfo> sessions;
-  for (const ServerSession& session : state_->sessions) {
-    if (const Link* link = session.link()) {
-      sessions.push_back({link->id(), session.peer(), session.total_request_count(), session.total_byte_count(),
-                          session.total_host_io_count()});
+std::vector<RpcServer::LinkInfo> RpcServer::ListLinks() const {
+  std::vector<LinkInfo> channels;
+  for (const ServerChannel& channel : state_->channels) {
+    if (const Link* link = channel.link()) {
+      channels.push_back({link->id(), channel.peer(), channel.total_request_count(), channel.total_byte_count(),
+                          channel.total_host_io_count()});
     }
   }
-  return sessions;
+  return channels;
 }
 
 void RpcServer::RequestReconnect(uint64_t link_id) {
-  if (ServerSession* session = state_->FindSession(link_id)) session->RequestReconnect();
+  if (ServerChannel* channel = state_->FindChannel(link_id)) channel->RequestReconnect();
 }
 
 Remote<RpcServer> RpcServer::remote() const { return state_->receiver.remote(); }

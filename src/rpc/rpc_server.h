@@ -33,7 +33,7 @@ class RpcServer {
   // By link id and Lane.
   using SendProgressMap = std::map<std::pair<uint64_t, size_t>, SendProgress>;
 
-  struct SessionInfo {
+  struct LinkInfo {
     uint64_t link_id = 0;
     PeerIdentity peer;
     // All since the link was opened.
@@ -68,7 +68,7 @@ class RpcServer {
   // For a node with several event loops, each of which has a server.
   Remote<RpcServer> remote() const;
   void SetConnectionRouter(ConnectionRouter router);
-  std::vector<SessionInfo> ListSessions() const;
+  std::vector<LinkInfo> ListLinks() const;
   // Asks a client to move to a new link, which passes the router again. Its calls in progress complete on the old one.
   void RequestReconnect(uint64_t link_id);
   // Lets the handler that `server` has registered answer this server's requests for `method`.

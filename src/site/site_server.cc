@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kMaxPeerWait = 10s;
 // The main loop has the maps and the disk, which the cold reads of so many hosts saturate (journal/workers.md).
-constexpr size_t kCrowdedSessionCount = 32;
+constexpr size_t kCrowdedLinkCount = 32;
 
 }  // namespace
 
@@ -192,7 +192,7 @@ Task<Status> SiteServer::Start() {
   server.Register(state_.get(), &State::HandleReadDifference);
   server.Register(state_.get(), &State::HandleFetchObject);
   WorkerOptions worker_options = state_->options.workers;
-  worker_options.crowded_session_count = kCrowdedSessionCount;
+  worker_options.crowded_link_count = kCrowdedLinkCount;
   state_->workers.emplace(state_->context, worker_options, [&shared = state_->shared](NodeContext context, size_t) {
     context.rpc_server.SetAdmissionPolicy(std::make_unique<StoreAdmission>(context));
     return std::make_unique<SiteWorker>(context, shared);

@@ -20,7 +20,7 @@ struct RoundOutcome {
   std::optional<FileRange> unreadable_range;  // Set if the source has failed to return it.
 };
 
-// Copies from `plan.first_page` to the end. `writer` has the session with which the round has begun `plan.epoch`.
+// Copies from `plan.first_page` to the end. `writer` has the client with which the round has begun `plan.epoch`.
 Task<RoundOutcome> CopyRound(MirrorLink& link, RoundPlan plan, VolumeClient& writer, MirrorProgress& progress);
 
 }  // namespace rowan

@@ -58,10 +58,10 @@ class MirrorUpdate {
       status = co_await PassLostData(*std::exchange(unreadable_range_, std::nullopt), status);
       if (status.ok()) status = co_await CopyVersions();
     }
-    // A session that cannot be closed expires.
+    // A client that cannot be closed expires.
     std::ignore = co_await writer_->Close();
     if (status.code == ErrorCode::kReadOnly) {
-      // The session no longer belongs to a round, which a promotion would explain.
+      // The client no longer belongs to a round, which a promotion would explain.
       ROWAN_CO_RETURN_IF_ERROR(co_await ReadMirrorStatus());
       co_return MakeError(ErrorCode::kConflict, "the session has expired, or another `rowan mirror` has taken over");
     }

@@ -10,21 +10,21 @@ namespace {
 using testing::Each;
 using testing::Lt;
 
-// Sessions with fixed demands, in cores. A worker gives its sessions at most one core.
+// Links with fixed demands, in cores. A worker gives its links at most one core.
 class WorkerBalancerTest : public testing::Test {
  protected:
-  struct Session {
+  struct Link {
     double demand;
     size_t worker_index;
   };
 
-  void AddSessions(size_t count, double demand) {
-    while (count-- > 0) sessions_.push_back({demand, balancer_.AssignSession()});
+  void AddLinks(size_t count, double demand) {
+    while (count-- > 0) links_.push_back({demand, balancer_.AssignLink()});
   }
 
   std::vector<double> GetDemands() const {
     std::vector<double> demands(balancer_.max_count());
-    for (const Session& session : sessions_) demands[session.worker_index] += session.demand;
+    for (const Link& link : links_) demands[link.worker_index] += link.demand;
     return demands;
   }
 
@@ -35,12 +35,12 @@ class WorkerBalancerTest : public testing::Test {
       const std::vector<double> demands = GetDemands();
       std::vector<WorkerLoad> loads;
       for (const double demand : demands) loads.push_back({std::min(demand, 1.0)});
-      for (size_t index = 0; index < sessions_.size(); ++index) {
-        const auto [demand, worker_index] = sessions_[index];
-        loads[worker_index].sessions.push_back({index, demand / std::max(demands[worker_index], 1.0)});
+      for (size_t index = 0; index < links_.size(); ++index) {
+        const auto [demand, worker_index] = links_[index];
+        loads[worker_index].links.push_back({index, demand / std::max(demands[worker_index], 1.0)});
       }
-      for (const SessionMove& move : balancer_.Update(now_, loads)) {
-        EXPECT_EQ(std::exchange(sessions_[move.link_id].worker_index, move.target_index), move.source_index);
+      for (const LinkMove& move : balancer_.Update(now_, loads)) {
+        EXPECT_EQ(std::exchange(links_[move.link_id].worker_index, move.target_index), move.source_index);
         ++move_count;
       }
     }
@@ -48,64 +48,64 @@ class WorkerBalancerTest : public testing::Test {
   }
 
   WorkerBalancer balancer_{{}, /*core_count=*/32};
-  std::vector<Session> sessions_;
+  std::vector<Link> links_;
   TimePoint now_{1h};
 };
 
 TEST_F(WorkerBalancerTest, LoadThatFitsStaysOnOneWorker) {
-  AddSessions(100, 0.008);
+  AddLinks(100, 0.008);
   EXPECT_EQ(RunFor(1min), 0);
   EXPECT_EQ(balancer_.active_count(), 1);
 }
 
 TEST_F(WorkerBalancerTest, CrowdLeavesTheMainLoopUntilTheOtherWorkersAreBusy) {
   std::destroy_at(&balancer_);
-  std::construct_at(&balancer_, WorkerOptions{.crowded_session_count = 32}, /*core_count=*/8);
-  AddSessions(30, 0);
+  std::construct_at(&balancer_, WorkerOptions{.crowded_link_count = 32}, /*core_count=*/8);
+  AddLinks(30, 0);
   EXPECT_EQ(RunFor(1min), 0);
-  AddSessions(60, 0);
+  AddLinks(60, 0);
   EXPECT_EQ(RunFor(1min), 90);
-  AddSessions(30, 0);
+  AddLinks(30, 0);
   EXPECT_EQ(RunFor(1min), 0);
-  for (Session& session : sessions_) session.demand = 1.0 / 32;
+  for (Link& link : links_) link.demand = 1.0 / 32;
   EXPECT_THAT(GetDemands(), testing::ElementsAre(0, 1.25, 1.25, 1.25));
   RunFor(10s);
   EXPECT_THAT(GetDemands(), Each(Lt(1.1)));
 }
 
-TEST_F(WorkerBalancerTest, OneBusySessionStartsNoWorker) {
-  AddSessions(1, 3);
-  AddSessions(50, 0.0001);
+TEST_F(WorkerBalancerTest, OneBusyLinkStartsNoWorker) {
+  AddLinks(1, 3);
+  AddLinks(50, 0.0001);
   EXPECT_EQ(RunFor(1min), 0);
   EXPECT_EQ(balancer_.active_count(), 1);
 }
 
 TEST_F(WorkerBalancerTest, GrowsUntilNoWorkerIsSaturatedAndThenMovesNothing) {
-  AddSessions(4, 0.3);
-  AddSessions(100, 0.014);
+  AddLinks(4, 0.3);
+  AddLinks(100, 0.014);
   RunFor(3s);
   EXPECT_EQ(balancer_.active_count(), 4);
   EXPECT_THAT(GetDemands(), Each(Lt(0.9)));
   EXPECT_EQ(RunFor(1min), 0);
 }
 
-TEST_F(WorkerBalancerTest, SeparatesTwoBusySessionsAndLeavesIdleOnes) {
-  AddSessions(2, 1);
-  AddSessions(50, 0);
+TEST_F(WorkerBalancerTest, SeparatesTwoBusyLinksAndLeavesIdleOnes) {
+  AddLinks(2, 1);
+  AddLinks(50, 0);
   EXPECT_EQ(RunFor(1min), 1);
   EXPECT_EQ(balancer_.active_count(), 2);
 }
 
 TEST_F(WorkerBalancerTest, StopsAtTheMaximumAndShrinksOnlyAfterTheDelay) {
-  AddSessions(64, 0.5);
+  AddLinks(64, 0.5);
   RunFor(5s);
   EXPECT_EQ(balancer_.active_count(), 8);
   EXPECT_EQ(RunFor(1min), 0);
-  for (Session& session : sessions_) session.demand = 0.001;
+  for (Link& link : links_) link.demand = 0.001;
   EXPECT_EQ(RunFor(9s), 0);
   RunFor(2s);
   EXPECT_EQ(balancer_.active_count(), 1);
-  EXPECT_THAT(sessions_, Each(testing::Field(&Session::worker_index, 0)));
+  EXPECT_THAT(links_, Each(testing::Field(&Link::worker_index, 0)));
 }
 
 TEST(WorkerCountTest, ShortRequestsSpreadOnlyWithSeveralCoresPerNode) {
@@ -119,7 +119,7 @@ TEST(WorkerCountTest, FollowsTheCoresUnlessItIsSet) {
   EXPECT_EQ(WorkerBalancer({}, 8).max_count(), 4);
   EXPECT_EQ(WorkerBalancer({.max_count = 12}, 8).max_count(), 12);
   WorkerBalancer balancer({.min_count = 3}, 2);
-  for (size_t index = 0; index < 6; ++index) EXPECT_EQ(balancer.AssignSession(), index % 3);
+  for (size_t index = 0; index < 6; ++index) EXPECT_EQ(balancer.AssignLink(), index % 3);
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST_F(BulkLaneTest, ContinuesAfterARestartOfTheServer) {
 TEST_F(RpcTest, ConnectionOfAnotherCertificateDoesNotJoinALink) {
   StartServer();
   ASSERT_TRUE(Call().ok());
-  EXPECT_TRUE(IsClosedWithin(*OpenRawConnection({.link_id = server_->ListSessions().at(0).link_id, .is_bulk = 1}), 1s));
+  EXPECT_TRUE(IsClosedWithin(*OpenRawConnection({.link_id = server_->ListLinks().at(0).link_id, .is_bulk = 1}), 1s));
   EXPECT_TRUE(Call({.response_size = kMiB}).ok());
   EXPECT_EQ(GetClientMetric("rpc_connections_opened_total"), 1);
 }

@@ -102,7 +102,7 @@ TEST_F(RpcTest, ReconnectsOnRequestWithoutFailingACall) {
   for (int index = 0; index < 1000; ++index) {
     StartCall({.delay = 300ms});
     simulator_.RunFor(1ms);
-    if (index == 500) server_->RequestReconnect(server_->ListSessions().at(0).link_id);
+    if (index == 500) server_->RequestReconnect(server_->ListLinks().at(0).link_id);
   }
   simulator_.RunFor(1s);
   EXPECT_EQ(CountResults(ErrorCode::kOk), 1000);

@@ -1,4 +1,4 @@
-#include "rpc/server_session.h"
+#include "rpc/server_channel.h"
 
 #include "base/log.h"
 #include "rpc/server_clock.h"
@@ -17,7 +17,7 @@ constexpr Duration kMaxAdmissionWait = 9s;
 // throttle's burst, so no token is lost. The maximum bounds the wait after a limit has been raised.
 constexpr Duration kThrottleJitter = 50ms;
 constexpr Duration kMaxThrottleDelay = 500ms;
-// Of one session. The users of further flows share one queue, but keep their own limits.
+// Of one channel. The users of further flows share one queue, but keep their own limits.
 constexpr size_t kMaxUserFlowCount = 1024;
 
 Status CountExpiredRequest(Metrics& metrics) {
@@ -38,7 +38,7 @@ PeerIdentity GetIdentity(const NegotiatedConnection& negotiated) {
   return identity;
 }
 
-void CountSession(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
+void CountChannel(Metrics& metrics, const PeerIdentity& peer, int64_t change) {
   metrics.GetValue("rpc_server_connections") += change;
   if (peer.runs_previous_release) metrics.GetValue("rpc_server_outdated_connections") += change;
 }
@@ -90,23 +90,23 @@ AdmissionQueue& ServerContext::GetAdmissionQueue(AdmissionKey key) {
   return *get_queue("short", {get_cost(128), get_cost(512), get_cost(SIZE_MAX)}, get_cost(256));
 }
 
-void ServerSession::HostFlow::AddRequest(WaitingRequest waiting) {
+void ServerChannel::HostFlow::AddRequest(WaitingRequest waiting) {
   const TimePoint now = waiting.arrival_time;
   if (!is_throttled_ && queue_.CanStartAtOnce(now) && TryPassRateLimit(waiting, now)) return StartRequest(waiting, now);
   waiting.is_counted = !is_throttled_;
   const uint64_t call_id = waiting.request.header.call_id;
   waiting_requests_.emplace_hint(waiting_requests_.end(), call_id, std::move(waiting));
   if (is_throttled_) return;
-  ++session_.context_.waiting_request_count;
+  ++channel_.context_.waiting_request_count;
   queue_.Add(*this);
 }
 
-bool ServerSession::HostFlow::TryPassRateLimit(const WaitingRequest& waiting, TimePoint now) {
-  ClientThrottle& throttle = *session_.context_.throttle;
+bool ServerChannel::HostFlow::TryPassRateLimit(const WaitingRequest& waiting, TimePoint now) {
+  ClientThrottle& throttle = *channel_.context_.throttle;
   if (!throttle.has_limits()) return true;
-  const Duration delay = throttle.TryAcquire(session_.peer(), waiting.request.header.user_id, waiting.byte_count, now);
+  const Duration delay = throttle.TryAcquire(channel_.peer(), waiting.request.header.user_id, waiting.byte_count, now);
   if (delay == Duration::zero()) return true;
-  Runtime& runtime = session_.context_.runtime;
+  Runtime& runtime = channel_.context_.runtime;
   ++runtime.metrics().GetValue("rpc_rate_limit_waits_total");
   is_throttled_ = true;
   const TimePoint retry_time = now + std::min(delay, kMaxThrottleDelay) + runtime.GetRandomDuration(kThrottleJitter);
@@ -117,18 +117,18 @@ bool ServerSession::HostFlow::TryPassRateLimit(const WaitingRequest& waiting, Ti
   return false;
 }
 
-void ServerSession::HostFlow::CancelRequest(uint64_t call_id) {
+void ServerChannel::HostFlow::CancelRequest(uint64_t call_id) {
   const auto found = waiting_requests_.find(call_id);
   if (found == waiting_requests_.end()) return;
-  session_.FinishRequest(TakeRequest(found).request, CountExpiredRequest(session_.context_.runtime.metrics()));
+  channel_.FinishRequest(TakeRequest(found).request, CountExpiredRequest(channel_.context_.runtime.metrics()));
   if (waiting_requests_.empty()) queue_.Remove(*this);
 }
 
-void ServerSession::HostFlow::DropRequests() {
+void ServerChannel::HostFlow::DropRequests() {
   while (!waiting_requests_.empty()) CancelRequest(waiting_requests_.begin()->first);
 }
 
-bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
+bool ServerChannel::HostFlow::DequeueRequest(TimePoint now) {
   const WaitingRequest& first = waiting_requests_.begin()->second;
   const bool has_time = now + std::min(now - first.arrival_time, kMaxDeadlineMargin) <= first.deadline;
   if (has_time && !TryPassRateLimit(first, now)) return false;
@@ -137,44 +137,44 @@ bool ServerSession::HostFlow::DequeueRequest(TimePoint now) {
     if (!waiting.is_counted) waiting.arrival_time = now;  // Keeps its wait out of the announced queueing delay.
     StartRequest(waiting, now);
   } else {
-    session_.FinishRequest(waiting.request, CountExpiredRequest(session_.context_.runtime.metrics()));
+    channel_.FinishRequest(waiting.request, CountExpiredRequest(channel_.context_.runtime.metrics()));
   }
   return !waiting_requests_.empty();
 }
 
-ServerSession::WaitingRequest ServerSession::HostFlow::TakeRequest(Requests::iterator position) {
+ServerChannel::WaitingRequest ServerChannel::HostFlow::TakeRequest(Requests::iterator position) {
   WaitingRequest waiting = std::move(position->second);
   waiting_requests_.erase(position);
-  if (waiting.is_counted) --session_.context_.waiting_request_count;
+  if (waiting.is_counted) --channel_.context_.waiting_request_count;
   return waiting;
 }
 
-void ServerSession::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint now) {
+void ServerChannel::HostFlow::StartRequest(WaitingRequest& waiting, TimePoint now) {
   Request& request = waiting.request;
   request.queue = &queue_;
   request.ticket = queue_.Acquire(*this, kRequestCost + waiting.byte_count, now);
-  Duration& recent_wait = session_.context_.recent_admission_waits[static_cast<size_t>(SelectLane(waiting.byte_count))];
+  Duration& recent_wait = channel_.context_.recent_admission_waits[static_cast<size_t>(SelectLane(waiting.byte_count))];
   recent_wait += (now - waiting.arrival_time - recent_wait) / 16;
   const uint32_t previous_user_id = std::exchange(current_task_user_id, request.header.user_id);
-  session_.StartRequest(request, std::move(waiting.body));
+  channel_.StartRequest(request, std::move(waiting.body));
   current_task_user_id = previous_user_id;
 }
 
-ServerSession::ServerSession(ServerContext& context, NegotiatedConnection primary)
+ServerChannel::ServerChannel(ServerContext& context, NegotiatedConnection primary)
     : context_(context),
       peer_(GetIdentity(primary)),
       shared_used_bytes_(peer().role == Role::kClient ? context.client_bytes : context.server_bytes),
       link_(new Link(context.runtime, std::move(primary), *this, context.pacer)) {
-  CountSession(context_.runtime.metrics(), peer(), 1);
+  CountChannel(context_.runtime.metrics(), peer(), 1);
 }
 
-ServerSession::~ServerSession() {
+ServerChannel::~ServerChannel() {
   CloseLink();
   shared_used_bytes_ -= used_bytes_;
-  CountSession(context_.runtime.metrics(), peer(), -1);
+  CountChannel(context_.runtime.metrics(), peer(), -1);
 }
 
-Task<> ServerSession::Run() {
+Task<> ServerChannel::Run() {
   TaskGroup timeouts;
   timeouts.Spawn(EnforceTimeouts());
   const Status failure = co_await link_->WaitForFailure();
@@ -187,26 +187,26 @@ Task<> ServerSession::Run() {
   while (request_count_ > 0) co_await budget_returned_.Wait();
 }
 
-void ServerSession::CloseLink() {
+void ServerChannel::CloseLink() {
   link_.reset();
   UpdateUnsentBytes();
   for (auto& [key, flow] : flows_) flow.DropRequests();
 }
 
-void ServerSession::RequestReconnect() {
+void ServerChannel::RequestReconnect() {
   if (link_) link_->Send(MakeHeader(FrameType::kReconnect));
 }
 
-void ServerSession::PrepareWrite(Link& /*link*/, Lane lane) {
+void ServerChannel::PrepareWrite(Link& /*link*/, Lane lane) {
   if (lane == Lane::kShort) backlog_taken_.NotifyAll();
 }
 
-void ServerSession::HandleWriteCompletion() {
+void ServerChannel::HandleWriteCompletion() {
   UpdateUnsentBytes();
   if (!backlog_taken_.empty()) silence_ = {};
 }
 
-void ServerSession::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
+void ServerChannel::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
   silence_ = {};
   if (!is_inside_frame) return;
   // On a slow network, the client's ping waits behind its large frames.
@@ -218,12 +218,12 @@ void ServerSession::HandleInput(Link& link, Lane lane, bool is_inside_frame) {
   }
 }
 
-bool ServerSession::CanHandleFrame(const FrameHeader& header) const {
+bool ServerChannel::CanHandleFrame(const FrameHeader& header) const {
   return !HasResponseBacklog() &&
          (header.type == FrameType::kPing || header.type == FrameType::kCancel || is_shedding_ || HasBudget());
 }
 
-Task<> ServerSession::WaitForCapacity(Lane lane) {
+Task<> ServerChannel::WaitForCapacity(Lane lane) {
   while (HasResponseBacklog()) co_await backlog_taken_.Wait();
   Runtime& runtime = context_.runtime;
   const TimePoint deadline = runtime.Now() + RpcServerOptions::kAdmissionTimeout;
@@ -235,7 +235,7 @@ Task<> ServerSession::WaitForCapacity(Lane lane) {
   silence_ = {};
 }
 
-Status ServerSession::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
+Status ServerChannel::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
   const FrameHeader header = frame.header;
   if (header.type == FrameType::kPing) {
     SendPong(lane);
@@ -250,7 +250,7 @@ Status ServerSession::HandleFrame(Link& /*link*/, Lane lane, Frame frame) {
 }
 
 // Counts periods instead of reading the clock, so that a pause of this process is not taken for the peer's.
-Task<> ServerSession::EnforceTimeouts() {
+Task<> ServerChannel::EnforceTimeouts() {
   const Duration period =
       std::min(RpcServerOptions::kPartialFrameTimeout, RpcServerOptions::kIdleTimeout) / kChecksPerTimeout;
   while (silence_ <=
@@ -262,23 +262,23 @@ Task<> ServerSession::EnforceTimeouts() {
   link_->Fail(MakeError(ErrorCode::kUnavailable, "no progress for {:g} s", ConvertToSeconds(silence_)));
 }
 
-bool ServerSession::HasBudget() const {
+bool ServerChannel::HasBudget() const {
   return used_bytes_ < RpcServerOptions::kReservedBytesPerConnection ||
          used_bytes_ + shared_used_bytes_ < context_.options.request_budget_bytes;
 }
 
-void ServerSession::UpdateUsedBytes(size_t added_bytes, size_t removed_bytes) {
+void ServerChannel::UpdateUsedBytes(size_t added_bytes, size_t removed_bytes) {
   used_bytes_ += added_bytes - removed_bytes;
   shared_used_bytes_ += added_bytes - removed_bytes;
   if (removed_bytes > added_bytes) budget_returned_.NotifyAll();
 }
 
-void ServerSession::UpdateUnsentBytes() {
+void ServerChannel::UpdateUnsentBytes() {
   const size_t unsent_bytes = link_ ? link_->GetUnsentBytes() : 0;
   UpdateUsedBytes(unsent_bytes, std::exchange(unsent_bytes_, unsent_bytes));
 }
 
-Status ServerSession::AcceptRequest(Frame frame) {
+Status ServerChannel::AcceptRequest(Frame frame) {
   is_shedding_ = !HasBudget();
   if (is_shedding_) {
     ++context_.runtime.metrics().GetValue("rpc_requests_shed_total");
@@ -314,18 +314,18 @@ Status ServerSession::AcceptRequest(Frame frame) {
   return {};
 }
 
-ServerSession::HostFlow& ServerSession::GetFlow(AdmissionKey key, uint32_t user_id) {
+ServerChannel::HostFlow& ServerChannel::GetFlow(AdmissionKey key, uint32_t user_id) {
   std::pair flow_key(key, context_.throttle->has_user_limits() ? user_id : kUnknownUserId);
   if (const auto found = flows_.find(flow_key); found != flows_.end()) return found->second;
   if (flows_.size() >= kMaxUserFlowCount) flow_key.second = kUnknownUserId;
   return flows_.try_emplace(flow_key, *this, context_.GetAdmissionQueue(key)).first->second;
 }
 
-Task<> ServerSession::RunHandler(Request request, Buffer body) {
+Task<> ServerChannel::RunHandler(Request request, Buffer body) {
   FinishRequest(request, co_await request.method->handler(peer(), std::move(body)));
 }
 
-void ServerSession::FinishRequest(const Request& request, const Result<BufferList>& result) {
+void ServerChannel::FinishRequest(const Request& request, const Result<BufferList>& result) {
   ServerContext::RegisteredMethod& method = *request.method;
   if (result.ok()) {
     total_byte_count_ += result->size();
@@ -348,14 +348,14 @@ void ServerSession::FinishRequest(const Request& request, const Result<BufferLis
   UpdateUsedBytes(0, request.memory_bytes);
 }
 
-FrameHeader ServerSession::MakeHeader(FrameType type) const {
+FrameHeader ServerChannel::MakeHeader(FrameType type) const {
   const TimePoint now = context_.runtime.Now();
   Duration delay = context_.GetAdmissionWait(Lane::kShort);
   if (peer().role == Role::kServer) delay += context_.queue_meter.GetQueueingDelay(now) + link_->GetSendDelay(now);
   return {.type = type, .time = ConvertToFrameTime(now), .queueing_delay_ms = static_cast<uint32_t>(delay / 1ms)};
 }
 
-void ServerSession::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {
+void ServerChannel::SendResponse(const FrameHeader& request, const Result<BufferList>& result) {
   if (!link_ || request.type == FrameType::kMessage) return;
   FrameHeader header = MakeHeader(FrameType::kResponse);
   header.call_id = request.call_id;
@@ -374,14 +374,14 @@ void ServerSession::SendResponse(const FrameHeader& request, const Result<Buffer
   UpdateUnsentBytes();
 }
 
-void ServerSession::SendPong(Lane lane) {
+void ServerChannel::SendPong(Lane lane) {
   last_pong_times_[static_cast<size_t>(lane)] = context_.runtime.Now();
   FrameHeader header = MakeHeader(FrameType::kPong);
   header.call_id = link_->GetIncompleteCallId(lane);
   link_->SendOn(lane, header);
 }
 
-void ServerSession::SendHeartbeat(Lane lane) {
+void ServerChannel::SendHeartbeat(Lane lane) {
   const TimePoint due_time = last_pong_times_[static_cast<size_t>(lane)] + context_.options.heartbeat_interval;
   if (context_.runtime.Now() >= due_time) SendPong(lane);
 }

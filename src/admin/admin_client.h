@@ -17,15 +17,15 @@ namespace rowan {
 // Refuses a configuration that does not name the catalog.
 Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options);
 
-class AdminSession {
+class AdminClient {
  public:
   static constexpr Duration kCallTimeout = GroupDirectory::kCallTimeout;
 
   // Fetches the topology, so it fails within a few seconds if the cluster is down.
-  static Result<std::unique_ptr<AdminSession>> Open(const ConnectionOptions& options);
+  static Result<std::unique_ptr<AdminClient>> Open(const ConnectionOptions& options);
   // Sends nothing yet; topology() is empty until RefreshTopology.
-  static Result<std::unique_ptr<AdminSession>> Create(ClientConfig config);
-  explicit AdminSession(std::unique_ptr<ClusterConnection> connection);
+  static Result<std::unique_ptr<AdminClient>> Create(ClientConfig config);
+  explicit AdminClient(std::unique_ptr<ClusterConnection> connection);
 
   bool IsClient() const { return connection_->config.catalog.empty(); }
   Status RefreshTopology();

@@ -20,7 +20,7 @@ namespace rowan {
 // An AdmissionPolicy's request class, and a lane.
 using AdmissionKey = std::pair<uint64_t, Lane>;
 
-// What the sessions of one server share.
+// What the channels of one server share.
 struct ServerContext {
   struct RegisteredMethod {
     Method method;
@@ -60,10 +60,10 @@ struct ServerContext {
   uint64_t& waiting_request_count = runtime.metrics().GetValue("rpc_requests_waiting");
 };
 
-class ServerSession final : public internal::ListHook, private Link::Owner {
+class ServerChannel final : public internal::ListHook, private Link::Owner {
  public:
-  ServerSession(ServerContext& context, NegotiatedConnection primary);
-  ~ServerSession();
+  ServerChannel(ServerContext& context, NegotiatedConnection primary);
+  ~ServerChannel();
 
   // Completes when the link has closed and every handler has completed.
   Task<> Run();
@@ -102,10 +102,10 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     bool is_counted = false;
   };
 
-  // This session's requests of MethodKind::kHostIo with one AdmissionKey.
+  // This channel's requests of MethodKind::kHostIo with one AdmissionKey.
   class HostFlow final : public AdmissionQueue::Flow {
    public:
-    HostFlow(ServerSession& session, AdmissionQueue& queue) : session_(session), queue_(queue) {}
+    HostFlow(ServerChannel& channel, AdmissionQueue& queue) : channel_(channel), queue_(queue) {}
 
     void AddRequest(WaitingRequest waiting);
     void CancelRequest(uint64_t call_id);
@@ -121,7 +121,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
     WaitingRequest TakeRequest(Requests::iterator position);
     void StartRequest(WaitingRequest& waiting, TimePoint now);
 
-    ServerSession& session_;
+    ServerChannel& channel_;
     AdmissionQueue& queue_;
     Requests waiting_requests_;
     bool is_throttled_ = false;
@@ -161,7 +161,7 @@ class ServerSession final : public internal::ListHook, private Link::Owner {
   uint64_t total_byte_count_ = 0;
   uint64_t total_host_io_count_ = 0;
   size_t request_count_ = 0;
-  // The memory of the requests in progress plus the unsent bytes: of this session, and of all that share its budget.
+  // The memory of the requests in progress plus the unsent bytes: of this channel, and of all that share its budget.
   size_t used_bytes_ = 0;
   size_t& shared_used_bytes_;
   size_t unsent_bytes_ = 0;

@@ -1,4 +1,4 @@
-#include "admin/admin_session.h"
+#include "admin/admin_client.h"
 
 #include "rpc/schema/catalog.h"
 
@@ -26,27 +26,27 @@ Result<ClientConfig> LoadAdminConfig(const ConnectionOptions& options) {
   return config;
 }
 
-Result<std::unique_ptr<AdminSession>> AdminSession::Open(const ConnectionOptions& options) {
+Result<std::unique_ptr<AdminClient>> AdminClient::Open(const ConnectionOptions& options) {
   ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadAdminConfig(options));
-  ROWAN_ASSIGN_OR_RETURN(auto session, Create(std::move(config)));
-  ROWAN_RETURN_IF_ERROR(session->RefreshTopology());
-  return session;
+  ROWAN_ASSIGN_OR_RETURN(auto admin, Create(std::move(config)));
+  ROWAN_RETURN_IF_ERROR(admin->RefreshTopology());
+  return admin;
 }
 
-Result<std::unique_ptr<AdminSession>> AdminSession::Create(ClientConfig config) {
+Result<std::unique_ptr<AdminClient>> AdminClient::Create(ClientConfig config) {
   ROWAN_ASSIGN_OR_RETURN(auto connection, ClusterConnection::Create(std::move(config)));
-  return std::make_unique<AdminSession>(std::move(connection));
+  return std::make_unique<AdminClient>(std::move(connection));
 }
 
-AdminSession::AdminSession(std::unique_ptr<ClusterConnection> connection)
+AdminClient::AdminClient(std::unique_ptr<ClusterConnection> connection)
     : connection_(std::move(connection)),
       groups_(*connection_->rpc_client, ListAddresses(connection_->config.catalog)) {}
 
-Status AdminSession::RefreshTopology() {
+Status AdminClient::RefreshTopology() {
   return DescribeCatalogOutage(runtime().Run(groups_.RefreshTopology(kOpenTimeout)));
 }
 
-Status AdminSession::DescribeCatalogOutage(const Status& error) const {
+Status AdminClient::DescribeCatalogOutage(const Status& error) const {
   if (!IsRetryable(error.code)) return error;
   std::vector<std::string> silent_servers;
   for (const Endpoint& endpoint : connection_->config.catalog) {
@@ -63,7 +63,7 @@ Status AdminSession::DescribeCatalogOutage(const Status& error) const {
                    fmt::join(silent_servers, ", "), error);
 }
 
-std::vector<GroupId> AdminSession::ListShards() const {
+std::vector<GroupId> AdminClient::ListShards() const {
   std::vector<GroupId> shards;
   for (const auto& [id, group] : topology().groups) {
     if (id != kCatalogGroup) shards.push_back(id);
@@ -71,19 +71,19 @@ std::vector<GroupId> AdminSession::ListShards() const {
   return shards;
 }
 
-Result<NodeInfo> AdminSession::FindNode(const std::string& name) const {
+Result<NodeInfo> AdminClient::FindNode(const std::string& name) const {
   for (const auto& [id, node] : topology().nodes) {
     if (node.name == name && node.state != NodeState::kRemoved) return node;
   }
   return MakeError(ErrorCode::kNotFound, "node {:?} does not exist; `rowan status` lists the nodes", name);
 }
 
-Result<VolumeInfo> AdminSession::FindVolume(const std::string& name) {
+Result<VolumeInfo> AdminClient::FindVolume(const std::string& name) {
   return IsClient() ? CallGateway(FindVolumeRequest{name}) : CallCatalog(LookUpVolumeRequest{.name = name});
 }
 
-// A client closes its session just after umount has returned.
-Status AdminSession::CheckUnmounted(std::string_view subject, const std::function<Result<uint64_t>()>& count_sessions) {
+// A client closes its client just after umount has returned.
+Status AdminClient::CheckUnmounted(std::string_view subject, const std::function<Result<uint64_t>()>& count_sessions) {
   for (const TimePoint deadline = runtime().Now() + 1s;; runtime().Run(runtime().Sleep(50ms))) {
     ROWAN_ASSIGN_OR_RETURN(const uint64_t session_count, count_sessions());
     if (session_count == 0) return {};
@@ -94,7 +94,7 @@ Status AdminSession::CheckUnmounted(std::string_view subject, const std::functio
   }
 }
 
-Result<ServerPool*> AdminSession::GetGatewayPool() {
+Result<ServerPool*> AdminClient::GetGatewayPool() {
   if (!gateway_pool_) {
     ROWAN_ASSIGN_OR_RETURN(gateway_pool_, connection_->ConnectPool({.io_timeout = kCallTimeout}));
   }

@@ -1,0 +1,28 @@
+// The client of a command that an administrator may run, and also a client with a grant (rpc/schema/delegation.h).
+#pragma once
+
+#include "admin/admin_client.h"
+#include "rpc/schema/delegation.h"
+
+namespace rowan {
+
+// As AdminClient::Open. With a client's configuration, the client has no topology and can only reach gateways.
+inline Result<std::unique_ptr<AdminClient>> OpenDelegableClient(const ConnectionOptions& options) {
+  ROWAN_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(options));
+  return config.catalog.empty() ? AdminClient::Create(std::move(config)) : AdminClient::Open(options);
+}
+
+template <typename Request>
+  requires SnapshotRequest<Request> || PublisherRequest<Request>
+Result<typename Request::Response> CallDelegable(AdminClient& admin, const Request& request) {
+  if (admin.IsClient()) {
+    return admin.CallGateway(DelegatedRequest<Request>{request});
+  }
+  if constexpr (SnapshotRequest<Request>) {
+    return admin.CallVolume(request);
+  } else {
+    return admin.CallCatalog(request);
+  }
+}
+
+}  // namespace rowan
