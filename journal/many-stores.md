@@ -19,5 +19,17 @@ Three changes were made together; their separate gains were not measured.
 In three more runs, one of them with 0.2, the cluster did not become healthy within 60 s. The machine's load average was about 150
 when the series began.
 
-Not done: recoding and compaction still choose a group for each object, and a store's memory with links from 6,400 hosts is not
-measured.
+Not done: recoding and compaction still choose a group for each object.
+
+## 6,400 links on one store
+
+Four processes of `store_link_benchmark` opened 1,600 links each at once. Each link then uploaded 32 KiB about every 10 s. One run, on
+a machine with 32 cores and a load average of 115, so the times are upper bounds; the link counts over time are those of one process.
+
+| | |
+|---|---|
+| The store's memory: idle; with all links | 44 MB; 440 to 490 MB, or 70 KB per link |
+| Until the links worked | About 20 s and 14 s of the store's CPU time. Many first attempts timed out after 1 s. |
+| After SIGKILL and a restart | No probe failed after 6 s, and all 6,400 links worked at the end |
+
+The memory was not returned within 5 s of the links' end. A store needs a file descriptor limit above the number of hosts.

@@ -53,6 +53,52 @@ On the slice, one run each on one set of machines, in this order:
 
 On one machine, with 32 hosts and 35 MB/s per server, the default made 8.0 tasks/s and `--no-gateway-reads` 2.4.
 
+With 8 hosts on 4 sites and `--shape light`, alternating, the default made 21.9, 23.0 and 22.4 tasks/s, and `--no-gateway-reads` 22.6, 21.9 and
+22.8. The first pair's gateways sent 0.14 and 0.12 MB per task, so an idle site keeps its reads. That was before the next change.
+
+## When guesses stop
+
+Guesses first stopped for 3 s whenever gateways took 40% of a host's reads. Hosts still received about 3 MB per task more than with
+`--no-prefetch`, probably those whose share stayed below that limit. With `--shape small-cache` that made 53 tasks/s against 63.
+
+| Slice, one shot | MB that hosts receive per task | Tasks/s |
+|---|---|---|
+| 40% and 3 s | 27.0, 26.5 | 64.8, 67.1 |
+| 20% and 8 s (kept) | 23.7 | 65.1 |
+| `--no-prefetch` | 23.4, 23.6 | 70.9, 65.1 |
+
+The waste is gone, but these runs cannot show a gain in rate. With forty shots the kept rule made 133 tasks/s against 111, in one pair;
+`--no-prefetch` made 122 on other VMs. `small-cache` has not been run again.
+
+## What failed: guesses through the gateways
+
+The servers have bytes to spare and tasks wait for round trips, so a host could fetch what its misses have already paid for, even at a
+saturated site. One run each, on one set of VMs whose rates varied by more than the effects:
+
+| Rule | Tasks/s | MB received per task | Time for small files over that for tiles |
+|---|---|---|---|
+| None; the first wave on these VMs | 53.4 | 28.4 | 0.34 |
+| All of an aligned 2 MiB after 16 misses in it | 54.6 | 43.2 | 0.39 |
+| All small files of a directory after misses in a tenth of them | 74.2 | 26.8 | 0.27 |
+| Both, with 12 misses | 57.6 | 44.2 | 0.32 |
+
+The first rule adds half to the bytes and saves under a tenth of the tiles' time. The second seems to save a fifth of a phase that is a fifth of
+a task, or 4%; most of its row's gain is noise, since the tiles got faster too. Neither was kept.
+
+## A paused site
+
+Slow frames extend the silence timeout to 5 s. A comparison with another site should end that wait, but it backs off for up to 16 s while
+all sites are equally busy. That is the likely cause of the stall of 4.2 s. A host whose site has been silent for 0.7 s now asks another one
+once, and leaves if that answers first. The longest call was then 1.4 s with default options and 1.5 s with sharing. The change was not
+measured without the gateways' reads.
+
+## What remains
+
+- A first task takes 8 to 9 s in the median, because its misses are serial: 750 of them take 1.5 s at the least round trip.
+- Sharing is now slower than not sharing, 0.76 times with one shot and 0.87 with forty, although it had `--write-back` too. A host's CPU per task
+  rises from 1.0 to 1.7 s, and its messages from 1,400 to 3,200. A host could prefer gateways to its group while they do not queue.
+- With 1,600 hosts and a killed site, one call took 2.8 s. Without a fault the longest took 1.7 s. The cause was not isolated.
+
 ## The machine that did not finish
 
 Three waves lacked one machine's report. It was the same VM each time: with default options, with `--no-prefetch` and with

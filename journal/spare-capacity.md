@@ -46,6 +46,8 @@ On the slice, the default made 24 tasks/s with 1.36 bytes per distinct byte, as 
 23% of the sites' CPU time stolen. `--no-prefetch` made 42 with 1.20, and 28 in a later run with 25% stolen. The bytes
 agree with one machine; the rates are too noisy for a ratio. The reference cluster was not measured.
 
+A host now also stops guessing while gateways take its reads, which removed most of the loss (`site-overflow.md`).
+
 ## What failed
 
 Guesses that a cache group answers are exempt from a site's rate, on the assumption that they cost little. That was
