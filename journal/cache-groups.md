@@ -77,11 +77,17 @@ rows of one set compare.
 | After | 1.01 | 1.01 | 1.01 | 11.2 |
 | Seconds for all reads, before; after | 2.0; 1.5 | 12.1; 3.0 | 63; 5.0 | 75; 47 |
 
-At 8 Mbit/s the queue exceeds the three attempts. The limit of 0.7 and change 5 came after the runs on VMs.
+At 8 Mbit/s the queue exceeds the three attempts. The limit of 0.7 and change 5 came after those runs, and no run on VMs has limited the site since.
+
+**The whole slice did not confirm the gains.** With all five changes, sharing made 45, 50 and 55 tasks/s ([performance](../docs/performance.md)): 3.4 times
+cached MooseFS, but 0.76 times the defaults, which now read through gateways too. The sites sent 0.33 to 0.50 bytes per distinct byte, more than the 0.21 to
+0.27 of the first round, on other VMs. A task cost its hosts 1.7 to 1.8 s of CPU and 3,200 packets, against 1.0 s and 1,400 with the defaults. Hosts relayed
+only 13 to 18 MB of a task's reads, so they partly bypassed their groups. Either change 4 still does that during the first task, or the 156 links of
+each host were not yet open; no counter was collected that tells which. With forty shots sharing made 115 tasks/s, against 111 and 133 without it.
 
 ## Open
 
-- **Forty shots** made 0.47 times the rate of `--no-prefetch` without sharing, and 0.62 times that of the defaults. Four hosts share a shot, so a
+- **Forty shots**, on half a slice, made 0.47 times the rate of `--no-prefetch` without sharing, and 0.62 times that of the defaults. Four hosts share a shot, so a
   group can save at most three quarters, and a first task's reads miss half the time and pay both hops. Hosts still relayed 2.5 MB per task, and the
   site used 92 ms of CPU per task against 37. A proof makes it read and hash a whole block for the first tile, which is the suspect, but that run
   has no profile. A tracker has not been built: it would need the same proofs, and a message to the site per read.
