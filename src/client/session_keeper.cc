@@ -197,8 +197,7 @@ Task<> SessionKeeper::RunRenewals(bool is_resumed) {
     RetainState();
     // Any mutation carries them to the shard.
     if (version.ok() && session_->has_abandoned_creations()) {
-      std::ignore =
-          co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Commit(NoOperation{}, {}, {}));
+      std::ignore = co_await RunWithTimeout(pool_.runtime(), options_.renewal_interval, Commit(NoOperation{}, {}, {}));
     }
     if (version.code() == ErrorCode::kSessionExpired) {
       if (const Status status = co_await ReplaceSession(session); !status.ok()) LogWarning("no session: {}", status);

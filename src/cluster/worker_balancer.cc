@@ -119,8 +119,9 @@ std::vector<LinkMove> WorkerBalancer::Update(TimePoint now, std::vector<WorkerLo
   };
   if (is_crowded_ && std::all_of(loads.begin() + 1, loads.end(), has_spare_capacity)) {
     planner.EmptyMainLoop();
-  } else if (should_equalize)
+  } else if (should_equalize) {
     planner.EqualizeLoads(kMinImbalance * options_.saturated_utilization);
+  }
   std::vector<LinkMove> moves = planner.TakeMoves();
   for (size_t index = 0; index < active_count(); ++index) link_counts_[index] = loads[index].links.size();
   for (const LinkMove& move : moves) ++link_counts_[move.target_index];

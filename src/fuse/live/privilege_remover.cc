@@ -2,7 +2,6 @@
 
 #include <linux/capability.h>
 
-
 namespace rowan {
 namespace {
 
