@@ -40,7 +40,7 @@ The same without the busy loops:
 | Mechanism | Decision | Reason |
 |---|---|---|
 | Replies from the caller's core | Deleted; `375f99c` has it | It made `ls -lR` 1.9 times slower on a busy host. The price is that one program on an idle host takes 1.7 times as long. |
-| Loop turns on device threads | Deleted; `375f99c` has it | No difference beyond the noise. Threads of a live mount now only write, which also removed the ordering of RELEASE among readers. |
+| Loop turns on device threads | Deleted; `375f99c` has it | No difference beyond the noise. Threads of a live mount now only write, which also removed the ordering of RELEASE among readers; that step was not measured. |
 | Puts sent ahead | Deleted; added by `3c057fb` | Nothing here, but loopback has no hop to save. Between machines it gained 9%, together with another change ([direct-path.md](direct-path.md)). |
 | Polling | Kept, with the switch `--no-polling` | Imports took 1.4 times as long without it, in every round. The wrong guess was that a busy host never polls to any effect. |
 | Device threads | Kept | No gain on the wave or for one program, but twice the calls for 16 callers, and three times on an idle host. |

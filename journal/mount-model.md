@@ -36,6 +36,6 @@ The kernel needs its rename lock to move the old entry, and the rename holds it.
 
 The model has no pages, so mappings and splices are still checked only on a real kernel.
 
-The aim of fewer lines in `src/fuse` than 0.2's 10,519 was missed. The fixes of wrong results since then added 1,700, and the deletions of
-[busy-hosts.md](busy-hosts.md) and the second probe removed about 450. Two more parts could go without a wrong result, and would
+The aim of fewer lines in `src/fuse` than 0.2's 10,519 was missed: it has about 12,000. The fixes of wrong results since then added 1,700, and the deletions of
+[busy-hosts.md](busy-hosts.md) and the second probe removed about 400, net of the two interfaces. Two more parts could go without a wrong result, and would
 still not suffice: the device threads (450 lines, twice the calls of 16 callers) and `--kernel-cache` (400, 90 times the rate of a deep `stat`).

@@ -83,6 +83,13 @@ worker and back, and a buffered 4 KiB write took 55 µs instead of 14.
 The read takes the lock of `execve`. From Linux 5.8 on, that is taken only after the process's other threads have exited, which one that
 waits for a WRITE cannot. Older kernels keep the hop, and so does a caller that has been preempted before it could sleep.
 
+Microseconds per write, over 20,000 sequential ones, in five alternating runs on a machine with a load average of 150. That is rough:
+
+| | 2,304 pages | 256 pages | Ratio of medians |
+|---|---|---|---|
+| With the hop | 31, 28, 22, 26, 19 | 47, 41, 37, 130, 112 | 1.8 |
+| On the loop | 40, 24, 25, 19, 19 | 29, 26, 21, 21, 66 | 1.1 |
+
 Reads of a leased file had skipped that look unless they were nearly 1 MiB long, so a `readv` of many small buffers was short if the
 lease ended between two of its parts. A test hit that on a loaded machine, where its writer paused for longer than the quiet period.
 They now take the same cheap look.
