@@ -55,7 +55,8 @@ SAFEGUARDS = {
              "count(reports_, expected.node, &TermReport::node)"),
     ],
     "object-watermark": [
-        Edit("src/volume/shard/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)", "is_foreign || true"),
+        Edit("src/volume/shard/shard_garbage.cc", "is_foreign || shard_.lifecycle.IsSealed(object)",
+             "is_foreign || true"),
     ],
     "epoch-seal": [
         return_early("src/store/store_server.cc", "CheckEpoch(const PutObjectRequest& request) const {", "return {}"),
@@ -117,7 +118,7 @@ SAFEGUARDS = {
         Edit("src/object_log/object_log.cc", "++exhausted_compaction_count;", "exhausted_compaction_count = 0;"),
     ],
     "retired-snapshot-drop": [
-        Edit("src/site/volume_transfer.cc", "if (IsNeeded(pending))", "if (IsNeeded(pending) || true)"),
+        return_early("src/site/volume_transfer.cc", "IsNeeded(const PendingObject& pending) {", "return true"),
     ],
 }
 
