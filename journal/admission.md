@@ -91,3 +91,22 @@ At `18c10b4`, 3 of 6 overloads kept the target of 90% of the peak, and the worst
 cluster ages. A light host's p99 was 3.6, 22 and 8 times its idle value at 2x, and 10, 14 and 17 times at 10x, against a target of 5. The
 busy machine had met that only because its idle p99 was 8 to 22 ms. An append beside eight streams on the disk took 5.2 to 6.2 times its
 idle time; in memory it had taken 2.3 times.
+
+## Announced queues
+
+The baselines above are gone: `slow-nodes.md` says why the limit now follows the queues that leaders and stores announce.
+
+On an idle machine, throughput under overload is now 96 to 121% of the sustained rate. **A light host's p99 became worse**: 41 to 222 ms,
+against 10 to 39 ms. The runs differ in more than admission, since the cluster now ages for 30 s first. But on a busy machine, an overloaded
+gateway's limits summed to 5,000 to 12,000 requests, where the earlier limit had been 300 to 1,800. No leader or store announces a
+lasting queue then, so the likely cause is the bursts of so many requests.
+
+| Single runs on a busy machine, 3 gateways, 450,000 operations/s offered | Reads/s | Light host's read p99, ms |
+|---|---|---|
+| Default | 192k, 224k | 43, 60 |
+| The gateway's own loop counts as a queue, with 8 ms tolerated | 146k, 212k | 294, 109 |
+| `gateway.max_requests = 1024` | 155k | 21 |
+
+The second row left the limit as high as before, and was dropped. The third cannot be the default: with 100 ms at all meta servers,
+a gateway needs its rate times a latency of about half a second. Not tried: a tolerated queue at the stores below 50 ms, or their
+longest queue in place of the median. The roofline is the idle p99, which needs priority at the leader and the stores.

@@ -187,3 +187,20 @@ The tool measures the peak once, in a new cluster's first 6 s, and that rate doe
 rose from under 80 ms to between 0.6 and 1.9 s, and a killed store, for which nothing waits, showed 7 to 10 s. The order of the faults was
 fixed, so these runs cannot separate a fault's own cost from the cluster's age. A starved leader is suspect by itself: it took 6 to 7 s,
 and the next fault only 2 s. Not tried: a new cluster per fault, or `--rate 155000`, which is 70% of the rate after a minute.
+
+## At 70% of the sustained rate
+
+The tool now ages the cluster first. On an idle machine, all 21 faults of gateways, stores and followers then stalled for at most 1.1 s, so their
+earlier misses were overload. 6 of 9 faults of the leader still exceeded 1.5 s, by up to 4.4 s.
+
+During an election no request completes and no queue is announced, so a gateway's limit grew by half every 50 ms, to 15,000 requests.
+The whole backlog then reached the new leader at once. The limit now grows quickly only to about 2,000 during a stall. Four idle 8-core
+machines each ran both builds, two in either order, with `--gateways 2 --aging 21 --roles meta`:
+
+| Longest stall, ms | Killed | Paused | Starved | Under 1.5 s |
+|---|---|---|---|---|
+| Without the bound | 5,189 / 2,470 / 1,291 / 1,275 | 1,163 / 1,867 / 1,233 / 1,393 | 1,560 / 2,658 / 2,242 / 1,646 | 5 of 12 |
+| With it | 1,128 / 1,915 / 917 / 1,802 | 1,291 / 897 / 936 / 1,125 | 1,800 / 1,762 / 906 / 942 | 8 of 12 |
+
+The second build also had a few unrelated later commits. The roofline is the election, 0.9 s. In the four remaining misses the p99 after 5 s was
+nearly the longest stall, so the cluster barely kept up under its new leader. That leader's cold caches are a guess; it was not profiled.

@@ -62,7 +62,7 @@ but the p99 rose from 35 ms to 220 ms at the leader, and to 840 ms at a gateway.
 | Count late probes among the periodic ones | Reasoned: one probe per second needs a minute for three losses. |
 | A late ping starts a series of consecutive probes | Kept. It costs nothing without a stall, and sees both directions. |
 | Test the reference after the suspect | Between machines, the handover took 5.3 s. With both at once it took about 3 s. |
-| Send the series over a link that other probes share | Failed twice. Sessions of one process hid each other's losses, probably by fast retransmission, and left after up to 10 s. In the simulator, the series delayed the latency probes, and sessions left although all gateways lost packets. |
+| Send the series over a link that other probes share | Failed: in the simulator, the series delayed the latency probes, and sessions left although all gateways lost packets. |
 
 ## What the new schedules found
 
@@ -78,3 +78,25 @@ The probes change every simulated schedule, and six older tests failed.
 | `PublishCompletesWhicheverLeaderOrSourceSiteDiesAtAnyStep` | No publish was active within 19 ms | Probably the sweep ends at about a publish's duration. | None; it depends on the schedule. |
 
 Each change also alters the schedule, so a pass does not confirm the second to fourth causes.
+
+## On separate machines
+
+`docs/guarantees.md` has the method and the table. Each cell is one run at 28,000 operations/s. "Before" has the earlier admission and no test for loss.
+
+| Condition | Before | After |
+|---|---|---|
+| 100 ms at all meta servers | At most 10,000 operations/s, and a p99 of 14 s after 15 s | The full rate, and a p99 of 755 and 900 ms in two runs |
+| 5% loss at the leader | The full rate; a p99 of 200 to 300 ms in most seconds | Normal after 4 s, in two runs |
+| 5% loss at a gateway | The full rate; a p99 of up to 1.1 s | Up to 436 and 294 ms; normal after 10 and 14 s |
+
+The guess that a shared link made sessions slow to leave a lossy gateway was wrong: with a new connection for each test, they took 14 s
+instead of 10. The sessions of one thread still left together, in groups 4 s apart. So the likelier cause is the trigger: a busy link
+repairs most losses before a ping is late. Not tried: a test after any operation of 150 ms.
+
+A first run offered 40,000 operations/s. With one of the three gateways delayed, the rate fell to 37,000, probably the limit of the other two.
+
+In the second run, a session returned to the delayed gateway after 13 s. By reading, the loaded reference took 15 ms or more, so
+100 ms were less than 8 times that. An optional move now needs a factor below 3, and no session returned in the third run.
+
+With loss on every path, a simulated session still moved once, because one lost packet delays several of the five latency probes.
+A comparison is now repeated if the reference has lately stalled too. That makes such a move rarer, not impossible.
