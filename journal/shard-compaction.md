@@ -104,3 +104,10 @@ at 1 TiB and 0.060 at 10 TiB. In a profile the shard's loop had 0.023 cores, and
 Most of the rest was RocksDB's compaction. The first guess, that it was left over from building the map, was wrong: a longer wait changed
 nothing. Each checkpoint, every 5 s, flushes a tiny table, and every fourth rewrote the next level. Waiting for 12 tables lowered the server
 from 0.068 to 0.046 cores at 1 TiB (one run each of 120 s, at the same time). A replacing import of 200,000 files took 80 s with either.
+
+## A step that never finished
+
+In the soak (seed 203, `cache_size` 32M) the stores filled with 300 MiB live, and never recovered. A step examined a whole region of 64
+chunks, and a log of small appends has thousands of objects there. Their records did not fit into the cache together, so the step
+failed all 16 attempts and then read on the loop. Leaders handed over, and each successor began the same step again. A step now ends after about
+1,024 records and keeps a cursor, and a load of records completes in batches of 256.

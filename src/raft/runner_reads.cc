@@ -9,6 +9,8 @@ namespace {
 // Each attempt finds one more level of dependent records, or one more part of a scan. After the last, the reads block,
 // so that they end even if the cache is too small for them or the disk fails.
 constexpr int kMaxAttemptCount = 16;
+// A large load completes in batches, so that it neither looks like a stalled disk nor delays other loads.
+constexpr ptrdiff_t kMaxBatchReadCount = 256;
 // Preloading decodes each entry twice, which a shard whose records are all in memory should not pay for.
 constexpr Duration kPreloadDuration = 1s;
 
@@ -32,7 +34,12 @@ Task<Status> GroupRunner::LoadRecords(std::vector<KeyValueRead> reads) {
     --pending_load_count_;
     time_without_completed_load_ = {};
   };
-  co_await state_->store.records->LoadIntoCache(std::move(reads));
+  for (auto first = reads.begin(); first != reads.end();) {
+    const auto last = first + std::min(reads.end() - first, kMaxBatchReadCount);
+    co_await state_->store.records->LoadIntoCache({std::move_iterator(first), std::move_iterator(last)});
+    time_without_completed_load_ = {};
+    first = last;
+  }
   co_return Status();
 }
 

@@ -19,6 +19,8 @@ constexpr size_t kMaxStreamedSliceExtents = 9;
 // A pass sweeps this many chunks and extents, and one more for each kGarbageBytesPerSweptRecord of new garbage.
 constexpr size_t kMinSweepBudget = 16384;
 constexpr int64_t kGarbageBytesPerSweptRecord = 1024;
+// A step begins no further slice after this many chunks and extents. It exceeds kChunksPerRegion.
+constexpr size_t kMaxStepRecordCount = 1024;
 constexpr RecordKey kFirstChunkKey{RecordKind::kChunk};
 constexpr RecordKey kEndChunkKey{RecordKind::kChunk, InodeId(kMaxInteger)};
 
@@ -166,15 +168,21 @@ size_t PeriodicScanner::AdvancePass(LiveVolume& volume, std::vector<CompactionCa
     ExamineChunks(volume, *state.sweep_cursor, kEndChunkKey, step);
   } else {
     const auto [inode, index] = *pass_.regions.begin();
-    ExamineChunks(volume, {RecordKind::kChunk, inode, index}, {RecordKind::kChunk, inode, index + kChunksPerRegion},
-                  step);
+    const uint64_t end_index = index - index % kChunksPerRegion + kChunksPerRegion;
+    ExamineChunks(volume, {RecordKind::kChunk, inode, index}, {RecordKind::kChunk, inode, end_index}, step);
   }
   if (volume.store().HasMissed()) return step.work_count;
   if (is_sweeping) {
     state.sweep_cursor = step.next_key;
     pass_.sweep_budget -= step.next_key ? std::min(pass_.sweep_budget, step.work_count) : pass_.sweep_budget;
   } else {
-    pass_.examined_regions.insert(pass_.regions.extract(pass_.regions.begin()));
+    const auto [inode, index] = *pass_.regions.begin();
+    pass_.regions.erase(pass_.regions.begin());
+    if (step.next_key) {
+      pass_.regions.insert({inode, step.next_key->index});
+    } else {
+      pass_.examined_regions.insert({inode, index - index % kChunksPerRegion});
+    }
   }
   if (step.duplication_budget_bytes < budget_bytes) {
     state.duplicated_bytes[volume.map.history().GetNewestSnapshot()] += budget_bytes - step.duplication_budget_bytes;
@@ -208,6 +216,11 @@ void PeriodicScanner::ExamineChunks(LiveVolume& volume, const RecordKey& begin, 
                       });
   step.work_count += keys.size();
   for (auto first = keys.begin(); first != keys.end();) {
+    // Each extent may need a disk read, and the records of one step must fit into the cache together.
+    if (step.work_count >= kMaxStepRecordCount) {
+      step.next_key = *first;
+      return;
+    }
     const auto last = std::find_if(first, keys.end(), [&](const RecordKey& key) {
       return key.inode != first->inode || key.index / kChunksPerSlice != first->index / kChunksPerSlice;
     });
@@ -228,10 +241,11 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, std::span<const RecordKey
   Slice slice;
   for (const RecordKey& key : keys) {
     const Chunk& chunk = volume.map.Load<Chunk>(inode, key.index).value;
-    if (!file.IsChunkRemoved(key.index, chunk)) slice.AddChunk(volume.map, key.index, chunk);
+    if (file.IsChunkRemoved(key.index, chunk)) continue;
+    step.work_count += chunk.extents.size();
+    slice.AddChunk(volume.map, key.index, chunk);
   }
   if (volume.store().HasMissed()) return;
-  step.work_count += slice.extents.size();
 
   const auto select_whole_slice = [&](const std::vector<Extent>& extents) {
     // Starting a new candidate keeps the slice in one object.

@@ -41,7 +41,7 @@ class PeriodicScanner {
     bool IsFinished() const { return regions.empty() && sweep_budget == 0; }
 
     bool is_busy = false;
-    absl::btree_set<std::pair<InodeId, uint64_t>> regions;
+    absl::btree_set<std::pair<InodeId, uint64_t>> regions;           // By the index of the next chunk to examine.
     absl::btree_set<std::pair<InodeId, uint64_t>> examined_regions;  // The sweep skips these.
     SliceSet streamed_slices;
     size_t sweep_budget = 0;  // In chunks and extents.

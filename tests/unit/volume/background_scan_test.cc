@@ -48,6 +48,32 @@ TEST_F(BackgroundScanTest, CompactionSkipsNothingAfterAMiss) {
   }
 }
 
+TEST_F(BackgroundScanTest, CompactionOfSmallAppendsLoadsFewRecordsAtOnce) {
+  constexpr size_t kWriteCount = 16384;
+  for (const bool is_sweep : {false, true}) {
+    const InodeId log = Create(is_sweep ? "swept" : "changed");
+    for (uint64_t index = 0; index < kWriteCount; ++index) Write(log, index * kKiB, kKiB);
+    state->FlushCaches();
+    ASSERT_EQ(Simulator(1).Run(disk.store->Checkpoint()), Status());
+    if (is_sweep) Reopen();
+    std::set<uint64_t> offsets;
+    // A slice is merged once it has been idle for a pass.
+    for (int pass = 0; pass < 4; ++pass) {
+      for (bool has_more_work = true; has_more_work;) {
+        const size_t cached_count = disk.cached_keys.size();
+        const auto candidates = RunScan([&] { return state->garbage().FindPeriodicCandidates({}); });
+        ASSERT_LT(disk.cached_keys.size() - cached_count, kWriteCount / 2);
+        has_more_work = candidates.has_value();
+        for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
+          if (candidate.inode != log) continue;
+          for (const Extent& extent : candidate.extents) offsets.insert(extent.file_offset);
+        }
+      }
+    }
+    EXPECT_EQ(offsets.size(), kWriteCount) << is_sweep;
+  }
+}
+
 TEST_F(BackgroundScanTest, ExportKeepsItsBacklogAfterAMiss) {
   state->migrations().BeginExport(kVolume);
   ASSERT_FALSE(state->migrations().ReadExportPage().is_scanning);
