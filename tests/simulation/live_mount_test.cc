@@ -1,6 +1,7 @@
 // A live mount's answers to the kernel's request sequences (I19), for each kind of caller.
 #include <sys/stat.h>
 
+#include "fuse/page_cache/page_cache.h"
 #include "runtime/shared_memory.h"
 #include "simulation/scenario.h"
 #include "simulation/simulated_kernel.h"
@@ -60,6 +61,18 @@ class LiveMountTest : public ScenarioTest, public testing::WithParamInterface<st
   SimulatedKernel::Thread* thread_ = nullptr;
   SimulatedClient* other_ = nullptr;
 };
+
+// The kernel checks an append against its own size, and fails it with EFBIG at kMaxFileBytes.
+TEST_P(LiveMountTest, PartialLookupInventsNoSizeAfterTheCloseOfAnInheritedHandle) {
+  const InodeId file = CreateFile("log");
+  ASSERT_THAT(Run(kernel_->Stat(*thread_, "log")), IsOk());
+  PageCache successor(*kernel_, NodeMap(0),
+                      [this](InodeId inode) { return other_->reader().RunQuery(GetAttributesQuery{inode}); });
+  successor.RestoreHandle(file, /*handle=*/1, /*is_writable=*/true);
+  successor.RemoveHandle(file, /*handle=*/1);
+  cluster_->RunFor(1ms);
+  EXPECT_EQ(Run(successor.PreparePartialReply({.inode = file, .mode = S_IFREG})).size, 0);
+}
 
 TEST_P(LiveMountTest, ChecksUseTheCurrentModeAlthoughRepliesAreDiscarded) {
   const InodeId file = CreateFile("log");

@@ -23,7 +23,8 @@ struct ReleaseMountOptions {
   bool uses_gateways = true;
   DiskCacheOptions disk_cache;
   // Divides what a site sends to hosts that read the same files by up to the size of their cache group. It is off
-  // because it opens a port. Turn it on for render hosts (journal/cache-groups.md).
+  // because it opens a port, and is slower than reads through gateways. Turn it on for hosts that have no near gateway
+  // (journal/cache-groups.md).
   bool shares_cache = false;
   Address share_address;  // As CacheGroupOptions::address.
 };

@@ -243,7 +243,8 @@ Task<Attributes> PageCache::PreparePartialReply(Attributes attributes) {
     attributes.size = file->size.bytes;
   } else {
     KernelInode& inode = FindOrAddClosedFile(attributes);
-    attributes.size = std::max(inode.size.bytes, inode.data_end_offset);
+    // After RestoreHandle the end is unknown. As the kernel's size, kMaxFileBytes would fail an append with EFBIG.
+    attributes.size = std::max(inode.size.bytes, inode.data_end_offset < kMaxFileBytes ? inode.data_end_offset : 0);
     co_await PrepareReplyOfClosedFile(attributes);
   }
   co_return attributes;
