@@ -117,7 +117,7 @@ and frame handling has no symbol above 1% of a profile, so a request with many r
 
 | Option | Result |
 |---|---|
-| `batch_delay` by default | It reaches the CPU target only at six times the read latency. A render task waits for each read, and at this load the cores are idle anyway. When saturated, 1 ms gave 39.4 µs against 40.5, and 241k reads/s against 320k. |
+| `batch_delay` by default | It comes near the CPU target only at six times the read latency. A render task waits for each read, and at this load the cores are idle anyway. When saturated, 1 ms gave 39.4 µs against 40.5, and 241k reads/s against 320k. |
 | Validations wait 1 ms for half of the requests, and `meta.max_batch_rate = 3000` | 102 µs against 134 while followers still polled, but twice the read latency. Saturated: 40.5 against 42.1. |
 | 12 gateways instead of 8 | 313k reads/s at 48.8 µs, against 331k at 38.9 |
 | Two workers per gateway | 296k at 49.4 µs |
@@ -135,5 +135,38 @@ all busy, and more of them only make the batches smaller.
 
 Rowan's own code is 7 µs in gateways and 2 in stores, and no function of it has 3%. Without any of it, and without the meta servers,
 25 µs would remain. So that target needs fewer bytes through cipher, copies and sockets, not fewer steps. A record layer of our own
-gained 8% and was rejected ([tls-cipher.md](tls-cipher.md)). With AVX-512 and batches of about 20 operations per socket write, 2 gateways
+gained 8% and was rejected ([tls-cipher.md](tls-cipher.md)). With AVX-512 and 18 operations per socket write of a gateway, 2 gateways
 and 4 stores took 25.4 µs in memory on a busy machine, at a median latency of 39 ms.
+
+With `--volumes 8` at 69,000 operations/s, 9.2k puts shared 5.6k flushes per second, and an operation cost 164 µs, of which 75 in meta
+servers. The wait per volume was not run with that load, so the gain of the shared gate by itself is unknown.
+
+## Ten minutes
+
+`tools/measure_sustained.py`, one run each, in thousands of reads/s. The build has the compactor of
+[shard-compaction.md](shard-compaction.md), but not its change to RocksDB's compaction trigger.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| On disk | 266 | 223 | 46 | 136 | 60 | 81 | 35 | 41 | 23 | 71 |
+| Disk bytes per byte | 4.7 | 6.5 | 18.1 | 12.4 | 20.1 | 18.7 | 23.6 | 21.5 | 26.3 | 16.2 |
+| The disk's utilization, % | 85 | 97 | 40 | 64 | 44 | 54 | 36 | 34 | 21 | 55 |
+| In memory, 8 GiB | 335 | 309 | 300 | 210 | 102 | 103 | 79 | 64 | 49 | 36 |
+| Meta servers' CPU per operation there, µs | 6 | 8 | 9 | 14 | 25 | 26 | 33 | 40 | 51 | 71 |
+| `375f99c` on disk | 278 | 79 | 58 | 90 | 94 | 82 | 113 | 33 | 84 | 43 |
+
+`375f99c` refused most writes from the fourth minute on, which is why it reads more. In its first minute it took 43.2 µs per operation,
+against 43.3 now, so the changes above gain nothing measurable at saturation on disk, except for 4.7 bytes per byte against 6.1.
+The host took 0.6 cores from the new build's run, and none from the old one's.
+
+The guess was that a volume of 8 GiB would hold its rate, because a snapshot interval overwrites less of it. It only fell later: in every run
+the rate falls once the stores reach 9.2 times the volume's size. In memory it was still falling at the end, while the meta servers
+used 2.8 cores and the read median had risen to 56 ms. That points to the leader's compaction work as a second limit, and was not profiled.
+
+## NBD
+
+Deep 4 KiB writes reach 37k/s, and four times Ceph would be 56k. The export's loop and one gateway thread are each about 80% busy, so
+the gateway takes 20 µs per write, and one thread of it allows 50k. An earlier run of release 0.2 had 44k and 39k. Whether the wait for
+small writes costs that tenth was not isolated. In the 16 KiB mix, the export's loop and the gateway's main loop are saturated. The former
+spends 57% of its time in the kernel, and 20% in waking other threads. Twice Ceph would need the NBD sockets on several threads, which
+was not built.
