@@ -36,10 +36,20 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
 | `62f1de6`, at `-O1` | 106 | All | 8 | 775,754 | 50 | Passed |
 | `4268d13` | 107 | Disks, links, mounts and combined | 7 | 432,518 | 21 | Passed |
 | `647be9d` | 108 | All | 10 | 856,564 | 34 | Passed |
+| `c60f33f` | 201 | All | 8 | 959,327 | 25 | **Failed**, 3 |
+| `ee56dde` | 201 | All | 8 | 692,940 | 35 | **Failed**, 4 |
+| `4ad391a` | 202 | Slow sites, mounts, partitions, moves, power and combined | 5 | 554,454 | 20 | Passed |
+| `13461f1`, twice | 203 | All | 5 each | 1,052,797 and 1,104,617 | 37 in the first | **Failed**, 5 |
+| `4a18617` | 203 | All | 10 | 1,039,331 | 47 | **Failed**, 6 |
 
 1. A shard evicted its busy sessions from its cache and stayed overloaded, so one write timed out. `85a55d7` fixed that.
 2. `rowan gc` repeated compaction until a pass moved nothing, which took up to 4 minutes under steady overwrites.
    `c02b283` bounds it. With seed 108 it still took about 80 s, at a load average near 200.
+3. The workload's 13 deleted snapshots filled the stores; it now keeps 5. Writes then got EIO instead of ENOSPC, which `b497867` fixed.
+4. The new audit check ignored that a buffered `chmod` is recorded at its commit. The workload now calls `fsync`.
+5. Compaction stalled and the stores filled with 300 MiB live ([shard-compaction.md](shard-compaction.md)). `4a18617` fixed that.
+6. One `EEXIST`, also seen once in 5. Inferred from the history: a create times out, the retry's `unlink` finds no name and so commits
+   nothing, and the first create applies before the second. The workload should remove the name and repeat.
 
 ## Checks that are not in the repository
 
