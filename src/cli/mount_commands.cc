@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/state_directory.h"
 #include "cli/volume_reference.h"
-#include "fuse/immutable/release_exec.h"
+#include "client/jobs/release_exec.h"
 #include "fuse/immutable/release_mount.h"
 #include "fuse/live/live_mount.h"
 #include "nbd/nbd_server.h"

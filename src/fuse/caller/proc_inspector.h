@@ -3,9 +3,9 @@
 
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
-#include "fuse/caller/process_status.h"
 #include "runtime/batcher.h"
 #include "runtime/posix_runtime.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 

@@ -10,7 +10,7 @@
 
 #include "base/log.h"
 #include "fuse/caller/proc_inspector.h"
-#include "fuse/caller/process_stack.h"
+#include "runtime/process_stack.h"
 
 namespace rowan {
 namespace {

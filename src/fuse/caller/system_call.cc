@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/units.h"
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

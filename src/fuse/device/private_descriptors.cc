@@ -12,7 +12,7 @@
 #include <array>
 #include <thread>
 
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

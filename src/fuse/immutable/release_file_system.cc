@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <set>
 
-#include "fuse/immutable/job_tag.h"
+#include "client/jobs/job_tag.h"
 #include "fuse/immutable/virtual_directory.h"
 
 namespace rowan {

@@ -7,13 +7,13 @@
 
 #include <map>
 
+#include "client/jobs/open_releases.h"
+#include "client/jobs/process_pins.h"
 #include "client/release_client.h"
 #include "client/release_prefetcher.h"
 #include "fuse/device/device_connection.h"
 #include "fuse/immutable/current_links.h"
 #include "fuse/immutable/immutable_file_system.h"
-#include "fuse/immutable/open_releases.h"
-#include "fuse/immutable/process_pins.h"
 
 namespace rowan {
 

@@ -2,9 +2,9 @@
 #include <linux/falloc.h>
 
 #include "base/log.h"
+#include "client/masked_write.h"
 #include "fuse/device/replies.h"
 #include "fuse/live/live_file_system.h"
-#include "fuse/page_cache/masked_write.h"
 #include "rpc/schema/extents_checksum.h"
 
 namespace rowan {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

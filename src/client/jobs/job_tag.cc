@@ -1,4 +1,4 @@
-#include "fuse/immutable/job_tag.h"
+#include "client/jobs/job_tag.h"
 
 #include <sys/resource.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "fuse/immutable/release_exec.h"
+#include "client/jobs/release_exec.h"
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -9,9 +9,9 @@
 #include <filesystem>
 #include <fstream>
 
-#include "fuse/immutable/job_tag.h"
-#include "fuse/immutable/pinned_namespace.h"
-#include "fuse/immutable/process_pins.h"
+#include "client/jobs/job_tag.h"
+#include "client/jobs/pinned_namespace.h"
+#include "client/jobs/process_pins.h"
 
 namespace rowan {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/caller/process_stack.h"
+#include "runtime/process_stack.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -12,7 +12,7 @@
 #include <string>
 #include <thread>
 
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

@@ -1,12 +1,12 @@
-#include "fuse/immutable/process_pins.h"
+#include "client/jobs/process_pins.h"
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <cerrno>
 
-#include "fuse/caller/process_status.h"
 #include "runtime/local_files.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

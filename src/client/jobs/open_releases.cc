@@ -1,4 +1,4 @@
-#include "fuse/immutable/open_releases.h"
+#include "client/jobs/open_releases.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <sstream>
 
-#include "fuse/caller/process_status.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {

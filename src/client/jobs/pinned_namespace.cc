@@ -1,4 +1,4 @@
-#include "fuse/immutable/pinned_namespace.h"
+#include "client/jobs/pinned_namespace.h"
 
 #include <fcntl.h>
 #include <poll.h>

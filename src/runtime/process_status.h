@@ -1,4 +1,4 @@
-// What /proc says about a thread that has sent a FUSE request.
+// What /proc says about another thread, which may exit at any time.
 #pragma once
 
 #include <sys/types.h>
@@ -35,8 +35,8 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text);
 // Empty if the thread has exited or is not visible. Unlike /proc/PID/stat, this takes no lock that a thread can hold
 // while it waits for a FUSE reply.
 std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id);
-// As CallerInspector::HasExited and FindRunTime, on any thread.
 bool HasThreadExited(pid_t thread_id);
+// The thread's CPU time, or Duration::max() if it sleeps or has exited. Empty if that is unknown.
 std::optional<Duration> ReadRunTime(pid_t thread_id);
 
 }  // namespace rowan

@@ -1,4 +1,4 @@
-#include "fuse/page_cache/masked_write.h"
+#include "client/masked_write.h"
 
 #include <algorithm>
 
