@@ -48,8 +48,10 @@ The background load was 500 to 3,000 operations per second. Seeds from 106 on ha
 3. The workload's 13 deleted snapshots filled the stores; it now keeps 5. Writes then got EIO instead of ENOSPC, which `b497867` fixed.
 4. The new audit check ignored that a buffered `chmod` is recorded at its commit. The workload now calls `fsync`.
 5. Compaction stalled and the stores filled with 300 MiB live ([shard-compaction.md](shard-compaction.md)). `4a18617` fixed that.
-6. One `EEXIST`, also seen once in 5. Inferred from the history: a create times out, the retry's `unlink` finds no name and so commits
-   nothing, and the first create applies before the second. The workload should remove the name and repeat.
+6. One `EEXIST`, also seen once in 5. The workload was wrong. With all disks frozen, lookups succeed and commits wait. So a create times out,
+   the retry's `unlink` finds no name and commits nothing, and the first create applies before the second. A loop of these calls with
+   `--io-timeout 1` gave 60 of them in 12 stalls; each attempt had its own mode, and the file had that of the first failed one. The workload now
+   accepts one `EEXIST` after a create that has failed with `EIO`, and no other.
 
 ## Checks that are not in the repository
 
