@@ -13,7 +13,7 @@ class SimulatedRuntime final : public Runtime {
   struct HostResources {
     Scheduler& scheduler;
     HostClock& clock;
-    Duration wall_time_offset;
+    Duration& wall_time_offset;
     Network& network;
     Disk& disk;
     Metrics& metrics;
@@ -23,6 +23,8 @@ class SimulatedRuntime final : public Runtime {
 
   TimePoint Now() override { return host_.clock.Now(); }
   WallTime GetWallTime() override { return Now().time_since_epoch() + host_.wall_time_offset; }
+  // Sets the host's date forward. `Now` and all timers are unchanged.
+  void AdvanceWallTime(Duration duration) const { host_.wall_time_offset += duration; }
   uint64_t GetRandom() override { return host_.scheduler.GetRandom(); }
   Network& network() override { return host_.network; }
   Disk& disk() override { return host_.disk; }

@@ -23,11 +23,10 @@ class Host final : public SimulatedHost {
   Host(NetworkFabric& fabric, const std::string& name, Role role)
       : scheduler_(fabric.scheduler),
         clock_(scheduler_, name, TimePoint(kMinUptime + Duration(scheduler_.GetRandomBelow(kMaxExtraUptime.count())))),
+        wall_time_offset_(kInitialWallTime + scheduler_.now() - clock_.Now().time_since_epoch()),
         network_(fabric, clock_, role),
         disk_(scheduler_, clock_),
-        runtime_({scheduler_, clock_, kInitialWallTime + scheduler_.now() - clock_.Now().time_since_epoch(), network_,
-                  disk_, metrics_},
-                 clock_.first_loop()) {}
+        runtime_({scheduler_, clock_, wall_time_offset_, network_, disk_, metrics_}, clock_.first_loop()) {}
 
   const std::string& name() const override { return clock_.host_name(); }
   bool is_running() const override { return process_.size() > 0; }
@@ -74,6 +73,7 @@ class Host final : public SimulatedHost {
 
   Scheduler& scheduler_;
   HostClock clock_;
+  Duration wall_time_offset_;
   SimulatedNetwork network_;
   SimulatedDisk disk_;
   Metrics metrics_;

@@ -1,6 +1,8 @@
-// The audit trail has each committed change exactly once, through failovers, retries, write-back and moves.
+// The audit trail has each committed change exactly once, through failovers, retries, write-back and moves, and
+// drops it after its lifetime.
 #include "rpc/schema/audit.h"
 #include "simulation/scenario.h"
+#include "simulator/simulated_runtime.h"
 
 namespace rowan {
 namespace {
@@ -102,6 +104,44 @@ TEST_P(AuditFailoverTest, EveryCommittedChangeHasOneRecord) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AuditFailoverTest, testing::Range<uint64_t>(0, 8));
+
+class AuditExpiryTest : public ScenarioTest {
+ protected:
+  void CreateAndRemoveFile(SimulatedClient& client, const std::string& name) {
+    ASSERT_THAT(Run(client.CreateFile(name)), IsOk());
+    ASSERT_THAT(Run(client.volume().Mutate(RemoveEntry{kRootInode, name})), IsOk());
+  }
+
+  // Sets the date of the meta servers forward by `duration`, and waits for the leader's next periodic purge.
+  void AdvanceWallTime(Duration duration) {
+    for (const std::string& name : cluster_->ListNodes(NodeKind::kMeta)) {
+      dynamic_cast<simulator::SimulatedRuntime&>(GetHost(name).runtime()).AdvanceWallTime(duration);
+    }
+    cluster_->RunFor(5min + 10s);
+  }
+
+  AuditPage ListRecords() { return *Run(cluster_->CallVolume(ListAuditRecordsRequest{volume_.group, volume_.id})); }
+};
+
+TEST_F(AuditExpiryTest, IdleVolumeDropsRecordsAfter30DaysAlsoUnderANewLeader) {
+  StartCluster();
+  SimulatedClient& client = MountVolume();
+  CreateAndRemoveFile(client, "old");
+  AdvanceWallTime(29 * 24h + 23h);
+  CreateAndRemoveFile(client, "new");
+  const std::vector<AuditRecord> records = ListRecords().records;
+  ASSERT_EQ(records.size(), 2);
+
+  AdvanceWallTime(1h);
+  EXPECT_TRUE(ListRecords().records == std::vector{records[1]});
+  EXPECT_EQ(ListRecords().last_dropped_time, records[0].time);
+
+  GetHost(cluster_->FindLeader(volume_.group)).CutPower();
+  EXPECT_TRUE(ListRecords().records == std::vector{records[1]});
+  AdvanceWallTime(30 * 24h);
+  EXPECT_TRUE(ListRecords().records.empty());
+  EXPECT_EQ(ListRecords().last_dropped_time, records[1].time);
+}
 
 }  // namespace
 }  // namespace rowan
