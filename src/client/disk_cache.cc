@@ -18,12 +18,14 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kDefaultCapacityBytes = 10 * kGiB;
 constexpr uint64_t kSegmentCount = 32;
 constexpr uint64_t kMaxSegmentBytes = 2 * kGiB;
+constexpr uint64_t kUnwrittenSegment = UINT64_MAX;
 constexpr size_t kMaxEntryBytes = 128 * kKiB;
 constexpr size_t kMinEntryCost = 16 * kKiB;
 constexpr size_t kMaxBatchBytes = 4 * kMiB;
 // The floor shares this file system.
 constexpr uint64_t kMinAvailablePercent = 5;
-constexpr Duration kBatchDelay = 5ms;
+// Spans many serial misses, because each batch costs two writes. Reads meanwhile use the queued data.
+constexpr Duration kBatchDelay = 250ms;
 constexpr Duration kErrorDelay = 30s;
 // A site answers far sooner than a disk that takes this long.
 constexpr Duration kReadTimeout = 1s;
@@ -100,6 +102,7 @@ uint64_t DiskCache::ComputeEntryChecksum(const EntryKey& key, std::string_view d
 void DiskCache::AddEntry(const IndexRecord& record) {
   segments_.at(record.location.segment).cost += GetEntryCost(record.location.length);
   entries_.insert_or_assign({record.content, record.offset}, record.location);
+  unwritten_data_.erase({record.content, record.offset});
 }
 
 std::vector<DiskCache::EntrySlice> DiskCache::FindEntries(const ContentKey& content, ByteRange range) const {
@@ -136,6 +139,10 @@ Task<std::optional<BufferList>> DiskCache::Read(ContentKey content, ByteRange ra
 }
 
 Task<std::optional<Buffer>> DiskCache::ReadEntry(EntryKey key, Location location) {
+  const auto unwritten = unwritten_data_.find(key);
+  if (unwritten != unwritten_data_.end() && unwritten->second.size() >= location.length) {
+    co_return unwritten->second.Flatten();
+  }
   const auto segment = segments_.find(location.segment);
   if (segment == segments_.end()) co_return std::nullopt;
   const bool is_next_to_evict = segment == segments_.begin() && segments_.size() >= kSegmentCount / 2;
@@ -159,22 +166,36 @@ void DiskCache::Insert(const ContentKey& content, uint64_t offset, const BufferL
   if (!AcceptsInsertions() || queued_bytes_ + data.size() > options_.max_queued_bytes) return;
   for (size_t start = 0; start < data.size(); start += kMaxEntryBytes) {
     queue_.push_back({{content, offset + start}, data.Slice(start, std::min(kMaxEntryBytes, data.size() - start))});
-    queued_bytes_ += GetEntryCost(queue_.back().data.size());
+    const auto& [key, part] = queue_.back();
+    queued_bytes_ += GetEntryCost(part.size());
+    unwritten_data_[key] = part;
+    entries_[key] = {.segment = kUnwrittenSegment, .length = static_cast<uint32_t>(part.size())};
   }
   if (writer_.size() == 0) writer_.Spawn(RunWriter());
+  if (queued_bytes_ >= kMaxBatchBytes) batch_due_.NotifyAll();
+}
+
+Task<> DiskCache::Flush() {
+  is_flushing_ = writer_.size() > 0;
+  batch_due_.NotifyAll();
+  co_await writer_.Join();
 }
 
 Task<> DiskCache::RunWriter() {
   while (!queue_.empty()) {
-    if (queued_bytes_ < kMaxBatchBytes) co_await runtime_.Sleep(kBatchDelay);
+    if (queued_bytes_ < kMaxBatchBytes && !is_flushing_) {
+      co_await WaitUntil(runtime_, batch_due_, runtime_.GetDeadline(kBatchDelay));
+    }
     const Status status = co_await WriteBatch();
     if (status.ok()) continue;
     LogWarning("cannot fill the disk cache: {}", status);
     index_file_.reset();
     queue_.clear();
+    for (const auto& [key, data] : std::exchange(unwritten_data_, {})) entries_.erase(key);
     queued_bytes_ = 0;
     write_resume_time_ = runtime_.Now() + kErrorDelay;
   }
+  is_flushing_ = false;
 }
 
 // The write bypasses the page cache, which already has these bytes as pages of the mount.

@@ -57,7 +57,7 @@ class DiskCache {
   bool AcceptsInsertions() const { return capacity_bytes_ >= segment_bytes_ && runtime_.Now() >= write_resume_time_; }
   void Insert(const ContentKey& content, uint64_t offset, const BufferList& data);
   // Completes once the queued insertions are written or dropped.
-  Task<> Flush() { return writer_.Join(); }
+  Task<> Flush();
 
  private:
   using EntryKey = std::pair<ContentKey, uint64_t>;  // With the offset in the file.
@@ -121,6 +121,10 @@ class DiskCache {
   uint64_t index_size_ = 0;
   std::deque<Insertion> queue_;
   size_t queued_bytes_ = 0;
+  // The data of the entries that are queued or being written.
+  std::map<EntryKey, BufferList> unwritten_data_;
+  bool is_flushing_ = false;
+  WaitQueue batch_due_;
   TimePoint write_resume_time_ = TimePoint::min();  // After an error or a timeout.
   TimePoint read_resume_time_ = TimePoint::min();   // After a timeout.
 

@@ -65,6 +65,19 @@ TEST_F(DiskCacheTest, JoinsOverlappingEntriesAndMissesAtAGap) {
   EXPECT_FALSE(IsCached(1, {0, 1}));
 }
 
+TEST_F(DiskCacheTest, SerialInsertionsAreReadableBeforeTheirCommonWrite) {
+  Open();
+  for (uint64_t index = 0; index < 3; ++index) {
+    cache_->Insert(MakeKey(index), 0, MakeContent(index));
+    EXPECT_EQ(CountCachedFiles(3), index + 1);
+    simulator_.RunFor(50ms);
+  }
+  EXPECT_TRUE(simulator_.Run(host_.runtime().disk().ListDirectory("cache"))->empty());
+  simulator_.RunFor(1s);
+  Open();
+  EXPECT_EQ(CountCachedFiles(3), 3);
+}
+
 TEST_F(DiskCacheTest, StalledDiskIsBypassedUntilItRecovers) {
   Open();
   InsertFiles(0, 10);
