@@ -5,6 +5,7 @@
 // No read depends on a gateway: after any failure the caller asks its site.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "client/response_time_estimator.h"
@@ -20,6 +21,7 @@ class GatewayOverflow {
 
   // Returns all of `range`, which lies within the file, or nullopt if the site should be asked.
   Task<std::optional<BufferList>> TryRead(View view, InodeId inode, ByteRange range);
+  bool HasGateways() const { return std::ranges::count(gateways_, false, &Gateway::has_failed) > 0; }
   // Until then, gateways take so many reads that a guess at the site would displace a read.
   TimePoint saturation_end_time() const { return saturation_end_time_; }
 

@@ -119,18 +119,25 @@ Task<Result<BufferList>> ReleaseContent::ReadFromDiskOrSite(ReleasedFile file, B
 }
 
 Task<Result<BufferList>> ReleaseContent::ReadFromGroupOrSite(ReleasedFile file, ByteRange range) {
-  Result<BufferList> data;
-  if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, range, /*is_guess=*/false);
+  if (cache_group_ == nullptr) co_return co_await ReadFromServer(std::move(file), range);
+  cache_group_->SetHasGateways(overflow_ && overflow_->HasGateways());
+  Result<BufferList> data = co_await cache_group_->Read(file, range, SharedReadKind::kAwaited);
   if (data.ok()) co_return data;
+  const TimePoint start_time = runtime_.Now();
+  data = co_await ReadFromServer(std::move(file), range);
+  cache_group_->RecordServerRead(start_time);
+  co_return data;
+}
+
+Task<Result<BufferList>> ReleaseContent::ReadFromServer(ReleasedFile file, ByteRange range) {
   if (overflow_) {
     std::optional<BufferList> copy = co_await overflow_->TryRead(file.reader->view(), file.content.inode, range);
     if (copy) co_return *std::move(copy);
   }
   const TimePoint start_time = runtime_.Now();
   ResponseTimeEstimator::Request request(site_estimator_, range.length, start_time);
-  data = co_await file.reader->Read(file.content.inode, range);
+  Result<BufferList> data = co_await file.reader->Read(file.content.inode, range);
   request.RecordResponse(runtime_.Now());
-  if (cache_group_ != nullptr) cache_group_->RecordSiteRead(start_time);
   co_return data;
 }
 
@@ -143,7 +150,7 @@ Task<Status> ReleaseContent::FetchToDisk(ReleasedFile file, ByteRange range) {
     offset += part.length;
     if (Contains(file, part)) continue;
     Result<BufferList> data;
-    if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, /*is_guess=*/true);
+    if (cache_group_ != nullptr) data = co_await cache_group_->Read(file, part, SharedReadKind::kGuess);
     if (!data.ok()) data = co_await FetchWhenAdmitted({file.reader->view(), file.content.inode, part});
     ROWAN_CO_RETURN_IF_ERROR(data);
     prefetched_bytes_ += part.length;
@@ -191,7 +198,8 @@ size_t ReleaseContent::GetWindowLimit(PrefetchKind kind) const {
 }
 
 bool ReleaseContent::IsShared(const QueuedRange& range) const {
-  return cache_group_ != nullptr && cache_group_->HasOwner(range.file, range.offset);
+  return cache_group_ != nullptr && (range.kind == PrefetchKind::kStream || cache_group_->AcceptsGuesses()) &&
+         cache_group_->HasOwner(range.file, range.offset);
 }
 
 TimePoint ReleaseContent::GetStartTime(const QueuedRange& range) {
@@ -247,7 +255,8 @@ Task<Result<BufferList>> ReleaseContent::FetchStream(PrefetchRequest request) {
 
 Task<Result<BufferList>> ReleaseContent::FetchFromGroup(QueuedRange queued) {
   const bool is_guess = queued.kind != PrefetchKind::kStream;
-  Result<BufferList> data = co_await cache_group_->Read(queued.file, queued.ToRequest().range, is_guess);
+  Result<BufferList> data = co_await cache_group_->Read(queued.file, queued.ToRequest().range,
+                                                        is_guess ? SharedReadKind::kGuess : SharedReadKind::kStream);
   if (data.code() != ErrorCode::kUnavailable || (is_guess && GetGuessTime() > runtime_.Now())) co_return data;
   co_return co_await FetchFromSite(queued);
 }

@@ -92,6 +92,7 @@ class ReleaseContent {
   Task<Result<BufferList>> ReadFromBlock(ReleasedFile file, ByteRange range, std::shared_ptr<Block> block);
   Task<Result<BufferList>> ReadFromDiskOrSite(ReleasedFile file, ByteRange range);
   Task<Result<BufferList>> ReadFromGroupOrSite(ReleasedFile file, ByteRange range);
+  Task<Result<BufferList>> ReadFromServer(ReleasedFile file, ByteRange range);
   void AddCredit(uint64_t bytes);
   TimePoint GetSaturationEndTime() const { return overflow_ ? overflow_->saturation_end_time() : TimePoint::min(); }
   TimePoint GetGuessTime() { return std::max(sources_.GetGuessTime(), GetSaturationEndTime()); }

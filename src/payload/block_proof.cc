@@ -6,6 +6,7 @@
 #include <openssl/sha.h>
 #include <openssl/x509.h>
 
+#include "base/checksum.h"
 #include "runtime/posix/openssl_support.h"
 
 namespace rowan {
@@ -55,6 +56,8 @@ std::string ComputePageDigests(const BufferList& data) {
 std::string ComputeBlockDigest(const SharedBlockId& block, std::string_view page_digests) {
   return ComputeDigest(EncodeToString(block).append(page_digests));
 }
+
+uint64_t ComputeKeyId(std::string_view public_key) { return ComputeChecksum(public_key) | uint64_t{1} << 63; }
 
 ProofSigner::ProofSigner() : key_(EVP_EC_gen("P-256"), EVP_PKEY_free) {
   ROWAN_CHECK(key_ != nullptr);

@@ -18,6 +18,8 @@ namespace rowan {
 // `data` consists of whole pages, except at the end of a file.
 std::string ComputePageDigests(const BufferList& data);
 std::string ComputeBlockDigest(const SharedBlockId& block, std::string_view page_digests);
+// Its top bit is set, so that the ids of all keys are varints of one size.
+uint64_t ComputeKeyId(std::string_view public_key);
 
 // Has a new key, which exists only in memory. Any thread may use it.
 class ProofSigner {

@@ -418,7 +418,7 @@ Task<> ClientChannel::MonitorLiveness(Link& link) {
     }
     if (calls_by_id_.empty() && !has_unanswered_frames_) {
       const bool is_in_use =
-          co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + RpcClientOptions::kKeepaliveInterval);
+          co_await WaitUntil(runtime_, frames_sent_, last_receive_time_ + options_.keepalive_interval);
       quiet_since = runtime_.Now();
       is_rarely_used = is_in_use && quiet_since > last_receive_time_ + RpcClientOptions::kPingInterval;
       if (is_in_use) continue;

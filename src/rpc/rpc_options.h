@@ -21,9 +21,8 @@ struct RpcClientOptions {
   // After a failed connection attempt, calls fail at once for up to this long. It doubles with each failure.
   static constexpr Duration kReconnectDelay = 5ms;
   static constexpr Duration kMaxReconnectDelay = 100ms;
-  // How long a connection that is in use may receive nothing before it is pinged, and the same for an idle one.
+  // How long a connection that is in use may receive nothing before it is pinged.
   static constexpr Duration kPingInterval = 100ms;
-  static constexpr Duration kKeepaliveInterval = 15s;
   // A link that receives nothing for this long after a ping is closed, unless the server's kernel has acknowledged the
   // ping. The server is then busy or paused, and a new link is tried only after kMaxPingCount pings.
   static constexpr Duration kPingTimeout = 3s;
@@ -40,6 +39,8 @@ struct RpcClientOptions {
   Role server_role = Role::kServer;
   // If false, a link has only its primary connection.
   bool opens_bulk_connections = true;
+  // How long an idle connection may receive nothing before it is pinged.
+  Duration keepalive_interval = 15s;
 };
 
 struct RpcServerOptions {

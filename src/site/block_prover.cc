@@ -1,7 +1,5 @@
 #include "site/block_prover.h"
 
-#include "base/checksum.h"
-
 namespace rowan {
 namespace {
 
@@ -22,7 +20,7 @@ BlockProver::BlockProver(Runtime& runtime, const ProofSigner& signer, MapSource&
 Task<Result<ProvenPages>> BlockProver::ReadPages(ReadProvenPagesRequest request) {
   const SharedBlockId& block = request.block;
   ROWAN_CO_RETURN_IF_ERROR(block.CheckPages(request.pages));
-  if (request.key_id != ComputeChecksum(signer_.public_key())) {
+  if (request.key_id != ComputeKeyId(signer_.public_key())) {
     co_return MakeError(ErrorCode::kUnavailable, "key_id {} is not that of this site's key", request.key_id);
   }
   const View view{block.volume, request.snapshot};

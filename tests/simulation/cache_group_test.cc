@@ -51,7 +51,7 @@ struct ScriptedMember {
   Task<Status> Join() {
     ROWAN_CO_ASSIGN_OR_RETURN(const CacheGroupAssignment assignment,
                               co_await site_client.Call(site, JoinCacheGroupRequest{kChannel, address, 0}, 5s));
-    self = {ComputeChecksum(address), ComputeChecksum(assignment.public_key)};
+    self = {ComputeChecksum(address), ComputeKeyId(assignment.public_key)};
     co_return {};
   }
 
@@ -244,6 +244,18 @@ TEST_F(CacheGroupTest, OwnerFetchesAGuessOnlyIfItIsPopular) {
     has_data = !Run(other.ReadFrom(hosts_[0], files_[1], /*is_guess=*/true))->pages.data.empty();
   }
   EXPECT_TRUE(has_data);
+}
+
+TEST_F(CacheGroupTest, OwnerFetchesTheWholeBlockForASecondMember) {
+  AddHosts(1);
+  const auto count_fetched_bytes = [&](ScriptedMember& member, PageMask pages) {
+    const ReadSharedPagesRequest request{member.self, files_[0].view.snapshot, files_[0].GetFirstBlock(), pages};
+    return Run(member.peer_client.Call("host-0:7900", request, 5s))->fetched_bytes;
+  };
+  ScriptedMember& first = AddScriptedMember("first");
+  EXPECT_EQ(count_fetched_bytes(first, 0b1), kSharedPageBytes);
+  EXPECT_EQ(count_fetched_bytes(first, 0b10), kSharedPageBytes);
+  EXPECT_EQ(count_fetched_bytes(AddScriptedMember("second"), 0b100), kSharedBlockBytes - 2 * kSharedPageBytes);
 }
 
 TEST_F(CacheGroupTest, OwnerServesOnlyHostsWithAConfirmedGrant) {

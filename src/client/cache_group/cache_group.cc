@@ -111,7 +111,7 @@ Task<Result<bool>> CacheGroup::RenewMembership() {
     ROWAN_CO_RETURN_IF_ERROR(co_await FetchServerList(rpc_client, membership->site, kJoinTimeout));
   }
 
-  membership->self = {ComputeChecksum(join_request_.address), ComputeChecksum(assignment.public_key)};
+  membership->self = {ComputeChecksum(join_request_.address), ComputeKeyId(assignment.public_key)};
   const auto directory = std::make_shared<PeerDirectory>(rpc_client.peer_directory());
   for (const CacheGroupMember& member : assignment.members) {
     // A member that claims a server's address must not change the name that is expected there.
@@ -134,9 +134,9 @@ void CacheGroup::RequestRenewal() {
   renewal_due_.NotifyAll();
 }
 
-void CacheGroup::RecordSiteRead(TimePoint start_time) {
+void CacheGroup::RecordServerRead(TimePoint start_time) {
   const TimePoint now = runtime_.Now();
-  policy_.RecordSiteRead(now - start_time, sites_.rpc_client().GetRoundTripTime(sites_.current_address()), now);
+  policy_.RecordServerRead(now - start_time, sites_.rpc_client().GetRoundTripTime(sites_.current_address()), now);
 }
 
 std::optional<uint64_t> CacheGroup::FindOwner(const SharedBlockId& block) {
@@ -150,10 +150,11 @@ bool CacheGroup::HasOwner(const ReleasedFile& file, uint64_t offset) {
 
 bool CacheGroup::DeclinesGuesses() const {
   const TimePoint now = runtime_.Now();
-  return policy_.IsActive(now) && now < membership_->expiry_time && peers_.HasUsablePeer() && !policy_.ShouldGuess();
+  return policy_.AreServersSaturated(now) && now < membership_->expiry_time && peers_.HasUsablePeer() &&
+         !policy_.ShouldGuess();
 }
 
-Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bool is_guess) {
+Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, SharedReadKind kind) {
   const TimePoint now = runtime_.Now();
   if (now >= membership_->expiry_time) co_return MakeError(ErrorCode::kUnavailable);
   if (membership_->site != sites_.current_address()) RequestRenewal();
@@ -168,14 +169,16 @@ Task<Result<BufferList>> CacheGroup::Read(ReleasedFile file, ByteRange range, bo
     }
     const ByteRange part{offset - block.GetOffset(),
                          std::min(end_offset, block.GetOffset() + kSharedBlockBytes) - offset};
-    reads.push_back(ReadBlock(
-        *owner_id, {membership_->self, file.reader->view().snapshot, block, GetPageMask(part), is_guess}, part));
+    const ReadSharedPagesRequest request{membership_->self, file.reader->view().snapshot, block, GetPageMask(part),
+                                         kind == SharedReadKind::kGuess};
+    reads.push_back(ReadBlock(*owner_id, request, part, kind == SharedReadKind::kAwaited));
     offset += part.length;
   }
   co_return co_await ConcatenateReads(std::move(reads));
 }
 
-Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range) {
+Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range,
+                                               bool is_awaited) {
   const TimePoint start_time = runtime_.Now();
   SharedPages response;
   bool is_hit = true;
@@ -187,7 +190,7 @@ Task<Result<BufferList>> CacheGroup::ReadBlock(uint64_t owner_id, ReadSharedPage
     if (!response.is_fetching || !response.pages.data.empty()) break;
   }
   // A failure is one member's, which is then suspended, and says nothing about the group.
-  if (!request.is_guess && !response.pages.data.empty()) {
+  if (is_awaited && !response.pages.data.empty()) {
     policy_.RecordPeerRead(runtime_.Now() - start_time, sites_.rpc_client().GetRoundTripTime(membership_->site),
                            is_hit);
   }

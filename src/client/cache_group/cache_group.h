@@ -22,6 +22,12 @@ struct CacheGroupOptions {
   std::function<Task<Result<LocalEndpoint>>(Address site)> find_local_endpoint;
 };
 
+enum class SharedReadKind : uint8_t {
+  kAwaited,  // A reader waits for it.
+  kStream,   // Continues a sequential read.
+  kGuess,    // The owner may decline to fetch it.
+};
+
 class CacheGroup {
  public:
   CacheGroup(ServerPool& sites, CacheGroupOptions options);
@@ -30,15 +36,18 @@ class CacheGroup {
   // Listens, and then joins in the background. After an error, it also keeps trying to listen.
   Task<Status> Start();
 
-  // `range` lies within the file. `is_guess` says that no reader waits for it. kNotFound if the owner lacks a guess,
-  // and kUnavailable if the caller should ask a site.
-  Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range, bool is_guess);
+  // `range` lies within the file. kNotFound if the owner lacks a guess, and kUnavailable if the caller should ask a
+  // server.
+  Task<Result<BufferList>> Read(ReleasedFile file, ByteRange range, SharedReadKind kind);
   // Whether Read would ask a member for the block at `offset`.
   bool HasOwner(const ReleasedFile& file, uint64_t offset);
-  // Whether the group is in use, and too busy for guesses.
+  // Whether the group has spare capacity for guesses.
+  bool AcceptsGuesses() const { return policy_.ShouldGuess(); }
+  // Whether both the group and the servers are too busy for guesses.
   bool DeclinesGuesses() const;
-  // Call it after each read from a site.
-  void RecordSiteRead(TimePoint start_time);
+  void SetHasGateways(bool has_gateways) { policy_.SetHasGateways(has_gateways); }
+  // Call it after each awaited read from a site or a gateway.
+  void RecordServerRead(TimePoint start_time);
 
  private:
   Task<Status> Listen();
@@ -49,7 +58,8 @@ class CacheGroup {
   // Returns nullopt if `block` is not shared.
   std::optional<uint64_t> FindOwner(const SharedBlockId& block);
   // `range` is relative to the block.
-  Task<Result<BufferList>> ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range);
+  Task<Result<BufferList>> ReadBlock(uint64_t owner_id, ReadSharedPagesRequest request, ByteRange range,
+                                     bool is_awaited);
   Task<SharedPages> ReadOwnedPages(ReadSharedPagesRequest request);
 
   ServerPool& sites_;

@@ -10,6 +10,8 @@ constexpr size_t kCapacityBytes = 256 * kMiB;
 // A Block with its proof.
 constexpr size_t kBlockOverheadBytes = 3 * kKiB;
 constexpr Duration kIdleTimeout = 10min;
+// A block takes about six fetches if it is filled by the tile, and each delays a reader and costs the site a message.
+constexpr int kWholeBlockCallerCount = 2;
 constexpr int kPopularCallerCount = 4;
 constexpr uint64_t kMaxFetchingBytes = 16 * kMiB;
 // Each byte that the site sends without queueing permits this many bytes that no reader waits for.
@@ -70,12 +72,11 @@ Task<Result<SharedPages>> OwnedBlocks::ReadPages(ReadSharedPagesRequest request)
 PageMask OwnedBlocks::ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block) {
   const TimePoint now = runtime_.Now();
   if (request.caller.key_id != key_id_ || now < fetch_resume_time_ || fetching_bytes_ >= kMaxFetchingBytes) return 0;
-  const PageMask awaited_pages = request.is_guess ? 0 : request.pages & ~block.present_pages;
   const PageMask missing_pages = request.block.GetAllPages() & ~block.present_pages;
-  const uint64_t guessed_bytes = request.block.CountBytes(missing_pages & ~awaited_pages);
-  if (std::popcount(block.caller_bits) < kPopularCallerCount || guessed_bytes > guess_allowance_bytes_) {
-    return awaited_pages;
-  }
+  const int caller_count = std::popcount(block.caller_bits);
+  if (!request.is_guess) return caller_count < kWholeBlockCallerCount ? request.pages & missing_pages : missing_pages;
+  const uint64_t guessed_bytes = request.block.CountBytes(missing_pages);
+  if (caller_count < kPopularCallerCount || guessed_bytes > guess_allowance_bytes_) return 0;
   guess_allowance_bytes_ -= guessed_bytes;
   return missing_pages;
 }

@@ -1,8 +1,8 @@
 // The blocks that a host keeps for its cache group. They have their own memory, so they displace nothing from the
 // host's other caches. All come from the group's site, which has confirmed that they are of the channel (I20).
 //
-// A page is fetched once for all who ask. Until a block is popular, only the pages that readers wait for are fetched,
-// so the site sends no more than it would without the group.
+// A page is fetched once for all who ask. Until a second member asks for a block, only the pages that a reader waits
+// for are fetched, so that the site sends no more of an unshared file than it would without the group.
 #pragma once
 
 #include <array>
@@ -34,7 +34,7 @@ class OwnedBlocks {
     WaitQueue fetch_ended;
   };
 
-  // Zero if the request is declined. The pages that no reader waits for are charged to `guess_allowance_bytes_`.
+  // Zero if the request is declined. A guess is charged to `guess_allowance_bytes_`.
   PageMask ChoosePagesToFetch(const ReadSharedPagesRequest& request, const Block& block);
   Task<> FetchPages(ReadProvenPagesRequest request, std::shared_ptr<Block> block);
   Task<> DropBlocksWhenIdle();

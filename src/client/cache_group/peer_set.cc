@@ -11,6 +11,8 @@ constexpr Duration kSilenceTimeout = 300ms;
 constexpr Duration kFirstProbeTimeout = 2s;
 // Bounds the handshakes that compete with the mount's requests.
 constexpr size_t kMaxFirstProbeCount = 8;
+// Most of a host's links to its peers are idle, and a ping costs four packets.
+constexpr Duration kKeepaliveInterval = RpcServerOptions::kIdleTimeout * 3 / 4;
 constexpr Duration kMinGroupProbeInterval = 5s;
 constexpr Duration kMinSuspension = 500ms;
 constexpr Duration kMaxSuspension = 1min;
@@ -31,7 +33,9 @@ uint64_t ComputeRank(uint64_t member_id, uint64_t placement_hash) {
 
 PeerSet::Peer::Peer(Runtime& runtime, const CacheGroupMember& group_member)
     : member(group_member),
-      rpc_client(runtime, {.server_role = member.role, .opens_bulk_connections = false}),
+      rpc_client(
+          runtime,
+          {.server_role = member.role, .opens_bulk_connections = false, .keepalive_interval = kKeepaliveInterval}),
       resume_time(runtime.Now()) {}
 
 PeerSet::PeerSet(Runtime& runtime) : runtime_(runtime), probe_permits_(kMaxFirstProbeCount) {}

@@ -1,6 +1,7 @@
 #include "client/cache_group/sharing_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rowan {
 namespace {
@@ -15,8 +16,12 @@ constexpr Duration kCongestionDuration = 1min;
 constexpr double kMinEfficientHitRatio = 0.7;
 constexpr double kAveragedHitCount = 256;
 constexpr int kAveragedResponseCount = 16;
-// The group and the site each keep this much of kMaxThreshold, which keeps their averages current.
-constexpr uint64_t kSampledThreshold = 8;
+// The group and the servers each keep this much of kMaxThreshold, which keeps their averages current.
+constexpr uint64_t kSampledThreshold = 16;
+constexpr uint64_t kSaturationThreshold = 96;
+// A peer's response time omits the delay that serving adds to its own tasks, so it must be below this part of the
+// servers' response time.
+constexpr int kMaxPeerTimePercent = 85;
 // The group has spare capacity once this many reads in a row have taken less than two round trips and this delay.
 constexpr uint64_t kIdleGroupReadCount = 64;
 constexpr Duration kMaxPeerQueueingDelay = 500us;
@@ -35,6 +40,16 @@ bool SharingPolicy::ShouldShare(uint64_t placement_hash, TimePoint now) const {
   return IsActive(now) && placement_hash % kMaxThreshold < threshold_;
 }
 
+bool SharingPolicy::AreServersSaturated(TimePoint now) const {
+  return IsActive(now) && threshold_ > kSaturationThreshold;
+}
+
+void SharingPolicy::SetHasGateways(bool has_gateways) {
+  if (std::exchange(has_gateways_, has_gateways) != has_gateways) {
+    threshold_ = has_gateways ? kSampledThreshold : kMaxThreshold;
+  }
+}
+
 bool SharingPolicy::ShouldGuess() const { return consecutive_fast_read_count_ >= kIdleGroupReadCount; }
 
 void SharingPolicy::RecordPeerRead(Duration response_time, Duration round_trip_time, bool is_hit) {
@@ -45,8 +60,8 @@ void SharingPolicy::RecordPeerRead(Duration response_time, Duration round_trip_t
   consecutive_fast_read_count_ = is_fast ? consecutive_fast_read_count_ + 1 : 0;
 }
 
-void SharingPolicy::RecordSiteRead(Duration response_time, Duration round_trip_time, TimePoint now) {
-  AddSample(site_response_time_, response_time);
+void SharingPolicy::RecordServerRead(Duration response_time, Duration round_trip_time, TimePoint now) {
+  AddSample(server_response_time_, response_time);
   UpdateThreshold();
   const bool is_slow = IsSiteReadSlow(response_time, round_trip_time);
   slow_read_count_ = std::clamp(slow_read_count_ + (is_slow ? 1 : -1), 0, kCongestedReadCount);
@@ -54,9 +69,10 @@ void SharingPolicy::RecordSiteRead(Duration response_time, Duration round_trip_t
 }
 
 void SharingPolicy::UpdateThreshold() {
-  if (hit_ratio_ >= kMinEfficientHitRatio) {
+  const bool is_group_faster = peer_response_time_ * 100 < server_response_time_ * kMaxPeerTimePercent;
+  if (!has_gateways_ && hit_ratio_ >= kMinEfficientHitRatio) {
     threshold_ = std::min(threshold_ + 1, kMaxThreshold);
-  } else if (peer_response_time_ < site_response_time_ && threshold_ < kMaxThreshold - kSampledThreshold) {
+  } else if (is_group_faster && threshold_ < kMaxThreshold - kSampledThreshold) {
     ++threshold_;
   } else if (threshold_ > kSampledThreshold) {
     --threshold_;

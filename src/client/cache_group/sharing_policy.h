@@ -1,8 +1,9 @@
-// Decides which blocks a host asks its cache group for. A peer costs a hop and a verification, which pay only if the
-// site is short of capacity or the members read the same bytes (journal/cache-groups.md).
+// Decides which blocks a host asks its cache group for. A read from a peer costs the hosts about twice the CPU time of
+// one from a server, so it pays only while the servers are short of capacity (journal/cache-groups.md).
 //
 // The shared blocks are those whose placement hash is below a threshold, so hosts with similar thresholds agree on
-// them. The threshold rises while the group has most of what is asked for, or answers sooner than the site.
+// them. The threshold rises while the group answers sooner than the servers. A host without gateways starts at the
+// maximum, and stays there while the group has most of what is asked for, because its site is its only server.
 #pragma once
 
 #include <cstdint>
@@ -19,30 +20,36 @@ class SharingPolicy {
   // So many hosts saturate their site when they start together, before any of them could measure it.
   static constexpr uint64_t kCrowdedSiteMemberCount = 32;
 
-  // Whether the site is crowded or has lately been congested. Otherwise the host uses no peer.
-  bool IsActive(TimePoint now) const { return is_site_crowded_ || now < congestion_end_time_; }
   // `placement_hash` is the same on all hosts.
   bool ShouldShare(uint64_t placement_hash, TimePoint now) const;
-  // Whether to fetch blocks that no reader waits for. They cost CPU time on two hosts, which delays other members'
-  // reads.
+  // Whether the group takes so many reads that a guess at the site would displace a read.
+  bool AreServersSaturated(TimePoint now) const;
+  // Whether to ask the group for blocks that no reader waits for. They cost CPU time on two hosts, which delays other
+  // members' reads.
   bool ShouldGuess() const;
 
   void SetSiteMemberCount(uint64_t count) { is_site_crowded_ = count >= kCrowdedSiteMemberCount; }
-  // These are only for reads that are not guesses. `is_hit` says that the read has caused no fetch from the site.
-  void RecordSiteRead(Duration response_time, Duration round_trip_time, TimePoint now);
+  // Whether gateways can take the reads that the site has no capacity for.
+  void SetHasGateways(bool has_gateways);
+  // These are only for reads that a reader waits for. A server is the site or a gateway. `is_hit` says that the read
+  // has caused no fetch from the site.
+  void RecordServerRead(Duration response_time, Duration round_trip_time, TimePoint now);
   void RecordPeerRead(Duration response_time, Duration round_trip_time, bool is_hit);
 
  private:
-  static constexpr uint64_t kMaxThreshold = 128;
+  static constexpr uint64_t kMaxThreshold = 512;
 
+  // Whether the site is crowded or has lately been congested. Otherwise the host uses no peer.
+  bool IsActive(TimePoint now) const { return is_site_crowded_ || now < congestion_end_time_; }
   void UpdateThreshold();
 
   bool is_site_crowded_ = false;
+  bool has_gateways_ = false;
   int slow_read_count_ = 0;
   TimePoint congestion_end_time_ = TimePoint::min();
   uint64_t threshold_ = kMaxThreshold;
   // Moving averages.
-  Duration site_response_time_{};
+  Duration server_response_time_{};
   Duration peer_response_time_{};
   double hit_ratio_ = 1;
   uint64_t consecutive_fast_read_count_ = 0;

@@ -121,10 +121,10 @@ struct ReadProvenPagesRequest {
   size_t GetMaxReplySize() const { return std::popcount(pages) * kSharedPageBytes; }
 };
 
-// Who asks another member. Both fields are checksums.
+// Who asks another member.
 struct CacheGroupCaller {
-  uint64_t member_id = 0;  // Of CacheGroupMember::address.
-  uint64_t key_id = 0;     // Of CacheGroupAssignment::public_key.
+  uint64_t member_id = 0;  // The checksum of CacheGroupMember::address.
+  uint64_t key_id = 0;     // ComputeKeyId of CacheGroupAssignment::public_key.
 };
 
 // Succeeds if the member would serve `caller`.

@@ -7,7 +7,7 @@ namespace {
 
 int CountSharedBlocks(const SharingPolicy& policy) {
   int count = 0;
-  for (uint64_t hash = 0; hash < 128; ++hash) count += policy.ShouldShare(hash, TimePoint()) ? 1 : 0;
+  for (uint64_t hash = 0; hash < 512; ++hash) count += policy.ShouldShare(hash, TimePoint()) ? 1 : 0;
   return count;
 }
 
@@ -15,7 +15,7 @@ int CountSharedBlocks(const SharingPolicy& policy) {
 void RecordReads(SharingPolicy& policy, Duration peer_time, Duration site_time, int miss_interval) {
   for (int index = 0; index < 1000; ++index) {
     policy.RecordPeerRead(peer_time, 1ms, /*is_hit=*/index % miss_interval != 0);
-    policy.RecordSiteRead(site_time, 1ms, TimePoint());
+    policy.RecordServerRead(site_time, 1ms, TimePoint());
   }
 }
 
@@ -23,20 +23,33 @@ TEST(SharingPolicyTest, GroupWithFewHitsIsUsedOnlyWhileItIsFasterThanTheSite) {
   SharingPolicy policy;
   EXPECT_EQ(CountSharedBlocks(policy), 0);
   policy.SetSiteMemberCount(160);
-  EXPECT_EQ(CountSharedBlocks(policy), 128);
+  EXPECT_EQ(CountSharedBlocks(policy), 512);
   RecordReads(policy, 3ms, 2ms, /*miss_interval=*/3);
-  EXPECT_EQ(CountSharedBlocks(policy), 8);
+  EXPECT_EQ(CountSharedBlocks(policy), 16);
   RecordReads(policy, 3ms, 4ms, /*miss_interval=*/3);
-  EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(119, 120));
+  EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(495, 496));
 }
 
 TEST(SharingPolicyTest, GroupWithManyHitsIsUsedEvenIfItIsSlower) {
   SharingPolicy policy;
   policy.SetSiteMemberCount(160);
   RecordReads(policy, 3ms, 2ms, /*miss_interval=*/1);
-  EXPECT_EQ(CountSharedBlocks(policy), 8);
+  EXPECT_EQ(CountSharedBlocks(policy), 16);
   RecordReads(policy, 3ms, 2ms, /*miss_interval=*/4);
-  EXPECT_EQ(CountSharedBlocks(policy), 128);
+  EXPECT_EQ(CountSharedBlocks(policy), 512);
+}
+
+TEST(SharingPolicyTest, HostWithGatewaysUsesTheGroupOnlyWhileItIsClearlyFaster) {
+  SharingPolicy policy;
+  policy.SetSiteMemberCount(160);
+  policy.SetHasGateways(true);
+  EXPECT_EQ(CountSharedBlocks(policy), 16);
+  RecordReads(policy, 3ms, 6ms, /*miss_interval=*/100);
+  EXPECT_THAT(CountSharedBlocks(policy), testing::AnyOf(495, 496));
+  EXPECT_TRUE(policy.AreServersSaturated(TimePoint()));
+  RecordReads(policy, 3ms, 3200us, /*miss_interval=*/100);
+  EXPECT_EQ(CountSharedBlocks(policy), 16);
+  EXPECT_FALSE(policy.AreServersSaturated(TimePoint()));
 }
 
 TEST(SharingPolicyTest, HostsGuessOnlyWhileTheGroupAnswersAtOnce) {
