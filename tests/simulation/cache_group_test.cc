@@ -219,6 +219,16 @@ TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesAtTheSite) {
   EXPECT_EQ(cluster_.GetMetric("cache_group_suspensions_total"), 0);
 }
 
+TEST_F(CacheGroupTest, PeerThatIsSlowFromItsFirstProbeOnIsNotUsed) {
+  constexpr size_t kSlowCount = 8;
+  AddHosts(kSlowCount);
+  for (const SharingHost& host : hosts_)
+    cluster_.simulator().SetHostLink(host.machine.name(), {.round_trip_time = 150ms});
+  AddHosts(kCrowdSize - kSlowCount);
+  EXPECT_LT(Run(ReadOnHosts(kSlowCount)), 100ms);
+  EXPECT_GT(CountPeerReads(), 0);
+}
+
 TEST_F(CacheGroupTest, HostsOfOneNamespaceDoNotServeEachOther) {
   AddHosts(kCrowdSize, /*namespace_id=*/0);
   EXPECT_GE(CountSiteCopies(kCrowdSize - 3), 3);

@@ -169,10 +169,12 @@ Task<> PeerSet::ProbeUntilUsable(Peer& peer) {
     const Result<Empty> response =
         co_await peer.rpc_client.Call(peer.member.address, ProbeMemberRequest{self_}, kFirstProbeTimeout,
                                       peer.is_usable ? kSilenceTimeout : Duration::max());
-    // The first probe of a link includes the handshake.
-    const bool is_slow = (peer.is_usable || peer.slow_response_count > 0) && IsSlow(runtime_.Now() - start_time);
+    const bool is_slow = IsSlow(runtime_.Now() - start_time);
     if (is_slow && response.ok()) {
+      // The first probe of a link includes the handshake, so a second one decides.
+      const bool is_first_probe = !peer.is_usable && peer.slow_response_count == 0;
       peer.slow_response_count = std::max(peer.slow_response_count, 1);
+      if (is_first_probe) continue;
       if (peer.is_usable) ProbeGroup();
     }
     if (response.ok() && !is_slow) {
