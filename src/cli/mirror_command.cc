@@ -126,8 +126,9 @@ class MirrorProcess {
     std::string text = fmt::format("Mirrored version {} of {}: {}.", result.source_version, volume.name,
                                    FormatProgress(update.progress, elapsed_time));
     if (!result.skipped_snapshots.empty()) {
-      text += fmt::format(" Snapshots whose names the mirror uses itself, or whose versions it has passed: {}.",
-                          fmt::join(result.skipped_snapshots, ", "));
+      text +=
+          fmt::format(" Snapshots not copied, because the mirror uses their names or has passed their versions: {}.",
+                      fmt::join(result.skipped_snapshots, ", "));
     }
     progress_line_.Update("");
     PrintResult(options_, json, text);

@@ -109,7 +109,8 @@ class MirrorUpdate {
                           target_.name);
     }
     if (status.mirror->is_promoted) {
-      co_return MakeError(ErrorCode::kNotPermitted, "the mirror has been promoted, and is never overwritten");
+      co_return MakeError(ErrorCode::kNotPermitted,
+                          "the mirror has been promoted, and only `rowan mirror --resync` overwrites it");
     }
     status_ = *status.mirror;
     co_return Status();
