@@ -222,8 +222,9 @@ TEST_F(CacheGroupTest, ReadersDoNotRepeatAFetchThatQueuesAtTheSite) {
 TEST_F(CacheGroupTest, PeerThatIsSlowFromItsFirstProbeOnIsNotUsed) {
   constexpr size_t kSlowCount = 8;
   AddHosts(kSlowCount);
-  for (const SharingHost& host : hosts_)
+  for (const SharingHost& host : hosts_) {
     cluster_.simulator().SetHostLink(host.machine.name(), {.round_trip_time = 150ms});
+  }
   AddHosts(kCrowdSize - kSlowCount);
   EXPECT_LT(Run(ReadOnHosts(kSlowCount)), 100ms);
   EXPECT_GT(CountPeerReads(), 0);
