@@ -1,6 +1,7 @@
 #include "meta/compaction_pacer.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace rowan {
@@ -78,6 +79,12 @@ double CompactionPacer::GetUrgency() const {
 size_t CompactionPacer::GetWindowBytes() const {
   const auto window_bytes = static_cast<uint64_t>(std::lerp(kLazyWindowBytes, kEagerWindowBytes, GetUrgency()));
   return std::clamp(free_bytes_ / kFreeBytesPerWindowByte, kMinWindowBytes, window_bytes);
+}
+
+size_t CompactionPacer::GetConcurrentStepCount() const {
+  if (store_fill_ <= kLazyStoreFill) return 1;
+  return std::bit_floor(
+      std::clamp<size_t>(free_bytes_ / kFreeBytesPerWindowByte / GetWindowBytes(), 1, kMaxConcurrentStepCount));
 }
 
 Duration CompactionPacer::GetPause(Duration step_duration) const {

@@ -8,6 +8,8 @@ namespace rowan {
 
 class CompactionPacer {
  public:
+  static constexpr size_t kMaxConcurrentStepCount = 4;
+
   // `data_fragment_count` is the layout of new large objects.
   void RecordFills(std::span<const StoreFill> fills, uint32_t data_fragment_count = 1);
   // Call it after each round of periodic compaction.
@@ -24,8 +26,10 @@ class CompactionPacer {
   // True if the copies since the last RecordFills may have taken the free space that it reported.
   bool NeedsNewFills() const;
   bool HasRelocatedSince(TimePoint time) const { return pending_bytes_ > 0 && last_relocation_time_ >= time; }
-  // The limit on the payload in flight.
+  // The limit on the payload of one step.
   size_t GetWindowBytes() const;
+  // A power of two. A step mostly waits for busy stores, so one at a time cannot keep up with a peak load.
+  size_t GetConcurrentStepCount() const;
   // The pause after a step that took `step_duration`: as long as the step up to kLazyStoreFill, and none from
   // kEagerStoreFill on.
   Duration GetPause(Duration step_duration) const;

@@ -31,14 +31,18 @@ VolumeId GetVolume(const CompactionCandidate& candidate) { return candidate.exte
 // Each result is for one new object.
 std::vector<std::vector<CompactionCandidate>> PackCandidates(std::vector<CompactionCandidate> candidates) {
   std::vector<std::vector<CompactionCandidate>> batches;
-  size_t batch_bytes = 0;
-  for (CompactionCandidate& candidate : candidates) {
-    batch_bytes += SumLengths(candidate);
-    if (batches.empty() || batch_bytes > kMaxPackedBytes || GetVolume(candidate) != GetVolume(batches.back().front())) {
-      batches.emplace_back();
-      batch_bytes = SumLengths(candidate);
+  // The bytes that only snapshots hold die together with them, so they get objects of their own.
+  for (const bool is_history : {false, true}) {
+    size_t batch_bytes = kMaxPackedBytes;
+    for (CompactionCandidate& candidate : candidates) {
+      if (candidate.is_history != is_history) continue;
+      batch_bytes += SumLengths(candidate);
+      if (batch_bytes > kMaxPackedBytes || GetVolume(candidate) != GetVolume(batches.back().front())) {
+        batches.emplace_back();
+        batch_bytes = SumLengths(candidate);
+      }
+      batches.back().push_back(std::move(candidate));
     }
-    batches.back().push_back(std::move(candidate));
   }
   return batches;
 }
@@ -120,8 +124,10 @@ Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
   };
   Candidates candidates;
   size_t candidate_bytes = 0;
+  TaskGroup steps;
   for (bool has_more_work = true; has_more_work || !candidates.empty();) {
-    std::optional<Semaphore::Permit> lock = co_await pass_mutex_.Acquire();
+    const size_t step_count = pacer_.GetConcurrentStepCount();
+    Semaphore::Permit permit = co_await step_permits_.Acquire(CompactionPacer::kMaxConcurrentStepCount / step_count);
     const TimePoint start_time = runtime.Now();
     const Limits limits{.window_bytes = pacer_.GetWindowBytes(),
                         .uses_reserve = pacer_.MayUseReserve(),
@@ -145,20 +151,31 @@ Task<Status> Compactor::RunPeriodicPass(bool is_regular) {
       candidate_bytes -= length;
     }
     candidates.erase(candidates.begin(), candidates.begin() + std::ssize(step_candidates));
-    const uint64_t relocated_bytes = co_await RelocateAll(std::move(step_candidates), limits);
-    pacer_.RecordRound(runtime.Now(), relocated_bytes);
-    lock.reset();
-    if (pacer_.NeedsPromptDeletion(runtime.Now())) {
-      std::ignore = co_await collector_.Collect(std::min(kShortGracePeriod, options_.deletion_grace_period));
-    }
+    steps.Spawn(RunPeriodicStep(std::move(step_candidates), limits, std::move(permit)));
+    if (step_count == 1) co_await steps.Join();
     co_await runtime.Sleep(pacer_.GetPause(runtime.Now() - start_time));
     if (pacer_.NeedsNewFills()) co_await WaitUntil(runtime, fills_refreshed_, runtime.Now() + kFillRefreshInterval);
   }
+  co_await steps.Join();
+  ++runtime.metrics().GetValue("shard_compaction_passes_total");
   co_return {};
 }
 
+Task<> Compactor::RunPeriodicStep(Candidates candidates, Limits limits, Semaphore::Permit /*permit*/) {
+  const uint64_t relocated_bytes = co_await RelocateAll(std::move(candidates), limits);
+  pacer_.RecordRound(context_.runtime.Now(), relocated_bytes);
+  if (prompt_deletion_.size() == 0) prompt_deletion_.Spawn(DeletePromptly());
+}
+
+Task<> Compactor::DeletePromptly() {
+  while (pacer_.NeedsPromptDeletion(context_.runtime.Now())) {
+    std::ignore = co_await collector_.Collect(std::min(kShortGracePeriod, options_.deletion_grace_period));
+    co_await context_.runtime.Sleep(kShortGracePeriod / 4);
+  }
+}
+
 Task<Result<GarbageReport>> Compactor::Compact(CompactionMode mode) {
-  const Semaphore::Permit lock = co_await pass_mutex_.Acquire();
+  const Semaphore::Permit lock = co_await step_permits_.Acquire(CompactionPacer::kMaxConcurrentStepCount);
   const bool is_urgent = mode == CompactionMode::kUrgent;
   GarbageReport report{.has_more_work = true};
   for (const TimePoint deadline = context_.runtime.Now() + kMaxRoundDuration; context_.runtime.Now() < deadline;) {

@@ -40,6 +40,8 @@ class Compactor {
   Task<> Run();
   Task<> RefreshFills();
   Task<Status> RunPeriodicPass(bool is_regular);
+  Task<> RunPeriodicStep(Candidates candidates, Limits limits, Semaphore::Permit permit);
+  Task<> DeletePromptly();
   // Returns the number of bytes moved. What fails is left to the next pass.
   Task<uint64_t> RelocateAll(Candidates candidates, Limits limits);
   // Moves `candidates`, which are of one volume, into one new object. Returns the number of bytes moved.
@@ -54,7 +56,8 @@ class Compactor {
   CompactionPacer pacer_;
   WaitQueue fills_refreshed_;
   bool is_behind_ = false;
-  Semaphore pass_mutex_{1};
+  Semaphore step_permits_{CompactionPacer::kMaxConcurrentStepCount};
+  TaskGroup prompt_deletion_;
   TaskGroup tasks_;
 };
 

@@ -27,6 +27,7 @@ class ShardStateMachine final : public StateMachine {
     const auto* commit = command.ok() ? std::get_if<CommitCommand>(&command->operation) : nullptr;
     if (commit == nullptr) return;
     for (const Mutation& mutation : commit->mutations) state_->queries().TouchRecords(mutation);
+    for (const Relocation& relocation : commit->relocations) state_->queries().TouchRecords(relocation);
   }
 
   void FlushCaches() override { state_->FlushCaches(); }

@@ -218,7 +218,8 @@ Task<Status> LogCompactor::RelocateRuns(std::vector<Run> runs) {
     }
     const CachePolicy policy = segments_.segments().at(runs[run_index].front().location.segment).policy;
     for (auto next_blocks = blocks[run_index]->begin(); const LogRecord& record : runs[run_index]) {
-      relocations.push_back(writer_.Append(record.object, *next_blocks++, record.location, policy));
+      relocations.push_back(
+          writer_.Append(record.object, *next_blocks++, record.location, policy, /*is_survivor=*/true));
       relocation_bytes_ += record.location.GetRecordBytes();
     }
   }

@@ -25,10 +25,10 @@ LogWriter::LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentS
 }
 
 Future<Status> LogWriter::Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
-                                 CachePolicy policy) {
+                                 CachePolicy policy, bool is_survivor) {
   const LogRecord record{object, {.size = static_cast<uint32_t>(GetDecodedSize(blocks.size()))}};
   Stream& stream = streams_[(policy == CachePolicy::kUncached ? kUncachedBit : 0) | (IsBulk(record) ? kBulkBit : 0) |
-                            (source ? kSurvivorBit : 0)];
+                            (is_survivor ? kSurvivorBit : 0)];
   queued_bytes_ += record.location.GetRecordBytes();
   stream.queue.push_back({record, std::move(blocks), source});
   stream.record_queued.NotifyAll();

@@ -3,8 +3,8 @@
 //
 // Each stream has its own active segment. Standby copies and parity bypass the page cache, so that a
 // put does not wait for the slower streams that keep the rest in memory for readers. And short records are apart from
-// bulk data, so that they never wait for its batch, and do not pin its segments. The survivors of compaction are
-// apart from new records, most of which die much sooner.
+// bulk data, so that they never wait for its batch, and do not pin its segments. The survivors of this log's or a
+// shard's compaction are apart from new records, most of which die much sooner.
 #pragma once
 
 #include <array>
@@ -27,8 +27,8 @@ class LogWriter {
   LogWriter(Runtime& runtime, const ObjectLogOptions& options, SegmentSet& segments, ObjectIndex& index);
 
   // With `source`, a relocation: it takes effect only if the object is still there when the copy is durable.
-  Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source,
-                        CachePolicy policy);
+  Future<Status> Append(const ObjectId& object, Buffer blocks, std::optional<ObjectLocation> source, CachePolicy policy,
+                        bool is_survivor);
   // Closes the active segments, and starts no batch while the permit lasts.
   Task<Semaphore::Permit> Suspend();
   // True for an active segment, and for one that is being created.

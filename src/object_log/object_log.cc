@@ -214,7 +214,9 @@ struct ObjectLog::State {
         options.retains_recent_puts && kind == PutKind::kNew && IsBulkObject(object, GetDecodedSize(blocks.size()));
     const bool bypasses_page_cache = kind == PutKind::kStandby || (is_retained && recent_puts.HasHighHitRate());
     const CachePolicy policy = bypasses_page_cache ? CachePolicy::kUncached : CachePolicy::kCached;
-    const Status status = co_await writer.Append(object, blocks, std::nullopt, policy).Take();
+    const Status status =
+        co_await writer.Append(object, blocks, std::nullopt, policy, /*is_survivor=*/kind == PutKind::kRelocation)
+            .Take();
     if (status.ok() && is_retained) {
       recent_puts.Insert(object, std::move(blocks));
     }

@@ -57,6 +57,7 @@ class StoreService {
     const ObjectLogUsage usage = context_.log.GetUsage();
     report.capacity_bytes = usage.capacity_bytes;
     report.used_bytes = usage.live_bytes;
+    context_.runtime.metrics().GetValue("store_used_bytes") = usage.live_bytes;
     report.nominal_capacity_bytes = usage.nominal_capacity_bytes;
     const Status status = context_.log.status();
     const bool is_full = usage.live_bytes >= usage.capacity_bytes - usage.capacity_bytes / 20;

@@ -20,11 +20,12 @@ class PeriodicCompactionTest : public ScenarioTest {
     ASSERT_THAT(Run(client_->volume().Write({file_, offset}, Buffer::Copy(content_.substr(offset, length)))), IsOk());
   }
   void OverwriteAtRandom(uint64_t length) { Write(random_() % (content_.size() / length) * length, length); }
-  void CheckContent() {
-    for (uint64_t offset = 0; offset < content_.size(); offset += kMiB) {
-      const Result<BufferList> data = Run(client_->reader().Read(file_, {offset, kMiB}));
+  void CheckContent() { CheckContent(client_->reader(), content_); }
+  void CheckContent(ViewReader& reader, const std::string& expected) {
+    for (uint64_t offset = 0; offset < expected.size(); offset += kMiB) {
+      const Result<BufferList> data = Run(reader.Read(file_, {offset, kMiB}));
       ASSERT_THAT(data, IsOk());
-      ASSERT_TRUE(data->Flatten().view() == content_.substr(offset, kMiB)) << offset;
+      ASSERT_TRUE(data->Flatten().view() == expected.substr(offset, kMiB)) << offset;
     }
   }
 
@@ -61,6 +62,45 @@ TEST_F(PeriodicCompactionTest, DefragmentsAStreamedFileThatAPinHolds) {
   ASSERT_THAT(Run(client_->volume().Mutate(DeletePin{pin})), IsOk());
   EXPECT_THAT(WaitForCleanStorage(), IsOk());
   CheckContent();
+}
+
+TEST_F(PeriodicCompactionTest, RotatingSnapshotsKeepTheirContentButNoGarbage) {
+  StartCluster({.store_count = 3, .configure = [](NodeConfig& config) { config.store.capacity_bytes = 48 * kMiB; }});
+  CreateFile(8 * kMiB);
+  std::map<Version, std::string> contents;
+  for (int round = 0; round < 8; ++round) {
+    contents[Run(client_->volume().Mutate(CreatePin()))->version] = content_;
+    if (contents.size() > 2) {
+      ASSERT_THAT(Run(client_->volume().Mutate(DeletePin{contents.extract(contents.begin()).key()})), IsOk());
+    }
+    // Each write leaves a sixteenth of the previous object alive.
+    for (uint64_t offset = 0; offset < 2 * kMiB; offset += 16 * kKiB) {
+      Write(round % 3 * 2 * kMiB + offset, 256 * kKiB);
+      cluster_->RunFor(50ms);
+    }
+    // The gateway has cached these maps in the previous round.
+    for (const auto& [pin, expected] : contents) {
+      ViewReader reader(client_->pool(), {volume_.id, pin});
+      CheckContent(reader, expected);
+    }
+  }
+  CheckContent();
+  EXPECT_THAT(WaitForCleanStorage(), IsOk());
+}
+
+TEST_F(PeriodicCompactionTest, CachedMapOfACompactedSnapshotIsReplacedWhileAStoreIsDown) {
+  StartCluster({.gateway_count = 1, .configure = [](NodeConfig& config) { config.gateway.payload.cache_bytes = 0; }});
+  CreateFile(kMiB);
+  Write(0, kMiB / 2);
+  ViewReader reader(client_->pool(), {volume_.id, Run(client_->volume().Mutate(CreatePin()))->version});
+  const std::string expected = content_;
+  CheckContent(reader, expected);
+  Write(0, kMiB);
+  cluster_->RunFor(35s);
+  GetHost(cluster_->ListNodes(NodeKind::kStore).front()).CutPower();
+  ViewReader uncached_reader(client_->pool(), reader.view());
+  CheckContent(uncached_reader, expected);
+  EXPECT_GT(cluster_->GetMetric("gateway_read_restarts_total"), 0U);
 }
 
 }  // namespace

@@ -543,5 +543,19 @@ TEST_F(SiteTest, EveryRequestNeedsAChannelGrant) {
   EXPECT_THAT(Run(client.channel().Close()), HasCode(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(SiteTest, CompactionKeepsTheExtentsOfARelease) {
+  StartCluster(/*site_count=*/1);
+  WriteFiles(1);
+  const GetExtentsQuery query{Run(writer().reader().ResolvePath("file-0"))->inode, {0, kFileBytes}};
+  ASSERT_THAT(Run(writer().WritePattern(query.inode, {0, kFileBytes / 2}, /*write_id=*/1)), IsOk());
+  ASSERT_THAT(Run(writer().volume().Mutate(CloseFile{query.inode})), IsOk());
+  const ReleaseNumber number = Publish();
+  SimulatedClient& host = AddReader(cluster().ListNodes(NodeKind::kSite).front(), /*allows_failover=*/false);
+  ViewReader site_reader(host.pool(), GetView(host, number));
+  ViewReader gateway_reader(writer().pool(), GetView(host, number));
+  cluster().RunFor(35s);
+  EXPECT_EQ(Run(gateway_reader.RunQuery(query))->extents, Run(site_reader.RunQuery(query))->extents);
+}
+
 }  // namespace
 }  // namespace rowan

@@ -12,10 +12,9 @@ constexpr size_t kMaxSearchSteps = 8;
 
 static_assert(sizeof(ChunkExtent) == 32 && std::endian::native == std::endian::little);
 
-bool AreContiguous(const ChunkExtent& left, const ChunkExtent& right) {
-  return left.GetEndOffset() == right.offset && left.sequence == right.sequence &&
-         left.generation == right.generation && left.placement == right.placement &&
-         left.object_offset + left.length == right.object_offset;
+bool HaveSameSource(const ChunkExtent& left, const ChunkExtent& right) {
+  return left.sequence == right.sequence && left.generation == right.generation && left.placement == right.placement &&
+         left.object_offset - left.offset == right.object_offset - right.offset;
 }
 
 }  // namespace
@@ -25,6 +24,15 @@ ChunkExtent ChunkExtent::Create(uint32_t offset, const ObjectRange& source) {
   return {
       offset,         source.length, source.offset, static_cast<uint32_t>(object.placement.value()), object.generation,
       object.sequence};
+}
+
+ChunkExtent ChunkExtent::CreateClipped(uint64_t chunk_index, const Extent& extent) {
+  const uint64_t chunk_offset = chunk_index * kChunkBytes;
+  const uint64_t first_offset = std::max(extent.file_offset, chunk_offset);
+  ObjectRange source = extent.source;
+  source.offset += first_offset - extent.file_offset;
+  source.length = std::min(extent.GetEndOffset(), chunk_offset + kChunkBytes) - first_offset;
+  return Create(first_offset - chunk_offset, source);
 }
 
 ChunkExtent ChunkExtent::Clip(uint32_t begin, uint32_t end) const {
@@ -50,6 +58,18 @@ std::span<const ChunkExtent> Chunk::FindExtents(uint32_t begin, uint32_t end) co
   return {first, std::find_if(first, extents.end(), [&](const ChunkExtent& extent) { return extent.offset >= end; })};
 }
 
+void Chunk::VisitSharedParts(const ChunkExtent& extent, absl::FunctionRef<void(const ChunkExtent&)> visit) const {
+  for (const ChunkExtent& other : FindExtents(extent.offset, extent.GetEndOffset())) {
+    if (HaveSameSource(extent, other)) visit(extent.Clip(other.offset, other.GetEndOffset()));
+  }
+}
+
+uint32_t Chunk::CountSharedBytes(const ChunkExtent& extent) const {
+  uint32_t byte_count = 0;
+  VisitSharedParts(extent, [&](const ChunkExtent& part) { byte_count += part.length; });
+  return byte_count;
+}
+
 void Chunk::RemoveRange(uint32_t begin, uint32_t end, absl::FunctionRef<void(const ChunkExtent&)> on_removed) {
   const std::span<const ChunkExtent> overlapping = FindExtents(begin, end);
   if (overlapping.empty()) return;
@@ -64,7 +84,7 @@ void Chunk::RemoveRange(uint32_t begin, uint32_t end, absl::FunctionRef<void(con
 
 void Chunk::InsertExtent(const ChunkExtent& extent) {
   const auto next = std::ranges::upper_bound(extents, extent.offset, {}, &ChunkExtent::offset);
-  if (next != extents.begin() && AreContiguous(next[-1], extent)) {
+  if (next != extents.begin() && next[-1].GetEndOffset() == extent.offset && HaveSameSource(next[-1], extent)) {
     next[-1].length += extent.length;
   } else {
     extents.insert(next, extent);

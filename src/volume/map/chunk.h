@@ -38,6 +38,8 @@ struct ChunkExtent {
   uint64_t sequence = 0;
 
   static ChunkExtent Create(uint32_t offset, const ObjectRange& source);
+  // The part of `extent` in the chunk `chunk_index`, which it must overlap.
+  static ChunkExtent CreateClipped(uint64_t chunk_index, const Extent& extent);
   ObjectRange GetSource(VolumeId volume) const {
     return {{volume, generation, sequence, Placement(placement)}, object_offset, length};
   }
@@ -51,6 +53,9 @@ struct Chunk {
 
   // The extents that overlap [begin, end), a range within the chunk that is not empty.
   std::span<const ChunkExtent> FindExtents(uint32_t begin, uint32_t end) const;
+  // Visits the parts of `extent` that this chunk maps to the same bytes of the same object.
+  void VisitSharedParts(const ChunkExtent& extent, absl::FunctionRef<void(const ChunkExtent&)> visit) const;
+  uint32_t CountSharedBytes(const ChunkExtent& extent) const;
   // Exact if the chunk is full of equal-sized extents. Requires that it has extents.
   size_t EstimateExtentIndex(uint32_t offset) const { return uint64_t{offset} * extents.size() / kChunkBytes; }
   // Unmaps [begin, end), passing each part that was mapped to `on_removed`.

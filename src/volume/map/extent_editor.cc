@@ -123,25 +123,22 @@ void ExtentEditor::ChangeChunk(uint64_t index, uint32_t begin, uint32_t end, std
     volume_.compaction_hints.RecordChange(file_.id(), index);
   }
   std::optional<std::string> history_copy = map.CopyIfCovered(chunk);
-  if (history_copy) map.AddReferences(chunk.value);
+  if (history_copy) map.chunk_history().RetainVersion(chunk);
   VolumeHeader& header = volume_.header;
   header.fragmented_chunk_count -= chunk->extents.size() > kMaxUnfragmentedExtents;
 
   const bool is_removed = file_.IsChunkRemoved(index, chunk.value);
   chunk->RemoveRange(is_removed ? 0 : begin, is_removed ? kChunkBytes : end, [&](const ChunkExtent& extent) {
-    map.objects().RemoveReference(extent.GetSource(map.volume()));
+    map.chunk_history().CountRemoval(chunk, extent);
     file_.mapped_bytes -= extent.length;
     if (is_removed) file_.removed_bytes -= std::min<uint64_t>(file_.removed_bytes, extent.length);
     ++work_count_;
   });
-  const uint64_t chunk_offset = index * kChunkBytes;
   for (const Extent& extent : extents) {
-    const uint64_t first_offset = std::max(extent.file_offset, chunk_offset);
-    ObjectRange source = extent.source;
-    source.offset += first_offset - extent.file_offset;
-    source.length = std::min(extent.GetEndOffset(), chunk_offset + kChunkBytes) - first_offset;
-    chunk->InsertExtent(ChunkExtent::Create(first_offset - chunk_offset, source));
-    file_.mapped_bytes += source.length;
+    const ChunkExtent part = ChunkExtent::CreateClipped(index, extent);
+    map.chunk_history().CountInsertion(chunk, part);
+    chunk->InsertExtent(part);
+    file_.mapped_bytes += part.length;
   }
 
   header.fragmented_chunk_count += chunk->extents.size() > kMaxUnfragmentedExtents;

@@ -80,6 +80,10 @@ struct LiveVolume {
   }
   // False for a mirror or a demoted volume, whose clients read a snapshot that a relocation would not change.
   bool MayRelocateCoveredExtents() const { return !header.backup.visible_snapshot && !header.backup.is_demoted; }
+  // Whether a snapshot may keep the object that has `stamp` after a relocation of all its extents.
+  bool IsFrozen(Version stamp) {
+    return MayRelocateCoveredExtents() ? map.history().IsFrozen(stamp) : map.history().IsCovered(stamp);
+  }
   template <typename... Parts>
   Key MakeKey(VolumeTable table, const Parts&... parts) const {
     return MakeVolumeKey(map.volume(), table, parts...);

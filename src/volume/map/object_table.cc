@@ -43,6 +43,13 @@ void ObjectTable::RemoveReference(const ObjectRange& range) {
   cache_.Delete(record);
 }
 
+void ObjectTable::LowerStamp(const ObjectId& object, Version stamp) {
+  Cached<ObjectRecord>& record = Load(object);
+  if (record.stamp <= stamp) return;
+  record.stamp = stamp;
+  cache_.MarkDirty(record);
+}
+
 void ObjectTable::FreePayload(const ObjectId& object, const ObjectRecord& record) {
   if (record.role != ObjectRole::kForwarded) return observer_.HandleUnreferenced(object, record.size);
   RemoveReference(LoadForward(object));

@@ -1,5 +1,5 @@
-// Reference counts of one volume's objects: the bytes that all stored chunks name, live and in history. An object has a
-// record exactly while that count is positive, stamped as of its first reference.
+// Reference counts of one volume's objects: the bytes that the stored chunks name, as chunk_history.h counts them. An
+// object has a record exactly while that count is positive. Its stamp is at most that of any chunk that names it.
 //
 // A recoded object keeps its record and its count, but is dead on the stores. Its forward is a reference to the target.
 #pragma once
@@ -54,6 +54,8 @@ class ObjectTable {
     AddReference(range, object_size, ObjectRole::kPlain);
   }
   void RemoveReference(const ObjectRange& range);
+  // Call it after adding a reference from a history record that has `stamp`.
+  void LowerStamp(const ObjectId& object, Version stamp);
   // Sets or replaces the forward of the sealed `object`. Returns false unless it is referenced and fits `target`.
   bool Forward(const ObjectId& object, const StoredRange& target);
 

@@ -87,11 +87,11 @@ size_t AdvanceRemovalQueue(LiveVolume& volume) {
 
 bool HasRemovals(const VolumeHeader& header) { return header.removal_queue_begin < header.removal_queue_end; }
 
-size_t TouchObjects(LiveVolume& volume, const Chunk& chunk) {
-  for (const ChunkExtent& extent : chunk.extents) {
-    volume.map.objects().Load(extent.GetSource(volume.map.volume()).object);
+size_t TouchObjects(LiveVolume& volume, const Cached<Chunk>& chunk) {
+  for (const ChunkExtent& extent : chunk.value.extents) {
+    volume.map.chunk_history().TouchReference(chunk, extent.GetSource(volume.map.volume()).object);
   }
-  return 1 + chunk.extents.size();
+  return 1 + chunk.value.extents.size();
 }
 
 // Reads the inode `id` and the chunks that it loses next.
@@ -105,7 +105,7 @@ size_t TouchFile(LiveVolume& volume, InodeId id, size_t budget) {
   const RecordPage page = volume.map.history().List({RecordKind::kChunk, id, first_index},
                                                     {RecordKind::kChunk, id, kMaxInteger}, Version(), budget);
   for (auto next = page.records.begin(); next != page.records.end() && work_count < budget; ++next) {
-    work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index).value);
+    work_count += TouchObjects(volume, volume.map.Load<Chunk>(id, next->key.index));
   }
   return work_count;
 }
@@ -178,9 +178,11 @@ size_t TouchNextBatches(LiveVolume& volume, size_t budget) {
     work_count += CountNextInodes(volume, /*is_dry_run=*/true);
   }
   if (volume.map.history().HasSweeps() && work_count < budget) {
-    const auto touch_record = [&](const RecordKey& key, std::string_view payload) {
-      const bool has_objects = key.kind == RecordKind::kChunk && work_count < budget;
-      work_count += has_objects ? TouchObjects(volume, DecodeStored<Chunk>(volume.store(), payload)) : 1;
+    const auto touch_record = [&](std::string_view key, std::string_view value) {
+      if (work_count >= budget) return;
+      const ChunkVersion version = ChunkVersion::Decode(volume.store(), key, value);
+      volume.map.chunk_history().CountDeletion(version, /*is_dry_run=*/true);
+      work_count += 1 + version.chunk.extents.size();
     };
     volume.map.history().Sweep(budget - work_count, touch_record, /*is_dry_run=*/true);
   }

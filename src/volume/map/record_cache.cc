@@ -64,6 +64,11 @@ void RecordCache::UpdateCharge(CacheEntry& entry) {
   total_bytes_ += entry.charged_bytes_;
 }
 
+void RecordCache::Invalidate(const Key& key) {
+  // The entry stays in `clock_`. Without its key, its eviction does not remove a successor from `index_`.
+  if (auto node = index_.extract(key.view())) node.value()->key = Key();
+}
+
 void RecordCache::AdvanceClock() {
   std::unique_ptr<CacheEntry> entry = std::move(clock_.front());
   clock_.pop_front();

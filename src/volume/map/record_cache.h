@@ -99,6 +99,11 @@ class RecordCache {
     Write(entry);
   }
 
+  // These two are for the entries of tables that exist only in this cache: after a change of `entry`, and after a
+  // change of the stored record from which the entry `key` was read.
+  void UpdateCharge(CacheEntry& entry);
+  void Invalidate(const Key& key);
+
   // Flushes and evicts everything, after the store has been changed directly.
   void Clear() {
     while (total_bytes_ > 0) AdvanceClock();
@@ -130,7 +135,6 @@ class RecordCache {
   };
 
   CacheEntry& Insert(std::unique_ptr<CacheEntry> entry);
-  void UpdateCharge(CacheEntry& entry);
   void AdvanceClock();
 
   WriteBehindStore& store_;

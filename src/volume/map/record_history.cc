@@ -9,6 +9,22 @@ constexpr size_t kMaxPageBytes = kMiB;
 
 }  // namespace
 
+bool RecordHistory::IsFrozen(Version stamp) const {
+  if (!state_.first_sharing_stamp) return IsCovered(stamp);
+  return stamp && stamp <= state_.last_frozen_snapshot && HasSnapshotIn(stamp, state_.last_frozen_snapshot + 1);
+}
+
+void RecordHistory::BeginSharingReferences(Version snapshot) {
+  if (state_.first_sharing_stamp) return;
+  state_.first_sharing_stamp = snapshot + 1;
+  // No record says which of the earlier snapshots have been in a release.
+  state_.last_frozen_snapshot = GetNewestSnapshot();
+}
+
+void RecordHistory::FreezeSnapshot(Version snapshot) {
+  if (state_.first_sharing_stamp) state_.last_frozen_snapshot = std::max(state_.last_frozen_snapshot, snapshot);
+}
+
 void RecordHistory::AddSnapshotReference(Version snapshot) {
   ++state_.snapshots[snapshot];
   state_.stamp = std::max(state_.stamp, snapshot + 1);
@@ -105,7 +121,7 @@ void RecordHistory::MergeHistory(const RecordKey& begin, const RecordKey& end, V
 }
 
 size_t RecordHistory::Sweep(size_t max_count,
-                            absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted,
+                            absl::FunctionRef<void(std::string_view, std::string_view)> before_chunk_deletion,
                             bool is_dry_run) {
   HistorySweep& sweep = state_.sweeps.begin()->second;
   const std::vector<StoredPair> entries = ListStored(
@@ -117,8 +133,8 @@ size_t RecordHistory::Sweep(size_t max_count,
     const auto record_stamp = DecodeStored<Version>(store_, encoded_stamp);
     if (HasSnapshotIn(record_stamp, end_stamp)) continue;
     const Key history_key = MakeVolumeKey(volume_, VolumeTable::kHistory, key, end_stamp);
-    if (const std::optional<std::string> value = store_.Get(history_key)) {
-      on_deleted(key, SplitStamp(store_, *value).payload);
+    if (const auto value = key.kind == RecordKind::kChunk ? store_.Get(history_key) : std::nullopt) {
+      before_chunk_deletion(history_key, *value);
     }
     if (is_dry_run) {
       continue;
@@ -141,6 +157,19 @@ size_t RecordHistory::Sweep(size_t max_count,
 bool RecordHistory::HasSnapshotIn(Version begin, Version end) const {
   const auto found = state_.snapshots.lower_bound(begin);
   return found != state_.snapshots.end() && found->first < end;
+}
+
+std::vector<Version> RecordHistory::ListSnapshotsIn(Version begin, Version end) const {
+  std::vector<Version> snapshots;
+  for (auto next = state_.snapshots.lower_bound(begin); next != state_.snapshots.end() && next->first < end; ++next) {
+    snapshots.push_back(next->first);
+  }
+  return snapshots;
+}
+
+Version RecordHistory::FindSnapshotBefore(Version version) const {
+  const auto next = state_.snapshots.lower_bound(version);
+  return next == state_.snapshots.begin() ? Version() : std::prev(next)->first;
 }
 
 void RecordHistory::DeleteCreationEntry(const RecordKey& key, Version stamp) {

@@ -29,6 +29,12 @@ struct HistoryState {
   Version stamp{1};
   std::map<Version, uint64_t> snapshots;   // To the number of names and pins.
   std::map<Version, HistorySweep> sweeps;  // By deleted snapshot.
+
+  static constexpr size_t kBaseFieldCount = 3;
+  // The stamp after the first snapshot of feature version 3 (chunk_history.h). Version() before it, and in a replica.
+  Version first_sharing_stamp;
+  // Sites may have copies of the maps of the snapshots up to this one, so their extents never change.
+  Version last_frozen_snapshot;
 };
 
 struct Record {
@@ -54,6 +60,22 @@ class RecordHistory {
   Version GetNewestSnapshot() const { return state_.snapshots.empty() ? Version() : state_.snapshots.rbegin()->first; }
   // Whether a snapshot sees the live record that has `stamp`.
   bool IsCovered(Version stamp) const { return stamp && stamp <= GetNewestSnapshot(); }
+  // Whether a snapshot whose extents must not change may name the object that has `stamp`.
+  bool IsFrozen(Version stamp) const;
+  // Whether the chunk version that has `end_stamp` shares references with the next one (chunk_history.h).
+  bool SharesReferences(Version end_stamp) const {
+    return state_.first_sharing_stamp && end_stamp >= state_.first_sharing_stamp;
+  }
+  // These two consider the snapshots in [begin, end).
+  bool HasSnapshotIn(Version begin, Version end) const;
+  std::vector<Version> ListSnapshotsIn(Version begin, Version end) const;
+  // Returns the newest snapshot below `version`, or Version().
+  Version FindSnapshotBefore(Version version) const;
+
+  // Call it before adding the new `snapshot`. Only the first call has an effect. Requires feature version 3.
+  void BeginSharingReferences(Version snapshot);
+  // Call it before a site can read `snapshot`.
+  void FreezeSnapshot(Version snapshot);
 
   // Adds a name or pin to `snapshot`, which is an existing snapshot or else a new one of at least stamp(). Before a
   // new one, the caller must have flushed its cached changes to the store.
@@ -76,12 +98,11 @@ class RecordHistory {
 
   bool HasSweeps() const { return !state_.sweeps.empty(); }
   // Examines up to `max_count` history records, deletes the uncovered ones, and returns the number examined. A dry run
-  // calls `on_deleted` but changes nothing.
-  size_t Sweep(size_t max_count, absl::FunctionRef<void(const RecordKey&, std::string_view payload)> on_deleted,
+  // changes nothing. Both call `before_chunk_deletion` with the stored key and value of each uncovered chunk.
+  size_t Sweep(size_t max_count, absl::FunctionRef<void(std::string_view, std::string_view)> before_chunk_deletion,
                bool is_dry_run = false);
 
  private:
-  bool HasSnapshotIn(Version begin, Version end) const;
   void DeleteCreationEntry(const RecordKey& key, Version stamp);
   void MergeHistory(const RecordKey& begin, const RecordKey& end, Version snapshot, size_t max_count, RecordPage& page);
 

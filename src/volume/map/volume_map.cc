@@ -2,14 +2,6 @@
 
 namespace rowan::volume {
 
-void VolumeMap::AddReferences(const Chunk& chunk) {
-  for (const ChunkExtent& extent : chunk.extents) objects_.AddReference(extent.GetSource(volume()));
-}
-
-void VolumeMap::RemoveReferences(const Chunk& chunk) {
-  for (const ChunkExtent& extent : chunk.extents) objects_.RemoveReference(extent.GetSource(volume()));
-}
-
 void VolumeMap::CreateSnapshot(Version snapshot) {
   cache_.Flush();
   history_.AddSnapshotReference(snapshot);
@@ -18,11 +10,10 @@ void VolumeMap::CreateSnapshot(Version snapshot) {
 size_t VolumeMap::SweepHistory() {
   constexpr size_t kBatchSize = 64;
   size_t extent_count = 0;
-  const size_t record_count = history_.Sweep(kBatchSize, [&](const RecordKey& key, std::string_view payload) {
-    if (key.kind != RecordKind::kChunk) return;
-    const auto chunk = DecodeStored<Chunk>(store(), payload);
-    RemoveReferences(chunk);
-    extent_count += chunk.extents.size();
+  const size_t record_count = history_.Sweep(kBatchSize, [&](std::string_view key, std::string_view value) {
+    const ChunkVersion version = ChunkVersion::Decode(store(), key, value);
+    chunk_history_.CountDeletion(version);
+    extent_count += version.chunk.extents.size();
   });
   return 1 + record_count + extent_count;
 }

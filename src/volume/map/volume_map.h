@@ -4,6 +4,7 @@
 // always has the exact set of keys, and the exact values of every snapshot.
 #pragma once
 
+#include "volume/map/chunk_history.h"
 #include "volume/map/map_records.h"
 #include "volume/map/object_table.h"
 
@@ -21,7 +22,8 @@ class VolumeMap {
   VolumeMap(RecordCache& cache, VolumeId volume, MapState& state, ObjectObserver& observer)
       : cache_(cache),
         history_(cache.store(), volume, state.history),
-        objects_(cache, history_, state.objects, observer) {}
+        objects_(cache, history_, state.objects, observer),
+        chunk_history_(cache, history_, objects_) {}
   VolumeMap(const VolumeMap&) = delete;
 
   VolumeId volume() const { return history_.volume(); }
@@ -29,6 +31,7 @@ class VolumeMap {
   RecordCache& cache() { return cache_; }
   RecordHistory& history() { return history_; }
   ObjectTable& objects() { return objects_; }
+  ChunkHistory& chunk_history() { return chunk_history_; }
 
   // Returns the live record, which may be absent. A caller that changes it must then call Save or Delete.
   template <typename T>
@@ -96,9 +99,6 @@ class VolumeMap {
     cache_.Delete(record);
   }
 
-  void AddReferences(const Chunk& chunk);
-  void RemoveReferences(const Chunk& chunk);
-
   // `snapshot` is at least history().stamp(), and is added with one reference.
   void CreateSnapshot(Version snapshot);
   // Requires history().HasSweeps(). Returns the number of records and extents processed, at least 1.
@@ -112,6 +112,7 @@ class VolumeMap {
   RecordCache& cache_;
   RecordHistory history_;
   ObjectTable objects_;
+  ChunkHistory chunk_history_;
 };
 
 // The records and extents that one reclamation step may process. It is part of the state machine's definition, so all

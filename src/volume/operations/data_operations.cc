@@ -48,24 +48,6 @@ OperationResult WriteExtents(const OperationContext& context, Cached<Inode>& fil
   return MakeResult(file, range);
 }
 
-Status ValidateRelocation(const LiveVolume& volume, const Relocation& relocation) {
-  ROWAN_RETURN_IF_ERROR(ValidatePayload(volume, relocation.payload));
-  const std::vector<Extent>& extents = relocation.expected_extents;
-  if (extents.size() > kMaxExtentsPerOperation || SumLengths(extents) != relocation.payload.range.length) {
-    return MakeError(ErrorCode::kInvalidArgument, "relocation has {} extents of {} bytes, and a payload of {} bytes",
-                     extents.size(), SumLengths(extents), relocation.payload.range.length);
-  }
-  uint64_t end_offset = 0;
-  for (const Extent& extent : extents) {
-    ROWAN_RETURN_IF_ERROR(ValidateRange({extent.file_offset, extent.source.length}));
-    if (extent.file_offset < std::exchange(end_offset, extent.GetEndOffset())) {
-      return MakeError(ErrorCode::kInvalidArgument, "relocated extent at offset {} is out of order",
-                       extent.file_offset);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload) {
@@ -153,47 +135,6 @@ OperationResult ApplyOperation(const OperationContext& context, const CopyRange&
       WriteExtents(context, *target, range, extents, /*object_size=*/0, operation.clears_privilege_bits);
   if (result.ok()) context.volume.header.has_shared_extents = true;
   return result;
-}
-
-Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version) {
-  ROWAN_RETURN_IF_ERROR(ValidateRelocation(volume, relocation));
-  if (volume.header.backup.revert) {
-    return MakeError(ErrorCode::kConflict, "the volume is being reverted");
-  }
-  const Result<Cached<Inode>*> file = LoadFile(volume, relocation.inode);
-  if (!file.ok()) return {ErrorCode::kConflict, file.status().message};
-  Inode& inode = (*file)->value;
-  // Before feature version 3, a relocation applies whole or not at all, and moves nothing that a snapshot holds.
-  const bool may_apply_partly = feature_version >= kFeatureVersion3;
-  const bool may_move_covered = feature_version >= kFeatureVersion3 && volume.MayRelocateCoveredExtents();
-  std::vector<Extent> moved_extents;
-  ObjectRange copy = relocation.payload.range;
-  for (const Extent& expected : relocation.expected_extents) {
-    const std::vector<Extent> present =
-        volume.GetReader().ListExtents(inode, {expected.file_offset, expected.source.length});
-    if ((!may_apply_partly && present != std::vector{expected}) ||
-        (!may_move_covered &&
-         volume.map.history().IsCovered(volume.map.objects().Load(expected.source.object).stamp))) {
-      return MakeError(ErrorCode::kConflict, "extent at offset {} of inode {} has changed or is in a snapshot",
-                       expected.file_offset, inode.id());
-    }
-    for (const Extent& part : present) {
-      if (!HaveSameSource(part, expected) || moved_extents.size() == kMaxExtentsPerOperation) continue;
-      const uint32_t offset = copy.offset + (part.source.offset - expected.source.offset);
-      moved_extents.push_back({part.file_offset, {copy.object, offset, part.source.length}});
-    }
-    copy.offset += expected.source.length;
-  }
-  if (may_apply_partly && moved_extents.empty()) {
-    return MakeError(ErrorCode::kConflict, "all relocated extents of inode {} have changed", inode.id());
-  }
-  ++volume.header.version;
-  ExtentEditor editor(volume, inode);
-  for (const Extent& extent : moved_extents) {
-    editor.ReplaceRange({extent.file_offset, extent.source.length}, {&extent, 1}, relocation.payload.object_size);
-  }
-  volume.SaveInode(**file);
-  return {};
 }
 
 }  // namespace rowan::volume

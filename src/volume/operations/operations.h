@@ -60,7 +60,6 @@ OperationResult ApplyOperation(const OperationContext& context, const WriteData&
 OperationResult ApplyOperation(const OperationContext& context, const AllocateRange& operation);
 OperationResult ApplyOperation(const OperationContext& context, const CopyRange& operation);
 Status ValidatePayload(const LiveVolume& volume, const StoredRange& payload);
-Status ApplyRelocation(LiveVolume& volume, const Relocation& relocation, FeatureVersion feature_version);
 
 // locks.cc
 OperationResult ApplyOperation(const OperationContext& context, const SetLock& operation);

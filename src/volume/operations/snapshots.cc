@@ -65,6 +65,7 @@ void SnapshotLiveVolume(const OperationContext& context) {
     usage.value = volume.header.usage;
     volume.map.Save(usage);
   }
+  if (context.feature_version >= kFeatureVersion3) volume.map.history().BeginSharingReferences(volume.header.version);
   volume.map.CreateSnapshot(volume.header.version);
 }
 
@@ -130,7 +131,9 @@ Result<SnapshotInfo> CreateNamedSnapshot(const OperationContext& context, const 
 
   const NamedSnapshot snapshot{
       .name = command.name, .version = source, .creation_time = context.time, .client_name = command.client_name};
-  return SnapshotInfo{command.name, AddNamedSnapshot(context, snapshot), context.time};
+  const Version version = AddNamedSnapshot(context, snapshot);
+  if (command.attempt) volume.map.history().FreezeSnapshot(version);
+  return SnapshotInfo{command.name, version, context.time};
 }
 
 Status DeleteNamedSnapshot(LiveVolume& volume, const DeleteSnapshotCommand& command) {

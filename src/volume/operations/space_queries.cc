@@ -10,9 +10,9 @@
 namespace rowan::volume {
 namespace {
 
-// Both totals bound the distinct bytes that the live map and the history name. `referenced_bytes` counts an extent once
-// per version of its chunk, and `stored_bytes` includes the dead parts of objects. The second is useless if files share
-// extents, because the live bytes then count those repeatedly.
+// Both totals bound the distinct bytes that the live map and the history name. `referenced_bytes` counts an extent
+// again for each snapshot from before feature version 3, and `stored_bytes` includes the dead parts of objects. The
+// second is useless if files share extents, because the live bytes then count those repeatedly.
 uint64_t EstimateSnapshotBytes(const VolumeHeader& header) {
   if (header.map.history.snapshots.empty()) {
     return 0;

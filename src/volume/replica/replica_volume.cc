@@ -36,11 +36,7 @@ void ApplyChange(VolumeMap& map, DecodedChange& change) {
       [&]<typename T>(T& value) {
         Cached<T>& record = map.Load<T>(change.key.inode, change.key.index);
         std::optional<std::string> history_copy = map.CopyIfCovered(record);
-        if constexpr (std::is_same_v<T, Chunk>) {
-          map.AddReferences(value);
-          // A covered record takes its references into history.
-          if (!history_copy) map.RemoveReferences(record.value);
-        }
+        if constexpr (std::is_same_v<T, Chunk>) map.chunk_history().CountReplacement(record, value);
         record.value = std::move(value);
         change.is_deletion ? map.Delete(record, std::move(history_copy)) : map.Save(record, std::move(history_copy));
       },

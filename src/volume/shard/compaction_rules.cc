@@ -14,19 +14,21 @@ double GetUtilization(const ObjectTotals& totals) {
 }
 
 bool IsProvenCompact(const VolumeHeader& header, double min_utilization) {
-  // References from history and from copies count twice, so then the totals do not bound the garbage.
-  return header.map.history.snapshots.empty() && !header.has_shared_extents &&
-         GetUtilization(header.map.objects) >= min_utilization;
+  // Copies, and the snapshots from before feature version 3, count bytes twice. Then the totals bound no garbage.
+  const HistoryState& history = header.map.history;
+  const bool has_exact_counts =
+      history.snapshots.empty() ||
+      (history.first_sharing_stamp && history.snapshots.begin()->first + 1 >= history.first_sharing_stamp);
+  return has_exact_counts && !header.has_shared_extents && GetUtilization(header.map.objects) >= min_utilization;
 }
 
-void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent) {
+void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent, bool is_history) {
   const auto has_capacity = [&](const std::vector<Extent>& extents) {
     return extents.size() < kMaxCandidateExtents && SumLengths(extents) + extent.source.length <= kMaxObjectBytes;
   };
-  if (candidates.empty() || candidates.back().inode != inode ||
-      extent.file_offset < candidates.back().extents.back().GetEndOffset() ||
-      !has_capacity(candidates.back().extents)) {
-    candidates.push_back({inode});
+  if (candidates.empty() || candidates.back().inode != inode || candidates.back().is_history != is_history ||
+      extent.file_offset < candidates.back().extents.back().file_offset || !has_capacity(candidates.back().extents)) {
+    candidates.push_back({.inode = inode, .is_history = is_history});
   }
   candidates.back().extents.push_back(extent);
 }

@@ -23,7 +23,8 @@ double GetUtilization(const ObjectTotals& totals);
 bool IsProvenCompact(const VolumeHeader& header, double min_utilization);
 
 // Appends `extent` to the last of `candidates`, or to a new one if it does not fit.
-void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent);
+void AddExtent(std::vector<CompactionCandidate>& candidates, InodeId inode, const Extent& extent,
+               bool is_history = false);
 // The number of extents that a rewrite would eliminate. It is 0 afterwards, so no range is rewritten forever.
 size_t CountMergeableExtents(std::span<const Extent> extents);
 

@@ -9,9 +9,9 @@ namespace {
 // A volume with this many commits between two regular passes is busy: much of its live data is about to die.
 constexpr uint64_t kMinBusyCommitCount = 20'000;
 constexpr double kMinBusyUtilization = 0.5;
-// An object that a snapshot holds is freed only with that snapshot. While the stores have ample space, it must be
-// much sparser than others to be worth a copy.
-constexpr double kMinLazyCoveredUtilization = 0.25;
+// An object that a frozen snapshot holds is freed only with that snapshot. While the stores have ample space, it must
+// be much sparser than others to be worth a copy.
+constexpr double kMinLazyFrozenUtilization = 0.25;
 // Above this fill of the stores, nothing is copied that does not free space at once, and new objects are not spared.
 constexpr double kCriticalStoreFill = 0.95;
 // A slice that was written in sequence, in parts of 128 KiB or more, is never rewritten for a stream.
@@ -19,8 +19,6 @@ constexpr size_t kMaxStreamedSliceExtents = 9;
 // A pass sweeps this many chunks and extents, and one more for each kGarbageBytesPerSweptRecord of new garbage.
 constexpr size_t kMinSweepBudget = 16384;
 constexpr int64_t kGarbageBytesPerSweptRecord = 1024;
-// A step begins no further slice after this many chunks and extents. It exceeds kChunksPerRegion.
-constexpr size_t kMaxStepRecordCount = 1024;
 constexpr RecordKey kFirstChunkKey{RecordKind::kChunk};
 constexpr RecordKey kEndChunkKey{RecordKind::kChunk, InodeId(kMaxInteger)};
 
@@ -29,56 +27,6 @@ constexpr RecordKey kEndChunkKey{RecordKind::kChunk, InodeId(kMaxInteger)};
 double GetMaxSpaceRatio(double store_fill) {
   const double urgency = (store_fill - kLazyStoreFill) / (kEagerStoreFill - kLazyStoreFill);
   return 1 + std::clamp(2 * std::pow(0.1, urgency), 0.03, 2.0);
-}
-
-struct SliceExtent {
-  Extent extent;
-  // These describe the extent's object, which is *covered* if a snapshot may hold it.
-  Version stamp;
-  bool is_covered = false;
-  double utilization = 1;
-  std::optional<double> overhead;  // Unknown for a recoded object, whose id does not tell its layout.
-};
-
-// The readable extents of one slice.
-struct Slice {
-  void AddChunk(VolumeMap& map, uint64_t index, const Chunk& chunk);
-  std::vector<Extent> ListExtents(auto predicate) const {
-    std::vector<Extent> matches;
-    for (const SliceExtent& entry : extents) {
-      if (predicate(entry)) matches.push_back(entry.extent);
-    }
-    return matches;
-  }
-  // The space of the object of `entry` over that of its live bytes in the best layout that the slice has. It is 1 for
-  // an object without garbage that compaction wrote in `own_generation`, so no extent is rewritten forever.
-  double GetSpaceRatio(const SliceExtent& entry, Generation own_generation) const {
-    if (entry.utilization >= 1 && entry.extent.source.object.generation == own_generation) return 1;
-    return entry.overhead.value_or(min_overhead) / min_overhead / entry.utilization;
-  }
-
-  std::vector<SliceExtent> extents;
-  Version version;
-  bool has_fragmented_chunk = false;  // Counts only uncovered extents.
-  double min_overhead = GetStorageOverhead(1);
-};
-
-void Slice::AddChunk(VolumeMap& map, uint64_t index, const Chunk& chunk) {
-  std::vector<Extent> uncovered_extents;
-  for (const ChunkExtent& chunk_extent : chunk.extents) {
-    const Extent extent{index * kChunkBytes + chunk_extent.offset, chunk_extent.GetSource(map.volume())};
-    const Cached<ObjectRecord>& object = map.objects().Load(extent.source.object);
-    // After a miss the loop only collects further misses.
-    if (map.store().HasMissed()) continue;
-    SliceExtent& entry =
-        extents.emplace_back(extent, object.stamp, map.history().IsCovered(object.stamp), GetUtilization(object.value));
-    if (!entry.is_covered) uncovered_extents.push_back(extent);
-    if (object->role == ObjectRole::kForwarded) continue;
-    entry.overhead = GetStorageOverhead(std::max(extent.source.object.placement.data_fragment_count(), 1U));
-    min_overhead = std::min(min_overhead, *entry.overhead);
-  }
-  version = std::max(version, chunk.version);
-  has_fragmented_chunk |= CountMergeableExtents(uncovered_extents) >= kMaxUnfragmentedExtents;
 }
 
 }  // namespace
@@ -208,45 +156,20 @@ uint64_t PeriodicScanner::GetDuplicationBudget(LiveVolume& volume) {
 }
 
 void PeriodicScanner::ExamineChunks(LiveVolume& volume, const RecordKey& begin, const RecordKey& end, Step& step) {
-  std::vector<RecordKey> keys;
-  volume.store().Scan(volume.MakeKey(VolumeTable::kLive, begin), volume.MakeKey(VolumeTable::kLive, end),
-                      [&](std::string_view key, std::string_view /*value*/) {
-                        keys.push_back(KeyReader::SkipVolumePrefix(key).ReadRecordKey());
-                        return keys.size() <= kChunksPerRegion;
-                      });
-  step.work_count += keys.size();
-  for (auto first = keys.begin(); first != keys.end();) {
-    // Each extent may need a disk read, and the records of one step must fit into the cache together.
-    if (step.work_count >= kMaxStepRecordCount) {
-      step.next_key = *first;
-      return;
-    }
-    const auto last = std::find_if(first, keys.end(), [&](const RecordKey& key) {
-      return key.inode != first->inode || key.index / kChunksPerSlice != first->index / kChunksPerSlice;
-    });
-    if (last == keys.end() && keys.size() > kChunksPerRegion) {
-      step.next_key = *first;  // The slice may have further chunks.
-    } else if (!pass_.examined_regions.contains({first->inode, first->index - first->index % kChunksPerRegion})) {
-      ExamineSlice(volume, {first, last}, step);
-    }
-    first = last;
-  }
+  const auto is_examined = [&](InodeId inode, uint64_t index) {
+    return pass_.examined_regions.contains({inode, index - index % kChunksPerRegion});
+  };
+  const SlicePage page = ReadSlices(volume, begin, end, is_examined);
+  step.work_count += page.work_count;
+  step.next_key = page.next_key;
+  if (volume.store().HasMissed()) return;
+  for (const Slice& slice : page.slices) ExamineSlice(volume, slice, step);
+  std::ranges::move(step.history_candidates, std::back_inserter(step.candidates));
 }
 
-void PeriodicScanner::ExamineSlice(LiveVolume& volume, std::span<const RecordKey> keys, Step& step) {
-  const InodeId inode = keys.front().inode;
-  const uint64_t index = keys.front().index;
-  const Inode& file = volume.map.Load<Inode>(inode).value;
-  if (file.is_freed) return;
-  Slice slice;
-  for (const RecordKey& key : keys) {
-    const Chunk& chunk = volume.map.Load<Chunk>(inode, key.index).value;
-    if (file.IsChunkRemoved(key.index, chunk)) continue;
-    step.work_count += chunk.extents.size();
-    slice.AddChunk(volume.map, key.index, chunk);
-  }
-  if (volume.store().HasMissed()) return;
-
+void PeriodicScanner::ExamineSlice(LiveVolume& volume, const Slice& slice, Step& step) {
+  const InodeId inode = slice.inode;
+  const uint64_t index = slice.first_chunk_index;
   const auto select_whole_slice = [&](const std::vector<Extent>& extents) {
     // Starting a new candidate keeps the slice in one object.
     std::vector<CompactionCandidate> candidates;
@@ -262,24 +185,24 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, std::span<const RecordKey
   const bool is_lazy = policy_.store_fill <= kLazyStoreFill;
   // A slice that is still being written would only fragment again.
   const bool is_idle = slice.version <= state.previous_version;
-  const std::vector<Extent> uncovered_extents = slice.ListExtents([](auto& entry) { return !entry.is_covered; });
+  const std::vector<Extent> movable_extents = slice.ListExtents([](auto& entry) { return !entry.is_frozen; });
   if (pass_.streamed_slices.Contains(inode, index)) {
     const std::vector<Extent> extents = slice.ListExtents([](auto& /*entry*/) { return true; });
     const bool is_fragmented = CountMergeableExtents(extents) >= kMaxStreamedSliceExtents;
     if (is_fragmented && !is_idle) volume.compaction_hints.streamed_slices.Add(inode, index);
-    if (is_fragmented && is_idle && is_lazy && take_budget(SumLengths(extents) - SumLengths(uncovered_extents))) {
+    if (is_fragmented && is_idle && is_lazy && take_budget(SumLengths(extents) - SumLengths(movable_extents))) {
       return select_whole_slice(extents);
     }
   }
 
   const double max_space_ratio = GetMaxSpaceRatio(policy_.store_fill);
-  const double min_covered_utilization = is_lazy ? kMinLazyCoveredUtilization : kMinObjectUtilization;
+  const double min_frozen_utilization = is_lazy ? kMinLazyFrozenUtilization : kMinObjectUtilization;
   bool has_work = slice.has_fragmented_chunk;
-  uint64_t uncovered_bytes = 0;
-  const std::vector<Extent> selected_extents = slice.ListExtents([&](const SliceExtent& entry) {
-    if (entry.is_covered) {
+  uint64_t movable_bytes = 0;
+  const auto select_extent = [&](const SliceExtent& entry) {
+    if (entry.is_frozen) {
       // Each new snapshot holds the object again, so rotating snapshots would keep its garbage forever.
-      return entry.stamp <= state.last_expired_snapshot && entry.utilization < min_covered_utilization &&
+      return entry.stamp <= state.last_expired_snapshot && entry.utilization < min_frozen_utilization &&
              take_budget(entry.extent.source.length);
     }
     const bool is_sparse = entry.utilization < kMinObjectUtilization;
@@ -289,14 +212,18 @@ void PeriodicScanner::ExamineSlice(LiveVolume& volume, std::span<const RecordKey
     const bool is_spared = pass_.is_busy && policy_.store_fill < kCriticalStoreFill &&
                            !previous_seal_point_.IsSealed(entry.extent.source.object);
     const bool is_selected = (is_sparse && !pass_.is_busy) || (is_wasteful && !is_spared);
-    uncovered_bytes += is_selected ? entry.extent.source.length : 0;
+    movable_bytes += is_selected && entry.is_live ? entry.extent.source.length : 0;
     return is_selected;
-  });
+  };
+  const std::vector<Extent> selected_extents = slice.ListExtents(select_extent);
+  for (const Extent& extent : slice.ListHistoryExtents(select_extent)) {
+    AddExtent(step.history_candidates, inode, extent, /*is_history=*/true);
+  }
   if (has_work) state.deferred_regions.Add(inode, index);
   // Copying the smaller half too leaves one extent.
-  const bool is_mostly_selected = pass_.is_busy && uncovered_bytes >= kChunksPerSlice * kChunkBytes / 2;
+  const bool is_mostly_selected = pass_.is_busy && movable_bytes >= kChunksPerSlice * kChunkBytes / 2;
   const bool should_merge = is_mostly_selected || (slice.has_fragmented_chunk && is_idle && !pass_.is_busy);
-  if (should_merge && uncovered_bytes == SumLengths(selected_extents)) return select_whole_slice(uncovered_extents);
+  if (should_merge && movable_bytes == SumLengths(selected_extents)) return select_whole_slice(movable_extents);
   for (const Extent& extent : selected_extents) AddExtent(step.candidates, inode, extent);
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "volume/shard/compaction_rules.h"
+#include "volume/shard/slice_reader.h"
 
 namespace rowan::volume {
 
@@ -50,6 +51,7 @@ class PeriodicScanner {
   // The result of examining up to kChunksPerRegion chunks. It is void if a read has missed.
   struct Step {
     std::vector<CompactionCandidate> candidates;
+    std::vector<CompactionCandidate> history_candidates;
     uint64_t duplication_budget_bytes = 0;
     size_t work_count = 1;
     std::optional<RecordKey> next_key;
@@ -62,8 +64,7 @@ class PeriodicScanner {
   // How many more bytes that snapshots hold may be relocated.
   uint64_t GetDuplicationBudget(LiveVolume& volume);
   void ExamineChunks(LiveVolume& volume, const RecordKey& begin, const RecordKey& end, Step& step);
-  // `keys` are the stored chunks of one slice.
-  void ExamineSlice(LiveVolume& volume, std::span<const RecordKey> keys, Step& step);
+  void ExamineSlice(LiveVolume& volume, const Slice& slice, Step& step);
 
   size_t page_record_count_;
   CompactionPolicy policy_;

@@ -5,6 +5,7 @@
 #include "volume/map/reclamation.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/mutation_dispatch.h"
+#include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"

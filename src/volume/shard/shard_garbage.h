@@ -34,7 +34,7 @@ struct CompactionPolicy {
   double store_fill = 0;
   // False for the additional passes above kLazyStoreFill, which examine only what has changed since the last pass.
   bool is_regular_pass = true;
-  // Whether extents that snapshots hold may be relocated. Requires feature version 3.
+  // Whether extents that frozen snapshots hold may be relocated. Requires feature version 3.
   bool may_duplicate = false;
   Generation own_generation;  // Of the objects that relocations write.
 };
@@ -43,6 +43,7 @@ struct CompactionPolicy {
 struct CompactionCandidate {
   InodeId inode;
   std::vector<Extent> extents;
+  bool is_history = false;  // Only snapshots have the extents, which may then overlap.
 };
 
 // The objects that no later commit could name at one time.

@@ -3,6 +3,7 @@
 #include "volume/map/difference.h"
 #include "volume/operations/audit_trail.h"
 #include "volume/operations/mutation_dispatch.h"
+#include "volume/operations/relocation.h"
 #include "volume/operations/sessions.h"
 #include "volume/operations/snapshots.h"
 #include "volume/operations/unfinished_files.h"
@@ -34,7 +35,10 @@ Result<Answer> AnswerLiveQuery(LiveVolume& volume, const Query& query) {
 void TouchRange(LiveVolume& volume, InodeId inode, ByteRange range) {
   const Result<Answer> answer = AnswerLiveQuery(volume, GetExtentsQuery{inode, range});
   if (!answer.ok()) return;
-  for (const Extent& extent : std::get<ExtentMap>(*answer).extents) volume.map.objects().Load(extent.source.object);
+  for (const Extent& extent : std::get<ExtentMap>(*answer).extents) {
+    const Cached<Chunk>& chunk = volume.map.Load<Chunk>(inode, extent.file_offset / kChunkBytes);
+    volume.map.chunk_history().TouchReference(chunk, extent.source.object);
+  }
 }
 
 template <typename T>
@@ -67,6 +71,12 @@ void ShardQueries::TouchRecords(const Mutation& mutation) {
   LoadSession(**volume, mutation.session);
   std::visit([&](const auto& operation) { TouchOperation(**volume, operation); }, mutation.operation);
   if (IsAudited(mutation.operation)) TouchAncestors(**volume, mutation.operation);
+}
+
+void ShardQueries::TouchRecords(const Relocation& relocation) {
+  shard_.cache.Trim();
+  const Result<LiveVolume*> volume = shard_.FindVolume(relocation.payload.range.object.volume);
+  if (volume.ok()) TouchRelocation(**volume, relocation);
 }
 
 void ShardQueries::PrefetchAnswers(std::span<const ViewQuery> queries) {

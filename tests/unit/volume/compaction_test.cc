@@ -153,11 +153,11 @@ TEST_F(CompactionTest, SweepFindsTheOtherFileOfAPackedObject) {
   EXPECT_EQ(GetStoredBytes(), 2 * kBlockBytes);
 }
 
-TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithinItsBudget) {
+TEST_F(CompactionTest, StreamedFileInAReleaseIsDefragmentedWithinItsBudget) {
   constexpr uint64_t kSize = 4 * kMiB;
   Fill(kSize);
   OverwriteAtRandom(kSize, 16);
-  const Version snapshot = CreateSnapshot("first");
+  const Version snapshot = CreateReleaseSnapshot("first");
   const std::vector<Extent> snapshot_extents = GetView(snapshot).ListExtents(file_);
   EXPECT_EQ(RunPeriodicPass() + RunPeriodicPass(), 0u);
   for (const CompactionPolicy policy : {CompactionPolicy(), {.store_fill = 0.7, .may_duplicate = true}}) {
@@ -170,7 +170,7 @@ TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithinItsBudget) {
   EXPECT_EQ(GetView(snapshot).ListExtents(file_), snapshot_extents);
 
   OverwriteAtRandom(kSize, 16);
-  CreateSnapshot("second");
+  CreateReleaseSnapshot("second");
   GetView().ListExtents(file_);
   EXPECT_EQ(RunPeriodicPass() + RunPeriodicPass(), 0u);
   DeleteSnapshot("first");
@@ -179,15 +179,15 @@ TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithinItsBudget) {
   EXPECT_EQ(RunPeriodicPass(), kSize);
 }
 
-TEST_F(CompactionTest, RotatingSnapshotsDoNotKeepAnAlmostDeadObject) {
+TEST_F(CompactionTest, RotatingReleasesDoNotKeepAnAlmostDeadObject) {
   Fill(kMiB);
   Write(file_, 0, kMiB - kBlockBytes);
-  CreateSnapshot("first");
+  CreateReleaseSnapshot("first");
   // Without a deletion, a copy would never free anything.
   EXPECT_EQ(RunPeriodicPass(), 0u);
   const auto rotate_snapshots = [&](const std::string& old_name, const std::string& new_name) {
     Write(file_, kMiB, 1);
-    CreateSnapshot(new_name);
+    CreateReleaseSnapshot(new_name);
     DeleteSnapshot(old_name);
     ReclaimAll();
   };
@@ -195,6 +195,43 @@ TEST_F(CompactionTest, RotatingSnapshotsDoNotKeepAnAlmostDeadObject) {
   EXPECT_EQ(RunPeriodicPass(), kBlockBytes);
   rotate_snapshots("second", "third");
   EXPECT_EQ(GetStoredBytes(), kMiB + 1);
+}
+
+TEST_F(CompactionTest, SnapshotsKeepNoGarbage) {
+  constexpr uint64_t kSize = 8 * kMiB;
+  Fill(kSize);
+  for (const char* name : {"first", "second"}) {
+    OverwriteAtRandom(kSize, 600);
+    CreateSnapshot(name);
+  }
+  ASSERT_TRUE(Mutate(RemoveEntry{kRootInode, "file"}).ok());
+  FreeInodes();
+  ReclaimAll();
+  EXPECT_GT(GetStoredBytes(), 5 * kSize);
+  RunPeriodicPass();
+  EXPECT_LE(GetStoredBytes(), 1.25 * 2 * kSize);
+  EXPECT_EQ(RunPeriodicPass(), 0u);
+}
+
+TEST_F(CompactionTest, StreamedFileInASnapshotIsDefragmentedWithoutExtraSpace) {
+  constexpr uint64_t kSize = 4 * kMiB;
+  Fill(kSize);
+  OverwriteAtRandom(kSize, 8);
+  const Version snapshot = CreateSnapshot("first");
+  EXPECT_EQ(RunPeriodicPass() + RunPeriodicPass(), 0u);
+  GetView().ListExtents(file_);
+  EXPECT_EQ(RunPeriodicPass(), kSize);
+  EXPECT_EQ(GetView(snapshot).ListExtents(file_).size(), kSize / kMiB);
+  EXPECT_EQ(GetStoredBytes(), kSize);
+}
+
+TEST_F(CompactionTest, RelocationBetweenMirrorRoundsSendsNoData) {
+  Fill(kMiB);
+  Write(file_, 0, kMiB / 2);
+  const Version base = CreateSnapshot("base");
+  EXPECT_EQ(RunPeriodicPass(), kMiB / 2);
+  const ReadMirrorPageRequest request{kGroup, kVolume, base, CreateSnapshot("target")};
+  EXPECT_TRUE(state->backups().AnswerRequest(request)->data_ranges.empty());
 }
 
 TEST_F(CompactionTest, FragmentedRangeIsMergedOnceItIsIdle) {

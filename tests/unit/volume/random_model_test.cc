@@ -50,7 +50,26 @@ struct Model {
   std::map<InodeId, ModelInode> inodes{{kRootInode, {true}}};
 };
 
-void CheckView(const TestView& view, const Model& model) {
+// For each unit that a relocation has written, the unit that it copied.
+class UnitOrigins {
+ public:
+  void AddCopy(const UnitSource& original, const UnitSource& copy) {
+    originals_[{copy.object_sequence, copy.object_offset}] = FindOrigins({original}).front();
+  }
+  std::vector<UnitSource> FindOrigins(std::vector<UnitSource> units) const {
+    for (UnitSource& unit : units) {
+      const auto found = originals_.find({unit.object_sequence, unit.object_offset});
+      if (found != originals_.end()) unit = found->second;
+    }
+    return units;
+  }
+
+ private:
+  std::map<std::pair<uint64_t, uint64_t>, UnitSource> originals_;
+};
+
+// A unit of `view` may be any copy in `origins` of the unit that `model` has.
+void CheckView(const TestView& view, const Model& model, const UnitOrigins& origins = {}) {
   SCOPED_TRACE(fmt::format("snapshot {}", view.snapshot));
   for (const auto& [id, inode] : model.inodes) {
     const Result<Attributes> attributes = view.RunQuery(GetAttributesQuery{id});
@@ -59,7 +78,8 @@ void CheckView(const TestView& view, const Model& model) {
     const Result<std::string> xattr = view.RunQuery(GetXattrQuery{id, "user.tag"});
     ASSERT_EQ(xattr.ok() ? *xattr : "", inode.xattr);
     if (!inode.is_directory) {
-      ASSERT_EQ(FileModel::FromExtents(kUnitBytes, attributes->size, view.ListExtents(id)).units, inode.file.units);
+      ASSERT_EQ(origins.FindOrigins(FileModel::FromExtents(kUnitBytes, attributes->size, view.ListExtents(id)).units),
+                origins.FindOrigins(inode.file.units));
       continue;
     }
     std::map<std::string, InodeId> entries;
@@ -75,18 +95,37 @@ size_t CountKeys(const MemoryStore& disk, VolumeTable table) {
   return disk.CountKeys(volume::MakeVolumeKey(kVolume, table));
 }
 
-// The bytes that the stored chunks reference, by object.
-std::map<ObjectId, uint64_t> RecountReferences(MemoryStore& disk) {
-  std::map<ObjectId, uint64_t> references;
-  for (const VolumeTable table : {VolumeTable::kLive, VolumeTable::kHistory}) {
+// The bytes that the stored chunks reference, by object. A version that was replaced after `first_sharing_snapshot`
+// does not count those that the next version has too.
+std::map<ObjectId, uint64_t> RecountReferences(MemoryStore& disk, Version first_sharing_snapshot = {}) {
+  std::map<volume::RecordKey, std::vector<std::pair<Version, std::vector<Extent>>>> versions_by_key;
+  for (const VolumeTable table : {VolumeTable::kHistory, VolumeTable::kLive}) {
     volume::ScanPrefix(*disk.store, volume::MakeVolumeKey(kVolume, table, volume::RecordKind::kChunk),
-                       [&](std::string_view, std::string_view value) {
+                       [&](std::string_view key, std::string_view value) {
+                         volume::KeyReader reader = volume::KeyReader::SkipVolumePrefix(key);
+                         auto& [end_stamp, extents] = versions_by_key[reader.ReadRecordKey()].emplace_back();
+                         end_stamp = Version(reader.ReadInteger());
                          const auto chunk = *Decode<volume::Chunk>(volume::SplitStamp(*disk.store, value).payload);
                          for (const auto& extent : chunk.extents) {
-                           references[extent.GetSource(kVolume).object] += extent.length;
+                           extents.push_back({extent.offset, extent.GetSource(kVolume)});
                          }
                          return true;
                        });
+  }
+  std::map<ObjectId, uint64_t> references;
+  for (const auto& [key, versions] : versions_by_key) {
+    std::span<const Extent> previous_extents;
+    for (const auto& [end_stamp, extents] : versions) {
+      for (const Extent& extent : extents) {
+        references[extent.source.object] += extent.source.length;
+        for (const Extent& previous : previous_extents) {
+          const uint64_t begin = std::max(extent.file_offset, previous.file_offset);
+          const uint64_t end = std::min(extent.GetEndOffset(), previous.GetEndOffset());
+          if (begin < end && volume::HaveSameSource(extent, previous)) references[extent.source.object] -= end - begin;
+        }
+      }
+      if (first_sharing_snapshot && end_stamp > first_sharing_snapshot) previous_extents = extents;
+    }
   }
   return references;
 }
@@ -204,40 +243,51 @@ class RandomModelTest : public testing::TestWithParam<int> {
     const uint64_t choice = compaction_count_++ % 4;
     const auto candidates =
         choice == 0 ? garbage.FindCompactionCandidates(CompactionMode::kBackground)
-                    : garbage.FindPeriodicCandidates({.store_fill = choice == 1 ? 0.9 : 0, .may_duplicate = true});
+                    : garbage.FindPeriodicCandidates({.store_fill = choice == 1 ? 0.9 : 0,
+                                                      .may_duplicate = shard_.feature_version >= kFeatureVersion3});
     for (const CompactionCandidate& candidate : candidates.value_or(std::vector<CompactionCandidate>())) {
-      ASSERT_EQ(shard_.Relocate(candidate), Status());
-      if (!model_.inodes.contains(candidate.inode)) continue;
-      std::vector<UnitSource>& units = model_.inodes[candidate.inode].file.units;
-      std::vector<Extent> moved = candidate.extents;
-      uint32_t offset = 0;
-      for (Extent& extent : moved) {
-        extent.source.object.sequence = shard_.last_object_sequence;
-        extent.source.offset = std::exchange(offset, offset + extent.source.length);
-      }
-      const FileModel changes = FileModel::FromExtents(kUnitBytes, units.size() * kUnitBytes, moved);
-      for (size_t index = 0; index < units.size(); ++index) {
-        if (changes.units[index].object_sequence != 0) units[index] = changes.units[index];
-      }
+      ASSERT_EQ(Relocate(candidate), Status());
     }
     RelocateOutdatedExtent();
+  }
+
+  // The live file must get the copy of each unit, a release must not, and another snapshot may.
+  Status Relocate(const CompactionCandidate& candidate) {
+    if (Status status = shard_.Relocate(candidate); !status.ok()) {
+      --shard_.last_object_sequence;  // The shard has no record of a refused object.
+      return status;
+    }
+    std::set<Version> views = pins_;
+    views.insert({Version(), mirror_.source_version, mirror_.round_version});
+    for (const Version view : views) {
+      Model& model = view ? snapshot_models_[view] : model_;
+      if (released_pins_.contains(view) || !model.inodes.contains(candidate.inode)) continue;
+      std::vector<UnitSource>& units = model.inodes[candidate.inode].file.units;
+      const FileModel present = view ? FileModel::FromExtents(kUnitBytes, units.size() * kUnitBytes,
+                                                              shard_.GetView(view).ListExtents(candidate.inode))
+                                     : FileModel();
+      for (uint64_t copy_offset = 0; const Extent& extent : candidate.extents) {
+        for (size_t index = 0; index < units.size(); ++index) {
+          const uint64_t offset = index * kUnitBytes - extent.file_offset;
+          const UnitSource original{extent.source.object.sequence, extent.source.offset + offset};
+          const UnitSource copy{shard_.last_object_sequence, copy_offset + offset};
+          if (offset < extent.source.length && units[index] == original && (!view || present.units[index] == copy)) {
+            units[index] = copy;
+            origins_.AddCopy(original, copy);
+            moved_snapshot_unit_count_ += view ? 1 : 0;
+          }
+        }
+        copy_offset += extent.source.length;
+      }
+    }
+    return {};
   }
 
   // Relocates an extent that the previous call listed, whatever writes, snapshots and reverts have happened since.
   void RelocateOutdatedExtent() {
     if (outdated_candidate_ && model_.inodes.contains(outdated_candidate_->inode)) {
-      const Status status = shard_.Relocate(*outdated_candidate_);
+      const Status status = Relocate(*outdated_candidate_);
       ASSERT_TRUE(status.ok() || status.code == ErrorCode::kConflict);
-      if (!status.ok()) --shard_.last_object_sequence;  // The shard has no record of a refused object.
-      const Extent& extent = outdated_candidate_->extents.front();
-      std::vector<UnitSource>& units = model_.inodes[outdated_candidate_->inode].file.units;
-      for (size_t index = 0; index < units.size(); ++index) {
-        const uint64_t offset = index * kUnitBytes - extent.file_offset;
-        if (status.ok() && offset < extent.source.length &&
-            units[index] == UnitSource{extent.source.object.sequence, extent.source.offset + offset}) {
-          units[index] = {shard_.last_object_sequence, offset};
-        }
-      }
     }
     std::vector<CompactionCandidate> candidates;
     for (const auto& [id, inode] : model_.inodes) {
@@ -247,11 +297,20 @@ class RandomModelTest : public testing::TestWithParam<int> {
     if (!candidates.empty()) outdated_candidate_ = candidates[compaction_count_ % candidates.size()];
   }
 
+  void RecordSnapshot(Version snapshot) {
+    if (!first_sharing_snapshot_ && shard_.feature_version >= kFeatureVersion3) first_sharing_snapshot_ = snapshot;
+  }
+
+  Version CreateModeledPin() {
+    const Version pin = shard_.Mutate(CreatePin())->version;
+    RecordSnapshot(pin);
+    snapshot_models_[pin] = model_;
+    return pin;
+  }
+
   void ChangeSnapshots() {
     if (DrawBelow(6) >= pins_.size()) {
-      const Version pin = shard_.Mutate(CreatePin())->version;
-      pins_.insert(pin);
-      snapshot_models_[pin] = model_;
+      pins_.insert(CreateModeledPin());
     } else {
       const Version pin = DrawElement(pins_);
       ASSERT_TRUE(shard_.Mutate(DeletePin{pin}).ok());
@@ -267,6 +326,10 @@ class RandomModelTest : public testing::TestWithParam<int> {
     if (offered.empty()) return;
     const Version target = DrawElement(offered);
     if (site.replica->HasSnapshot({kVolume, target})) return;
+    if (released_pins_.insert(target).second) {
+      shard_.CreateReleaseSnapshot("release", target);
+      shard_.DeleteSnapshot("release");
+    }
     std::vector<Version> bases;
     std::ranges::set_intersection(held, offered, std::back_inserter(bases));
     const Version base = bases.empty() || DrawBelow(6) == 0 ? Version() : DrawElement(bases);
@@ -292,7 +355,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     }
     std::map<ObjectId, uint64_t> references;
     for (const ObjectUsage& usage : shard_.ListObjects()) references[usage.object] = usage.referenced_bytes;
-    ASSERT_EQ(references, RecountReferences(shard_.disk));
+    ASSERT_EQ(references, RecountReferences(shard_.disk, first_sharing_snapshot_));
     for (const DeadObject& dead : shard_.state->garbage().ListDeadObjects(SIZE_MAX)) {
       ASSERT_FALSE(references.contains(dead.object));
     }
@@ -323,6 +386,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     ASSERT_TRUE(shard_.Apply(RevertVolumeCommand{kGroup, kVolume, "a", "backup"}).ok());
     shard_.DeleteSnapshot("a");
     while (AdvanceRevert(shard_)) {
+      RecordSnapshot(shard_.state->backups().FindState(kVolume)->visible_snapshot);
       const uint64_t choice = DrawBelow(4);
       choice == 0 ? shard_.Reopen() : choice == 1 ? static_cast<void>(shard_.ReclaimAll()) : CheckAllViews();
     }
@@ -339,8 +403,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
   // Copies a part of a round, or all of it, from an older cursor than the last page's.
   void ChangeMirror() {
     if (!mirror_.round_version) {
-      mirror_.round_version = shard_.Mutate(CreatePin())->version;
-      snapshot_models_[mirror_.round_version] = model_;
+      mirror_.round_version = CreateModeledPin();
     }
     const Version base = mirror_.source_version;
     if (mirror_.CopyPages(shard_, DrawBelow(2) ? SIZE_MAX : DrawBelow(20), DrawBelow(10)) && base) {
@@ -351,7 +414,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
       std::ignore = mirror_.shard.Apply(ReclaimRecords());
       mirror_.shard.Reopen();
     }
-    CheckView(mirror_.shard.GetView(), snapshot_models_[mirror_.source_version].DropUnlinkedInodes());
+    CheckView(mirror_.shard.GetView(), snapshot_models_[mirror_.source_version].DropUnlinkedInodes(), origins_);
   }
 
   void CheckPromotedMirrorLeaksNothing() {
@@ -364,7 +427,7 @@ class RandomModelTest : public testing::TestWithParam<int> {
     shard.FreeInodes();
     shard.ReclaimAll();
     const Model model = snapshot_models_[mirror_.source_version].DropUnlinkedInodes();
-    CheckView(shard.GetView(), model);
+    CheckView(shard.GetView(), model, origins_);
     uint64_t expected_bytes = 0;
     for (const auto& [id, inode] : model.inodes) {
       expected_bytes += inode.file.CountMappedBytes();
@@ -423,6 +486,10 @@ class RandomModelTest : public testing::TestWithParam<int> {
   uint64_t compaction_count_ = 0;
   std::optional<CompactionCandidate> outdated_candidate_;
   std::set<Version> pins_;
+  std::set<Version> released_pins_;
+  Version first_sharing_snapshot_;
+  UnitOrigins origins_;
+  size_t moved_snapshot_unit_count_ = 0;
   std::map<Version, Model> snapshot_models_;
 };
 
@@ -447,6 +514,22 @@ TEST_P(RandomModelTest, RevertsAndMirrorsMatchTheModel) {
   CheckPromotedMirrorLeaksNothing();
   CheckShardLeaksNothing();
   EXPECT_EQ(shard_.RunQuery(GetUsageQuery())->inode_count, model_.DropUnlinkedInodes().inodes.size());
+}
+
+TEST_P(RandomModelTest, CompactionOfSnapshotsAfterAnUpgradeMatchesTheModel) {
+  for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+    SCOPED_TRACE(fmt::format("step {}", step));
+    shard_.feature_version = step < 150 ? kFeatureVersion2 : kFeatureVersion3;
+    const uint64_t choice = DrawBelow(100);
+    if (choice < 2 && !pins_.empty()) {
+      Revert();
+    } else {
+      choice < 25 ? Compact() : choice < 35 ? ChangeSnapshots() : choice < 65 ? ChangeFile() : RunStep();
+    }
+  }
+  EXPECT_GT(moved_snapshot_unit_count_, 0u);
+  CheckAllViews();
+  CheckShardLeaksNothing();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomModelTest, testing::Range(0, 24));

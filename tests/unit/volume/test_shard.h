@@ -78,6 +78,12 @@ class TestShard {
   InodeId Create(std::string name, uint32_t mode = S_IFREG | 0644, InodeId directory = kRootInode);
   ObjectId Write(InodeId file, uint64_t offset, uint32_t length);
   Version CreateSnapshot(std::string name) { return Apply(CreateSnapshotCommand{kGroup, kVolume, name})->version; }
+  // As the catalog does for a release, of the snapshot `source` or else of the live volume.
+  Version CreateReleaseSnapshot(std::string name, Version source = {}) {
+    return Apply(CreateSnapshotCommand{
+                     .volume = kVolume, .name = name, .source_snapshot = source, .attempt = LogIndex(1)})
+        ->version;
+  }
   void DeleteSnapshot(std::string name) { ASSERT_TRUE(Apply(DeleteSnapshotCommand{kGroup, kVolume, name}).ok()); }
   Status Relocate(const CompactionCandidate& candidate);
   void SealObjects();

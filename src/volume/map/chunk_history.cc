@@ -1,0 +1,193 @@
+#include "volume/map/chunk_history.h"
+
+#include <algorithm>
+
+namespace rowan::volume {
+namespace {
+
+RecordKey GetRecordKey(const CacheEntry& record) { return KeyReader::SkipVolumePrefix(record.key).ReadRecordKey(); }
+
+}  // namespace
+
+ChunkVersion ChunkVersion::Decode(WriteBehindStore& store, std::string_view stored_key, std::string_view stored_value) {
+  KeyReader reader = KeyReader::SkipVolumePrefix(stored_key);
+  const StampedValue value = SplitStamp(store, stored_value);
+  return {reader.ReadRecordKey(), value.stamp, Version(reader.ReadInteger()),
+          DecodeStored<Chunk>(store, value.payload)};
+}
+
+int64_t ChunkHistory::Neighbors::CountOwnBytes(const ChunkExtent& extent) const {
+  int64_t byte_count = extent.length;
+  for (const Chunk* neighbor : {previous, next}) {
+    if (neighbor != nullptr) byte_count -= neighbor->CountSharedBytes(extent);
+  }
+  return byte_count;
+}
+
+void ChunkHistory::RetainVersion(const Cached<Chunk>& live) {
+  if (!history_.SharesReferences(history_.stamp())) {
+    for (const ChunkExtent& extent : live.value.extents) ChangeCount(extent, extent.length);
+    return;
+  }
+  // The history table gets this version only when the caller saves the next one.
+  Cached<Chunk>& predecessor = cache_.Load<Chunk>(MakeKey(VolumeTable::kPredecessors, GetRecordKey(live)),
+                                                  [] { return std::optional<std::string>(); });
+  predecessor.value = live.value;
+  cache_.UpdateCharge(predecessor);
+}
+
+void ChunkHistory::CountRemoval(const Cached<Chunk>& live, const ChunkExtent& extent) {
+  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.volume()).object)};
+  ChangeCount(extent, -neighbors.CountOwnBytes(extent));
+}
+
+void ChunkHistory::CountInsertion(const Cached<Chunk>& live, const ChunkExtent& extent) {
+  const Neighbors neighbors{FindPredecessor(live, extent.GetSource(history_.volume()).object)};
+  ChangeCount(extent, neighbors.CountOwnBytes(extent) - extent.length);
+}
+
+void ChunkHistory::CountReplacement(const Cached<Chunk>& live, const Chunk& replacement) {
+  for (const ChunkExtent& extent : replacement.extents) ChangeCount(extent, extent.length);
+  // A covered chunk takes its references into history.
+  if (!history_.IsCovered(live.stamp)) {
+    for (const ChunkExtent& extent : live.value.extents) CountRemoval(live, extent);
+  } else if (history_.SharesReferences(history_.stamp())) {
+    RetainVersion(live);
+  }
+  for (const ChunkExtent& extent : replacement.extents) CountInsertion(live, extent);
+}
+
+void ChunkHistory::TouchReference(const Cached<Chunk>& live, const ObjectId& object) {
+  objects_.Load(object);
+  FindPredecessor(live, object);
+}
+
+const Chunk* ChunkHistory::FindPredecessor(const Cached<Chunk>& live, const ObjectId& object) {
+  if (!history_.SharesReferences(history_.stamp()) || (history_.GetSnapshotCount() == 0 && !history_.HasSweeps()) ||
+      objects_.Load(object).stamp == history_.stamp()) {
+    return nullptr;
+  }
+  const RecordKey key = GetRecordKey(live);
+  const auto read_value = [&] { return ReadPrevious(key, live.exists() ? live.stamp : history_.stamp()); };
+  return &cache_.Load<Chunk>(MakeKey(VolumeTable::kPredecessors, key), read_value).value;
+}
+
+void ChunkHistory::CountDeletion(const ChunkVersion& version, bool is_dry_run) {
+  Chunk previous;
+  Chunk next;
+  if (history_.SharesReferences(version.end_stamp)) {
+    if (const std::optional<std::string> value = ReadPrevious(version.key, version.stamp)) {
+      previous = DecodeStored<Chunk>(cache_.store(), SplitStamp(cache_.store(), *value).payload);
+    }
+    const std::vector<ChunkVersion> later = ListVersionsAfter(version.key, version.end_stamp, /*max_count=*/1);
+    next = later.empty() ? cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, version.key)).value : later.front().chunk;
+  }
+  const auto change_count = [&](const ChunkExtent& extent, int64_t byte_count) {
+    if (!is_dry_run) return ChangeCount(extent, byte_count);
+    if (byte_count != 0) objects_.Load(extent.GetSource(history_.volume()).object);
+  };
+  for (const ChunkExtent& extent : version.chunk.extents) {
+    change_count(extent, -Neighbors{&previous, &next}.CountOwnBytes(extent));
+  }
+  for (const ChunkExtent& extent : previous.extents) change_count(extent, -int64_t{next.CountSharedBytes(extent)});
+  if (!is_dry_run) cache_.Invalidate(MakeKey(VolumeTable::kPredecessors, version.key));
+}
+
+bool ChunkHistory::Relocate(InodeId inode, std::span<const ExtentCopy> copies, uint32_t object_size, bool is_dry_run) {
+  std::map<uint64_t, std::vector<ExtentCopy>> copies_by_chunk;
+  // No version that ended before the first reference to an object has a byte of it.
+  Version min_stamp = history_.stamp();
+  for (const ExtentCopy& entry : copies) {
+    for (const ObjectId& object : {entry.original.source.object, entry.copy.object}) {
+      if (const Version stamp = objects_.Load(object).stamp) min_stamp = std::min(min_stamp, stamp);
+    }
+    const uint64_t end_offset = entry.original.GetEndOffset();
+    for (uint64_t index = entry.original.file_offset / kChunkBytes; index * kChunkBytes < end_offset; ++index) {
+      copies_by_chunk[index].push_back(entry);
+    }
+  }
+  bool has_changed = false;
+  for (const auto& [index, chunk_copies] : copies_by_chunk) {
+    const RecordKey key{RecordKind::kChunk, inode, index};
+    std::vector<ChunkVersion> versions = ListVersionsAfter(key, min_stamp);
+    const Chunk& live = cache_.Load<Chunk>(MakeKey(VolumeTable::kLive, key)).value;
+    if (is_dry_run) continue;
+    Neighbors neighbors;
+    for (auto version = versions.begin(); version != versions.end(); ++version) {
+      const bool shares_references = history_.SharesReferences(version->end_stamp);
+      if (shares_references) neighbors.next = version + 1 == versions.end() ? &live : &version[1].chunk;
+      has_changed |= RelocateVersion(*version, neighbors, chunk_copies, object_size);
+      if (shares_references) neighbors.previous = &version->chunk;
+    }
+  }
+  return has_changed;
+}
+
+bool ChunkHistory::RelocateVersion(ChunkVersion& version, Neighbors neighbors, std::span<const ExtentCopy> copies,
+                                   uint32_t object_size) {
+  const uint64_t chunk_offset = version.key.index * kChunkBytes;
+  bool has_changed = false;
+  std::vector<ChunkExtent> parts;
+  for (const auto& [original, copy] : copies) {
+    parts.clear();
+    version.chunk.VisitSharedParts(ChunkExtent::CreateClipped(version.key.index, original),
+                                   [&](const ChunkExtent& part) { parts.push_back(part); });
+    for (const ChunkExtent& part : parts) {
+      const auto copy_offset = static_cast<uint32_t>(copy.offset + chunk_offset + part.offset - original.file_offset);
+      const ChunkExtent moved = ChunkExtent::Create(part.offset, {copy.object, copy_offset, part.length});
+      ChangeCount(moved, neighbors.CountOwnBytes(moved), object_size);
+      objects_.LowerStamp(copy.object, version.stamp);
+      ChangeCount(part, -neighbors.CountOwnBytes(part));
+      version.chunk.RemoveRange(part.offset, part.GetEndOffset(), [](const ChunkExtent& /*extent*/) {});
+      version.chunk.InsertExtent(moved);
+      has_changed = true;
+    }
+  }
+  if (!has_changed) return false;
+  // Chunk::version stays, because a ChunkRemoval in a snapshot's inode may cover this chunk.
+  cache_.store().Put(MakeKey(VolumeTable::kHistory, version.key, version.end_stamp),
+                     EncodeToString(version.stamp) + EncodeToString(version.chunk));
+  cache_.Invalidate(MakeKey(VolumeTable::kPredecessors, version.key));
+  for (const Version snapshot : history_.ListSnapshotsIn(version.stamp, version.end_stamp)) {
+    cache_.Invalidate(MakeKey(VolumeTable::kSnapshotReads, version.key, snapshot));
+  }
+  return true;
+}
+
+std::optional<std::string> ChunkHistory::ReadPrevious(const RecordKey& key, Version max_end_stamp) {
+  std::optional<std::string> value;
+  Version end_stamp;
+  // The store has no reverse scan. If the preceding snapshot sees a version, the earlier ones need not be read.
+  const Version middle = history_.FindSnapshotBefore(max_end_stamp) + 1;
+  for (const auto& [begin, end] : {std::pair(middle, max_end_stamp + 1), std::pair(Version(1), middle)}) {
+    if (value) break;
+    cache_.store().Scan(MakeKey(VolumeTable::kHistory, key, begin), MakeKey(VolumeTable::kHistory, key, end),
+                        [&](std::string_view stored_key, std::string_view stored_value) {
+                          KeyReader reader = KeyReader::SkipVolumePrefix(stored_key);
+                          reader.ReadRecordKey();
+                          end_stamp = Version(reader.ReadInteger());
+                          value = stored_value;
+                          return true;
+                        });
+  }
+  return history_.SharesReferences(end_stamp) ? value : std::nullopt;
+}
+
+std::vector<ChunkVersion> ChunkHistory::ListVersionsAfter(const RecordKey& key, Version stamp, size_t max_count) {
+  std::vector<ChunkVersion> versions;
+  cache_.store().Scan(MakeKey(VolumeTable::kHistory, key, stamp + 1), MakeKey(VolumeTable::kHistory, key, kMaxInteger),
+                      [&](std::string_view stored_key, std::string_view stored_value) {
+                        versions.push_back(ChunkVersion::Decode(cache_.store(), stored_key, stored_value));
+                        return versions.size() < max_count;
+                      });
+  return versions;
+}
+
+void ChunkHistory::ChangeCount(const ChunkExtent& extent, int64_t byte_count, uint32_t object_size) {
+  ObjectRange range = extent.GetSource(history_.volume());
+  range.length = std::abs(byte_count);
+  if (byte_count > 0) objects_.AddReference(range, object_size);
+  if (byte_count < 0) objects_.RemoveReference(range);
+}
+
+}  // namespace rowan::volume
