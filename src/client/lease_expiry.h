@@ -1,4 +1,4 @@
-// The time until which a client may use its leases. Any thread may check it.
+// The time until which a client may use its leases.
 #pragma once
 
 #include "client/server_pool.h"

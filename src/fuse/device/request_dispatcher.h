@@ -4,24 +4,25 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/device/device_threads.h"
+#include "fuse/device/reply_writers.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/supervisor/supervisor_link.h"
 
 namespace rowan {
 
-class RequestDispatcher final : private DeviceThreads::Handler {
+class RequestDispatcher {
  public:
   RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, FuseConnection& connection);
-  ~RequestDispatcher() override;
+  ~RequestDispatcher();
 
   // Calls `on_ready` after INIT, and before any other request.
   void Start(std::function<void()> on_ready);
   // Completes at an unmount, forced or not.
   Task<Status> WaitForDisconnection() const { return disconnection_.Get(); }
-  void Stop() { threads_.Stop(); }
+  // Handles the requests that the kernel has queued, and reads no later ones. Replies can still be sent.
+  void Stop();
 
-  // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
+  // As ReplyWriters::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
 
   // As in Kernel.
@@ -32,10 +33,10 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   std::vector<uint64_t> ListNodesOfRequests() const;
 
  private:
-  bool TryAnswerConcurrently(RequestSlot& request) override;
-  void HandleRequest(RequestSlot& request) override;
-  void HandleDisconnection(int error_number) override;
-
+  Task<> ReadRequests();
+  // Returns false if the device has become empty.
+  bool ReadBatch(size_t max_cost);
+  void HandleRequest(RequestSlot& request);
   void HandleInit(std::string message);
   void HandleInterrupt(uint64_t interrupt_id, uint64_t request_id);
   void RepeatRequest(RequestSlot& request);
@@ -44,6 +45,7 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   // Returns false if the kernel does not know `id`.
   bool WriteError(uint64_t id, int error_number) const;
 
+  PosixRuntime& runtime_;
   SupervisorLink& supervisor_;
   FuseConnection& connection_;
   FileSystem& file_system_;
@@ -56,7 +58,9 @@ class RequestDispatcher final : private DeviceThreads::Handler {
   absl::flat_hash_map<uint64_t, RequestSlot*> requests_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<WatchedReply>> watched_replies_;  // Of some of `requests_`.
   RequestSlots slots_;
-  DeviceThreads threads_;
+  RequestSlot& receive_slot_ = slots_.AllocateReceiveSlot();
+  ReplyWriters writers_{device_, slots_};
+  TaskGroup reading_;
 };
 
 }  // namespace rowan
