@@ -1,7 +1,12 @@
 #include "runtime/process_status.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
 
 #include <cerrno>
 #include <charconv>
@@ -28,6 +33,17 @@ std::string ReadProcessFile(pid_t thread_id, std::string_view name) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
   return text;
+}
+
+std::string ReadLink(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error);
+}
+
+std::optional<dev_t> FindDeviceNumber(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return std::nullopt;
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 std::vector<int> ListNumericEntries(const std::string& path) {
@@ -73,6 +89,19 @@ std::optional<ProcessStatus> ParseProcessStatus(std::string_view text) {
 
 std::optional<ProcessStatus> ReadProcessStatus(pid_t thread_id) {
   return ParseProcessStatus(ReadProcessFile(thread_id, "status"));
+}
+
+std::string ReadStatField(pid_t thread_id, size_t number) {
+  const std::string text = ReadProcessFile(thread_id, "stat");
+  // Field 2 is the name, in parentheses, which may contain any character.
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(std::min(text.rfind(')'), text.size())), ' ');
+  return number - 2 < fields.size() ? fields[number - 2] : "";
+}
+
+int ReadExitSignal(pid_t thread_id) {
+  constexpr size_t kExitCodeField = 52;
+  int status = 0;
+  return absl::SimpleAtoi(ReadStatField(thread_id, kExitCodeField), &status) && WIFSIGNALED(status) ? WTERMSIG(status) : 0;
 }
 
 bool HasThreadExited(pid_t thread_id) { return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH; }

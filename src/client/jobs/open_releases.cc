@@ -1,14 +1,13 @@
 #include "client/jobs/open_releases.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <sstream>
 
 #include "runtime/process_status.h"
+#include "runtime/worker_call.h"
 
 namespace rowan {
 namespace {
@@ -19,9 +18,8 @@ constexpr Duration kMaxPause = 30s;
 
 // The device of `path` as /proc/PID/maps shows it, without a request to any file system. Empty on an error.
 std::string FormatDevice(const std::string& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return "";
-  return fmt::format(" {:02x}:{:02x} ", status.stx_dev_major, status.stx_dev_minor);
+  const std::optional<dev_t> number = FindDeviceNumber(path);
+  return number ? fmt::format(" {:02x}:{:02x} ", major(*number), minor(*number)) : "";
 }
 
 // Each N of the components releases/N in `path`. In a container, the mount may be at any path.
@@ -40,8 +38,7 @@ void AddOpenReleases(pid_t process_id, const std::string& device, std::set<Relea
     links.push_back(fmt::format("/proc/{}/fd/{}", process_id, descriptor));
   }
   for (const std::string& link : links) {
-    std::error_code error;
-    const auto numbers = ParseReleaseNumbers(std::filesystem::read_symlink(link, error).native());
+    const auto numbers = ParseReleaseNumbers(ReadLink(link));
     if (!numbers.empty() && FormatDevice(link) == device) releases.insert(numbers.begin(), numbers.end());
   }
   std::istringstream mappings(ReadProcessFile(process_id, "maps"));
@@ -85,13 +82,12 @@ std::vector<ReleaseNumber> OpenReleaseFinder::SelectIdleReleases(std::vector<Rel
 }
 
 Task<> OpenReleaseFinder::SearchProcesses(std::vector<ReleaseNumber> releases) {
-  const auto result = std::make_shared<SearchResult>();
-  co_await runtime_.RunBlocking([result, mount_point = mount_point_] { *result = FindOpenReleases(mount_point); });
+  const SearchResult result = co_await CallOnWorker(runtime_, std::bind_front(FindOpenReleases, mount_point_));
   idle_releases_.clear();
   for (const ReleaseNumber number : releases) {
-    if (result->open_releases && !result->open_releases->contains(number)) idle_releases_.insert(number);
+    if (result.open_releases && !result.open_releases->contains(number)) idle_releases_.insert(number);
   }
-  next_search_time_ = runtime_.Now() + std::min(kPauseFactor * result->cpu_time, kMaxPause);
+  next_search_time_ = runtime_.Now() + std::min(kPauseFactor * result.cpu_time, kMaxPause);
 }
 
 }  // namespace rowan

@@ -1,6 +1,5 @@
 #include "client/jobs/process_pins.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <cerrno>
@@ -25,12 +24,10 @@ struct SavedPin {
 
 // The boot id and the start time, which no later process with this id shares. Empty if the process is not visible.
 std::string ReadProcessIdentity(pid_t id) {
-  constexpr size_t kStartTimeIndex = 20;  // From the end of the name on.
+  constexpr size_t kStartTimeField = 22;
   const Result<std::string> boot_id = ReadLocalFile("/proc/sys/kernel/random/boot_id", kKiB);
-  const Result<std::string> text = ReadLocalFile(fmt::format("/proc/{}/stat", id), 4 * kKiB);
-  if (!text.ok()) return "";
-  const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 1), ' ');
-  return fields.size() > kStartTimeIndex ? (boot_id.ok() ? *boot_id : "") + fields[kStartTimeIndex] : "";
+  const std::string start_time = ReadStatField(id, kStartTimeField);
+  return start_time.empty() || !boot_id.ok() ? start_time : *boot_id + start_time;
 }
 
 FileDescriptor OpenProcessDirectory(pid_t id) {

@@ -12,6 +12,7 @@
 #include "client/jobs/job_tag.h"
 #include "client/jobs/pinned_namespace.h"
 #include "client/jobs/process_pins.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
@@ -38,15 +39,10 @@ Status PinDescendants(const FileDescriptor& release_directory, const std::string
   return {};
 }
 
-std::filesystem::path ReadLink(const std::string& path) {
-  std::error_code error;
-  return std::filesystem::read_symlink(path, error);
-}
-
 Result<std::optional<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
                                                       const std::string& mount_point) {
   // While the mount invalidates a retiring release, " (deleted)" follows the number.
-  const std::string name = ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get())).filename();
+  const std::string name = std::filesystem::path(ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get()))).filename();
   const std::string link_target = "releases/" + name.substr(0, name.find(' '));
   std::optional<PinnedNamespace> entered = PinnedNamespace::TryEnter(mount_point, link_target);
   const std::string actual_target = ReadLink(mount_point + "/current");

@@ -1,7 +1,6 @@
 // Searches all processes for the names that the kernel must not forget: see LiveFileSystem::ReplyLookupError.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -19,11 +18,10 @@ using Entries = std::vector<EntryName>;
 using Outcomes = std::vector<Result<bool>>;
 
 // Neither call sends a FUSE request.
-EntryName ReadWorkingDirectory(const std::filesystem::path& process, const Entries& entries) {
-  std::error_code error;
+EntryName ReadWorkingDirectory(pid_t process_id, const Entries& entries) {
   struct statx status{};
-  const std::filesystem::path link = process / "cwd";
-  std::string name = std::filesystem::read_symlink(link, error).filename();
+  const std::string link = fmt::format("/proc/{}/cwd", process_id);
+  std::string name = std::filesystem::path(ReadLink(link)).filename();
   if (std::ranges::count(entries, name, &EntryName::name) == 0 ||
       statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
     return {};
@@ -34,14 +32,11 @@ EntryName ReadWorkingDirectory(const std::filesystem::path& process, const Entri
 Outcomes SearchProcesses(const Entries& entries) {
   absl::flat_hash_set<std::pair<std::string, InodeId>> working_directories;
   absl::flat_hash_map<std::string, std::string> mount_tables;  // By namespace.
-  std::error_code error;
-  for (std::filesystem::directory_iterator process("/proc", error), end; process != end; process.increment(error)) {
-    pid_t process_id = 0;
-    if (!absl::SimpleAtoi(process->path().filename().native(), &process_id)) continue;
-    if (auto [name, inode] = ReadWorkingDirectory(process->path(), entries); inode) {
+  for (const pid_t process_id : ListNumericEntries("/proc")) {
+    if (auto [name, inode] = ReadWorkingDirectory(process_id, entries); inode) {
       working_directories.emplace(std::move(name), inode);
     }
-    std::string& mount_table = mount_tables[std::filesystem::read_symlink(process->path() / "ns/mnt", error).native()];
+    std::string& mount_table = mount_tables[ReadLink(fmt::format("/proc/{}/ns/mnt", process_id))];
     if (mount_table.empty()) mount_table = ReadProcessFile(process_id, "mountinfo");
   }
   Outcomes outcomes;
@@ -83,7 +78,7 @@ bool LeadsToMountPoint(std::string_view mount_table, std::string_view name) {
 }
 
 Task<Result<Outcomes>> ProcInspector::ScanForEntries(PosixRuntime& runtime, Entries entries, Duration timeout) {
-  co_return co_await InspectCaller(runtime, std::bind_front(SearchProcesses, std::move(entries)), timeout);
+  co_return co_await CallOnWorker(runtime, timeout, std::bind_front(SearchProcesses, std::move(entries)));
 }
 
 Task<bool> ProcInspector::IsEntryBusy(EntryName entry) {

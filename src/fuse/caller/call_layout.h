@@ -19,7 +19,7 @@ struct CallPart {
   int open_flags = 0;
 
   // Whether execve has opened the handle. Only the kernel reads such a handle, and neither splits nor splices a read.
-  // Before Linux 5.7, execve meanwhile holds the lock that InspectCaller needs.
+  // Before Linux 5.7, execve meanwhile holds the lock that an inspection needs.
   bool IsOfExecutedProgram() const;
 };
 

@@ -48,7 +48,7 @@ template <typename T>
 Task<T> InspectDuringPathWalk(PosixRuntime& runtime, pid_t thread_id, T (*inspect)(pid_t)) {
   const auto permit = AdmitInspection(thread_id);
   if (!permit) co_return T();
-  co_return co_await InspectCaller(runtime, [permit, inspect] { return inspect(*permit); }, kLockTimeout);
+  co_return co_await CallOnWorker(runtime, kLockTimeout, [permit, inspect] { return inspect(*permit); });
 }
 
 RequestOrigin ReadRequestOrigin(pid_t thread_id) {
@@ -106,16 +106,16 @@ Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest r
   if (request == WaitingRequest::kPathWalk && !HasLateExecLock()) {
     co_return co_await InspectDuringPathWalk(runtime_, thread_id, ReadSystemCall);
   }
-  co_return co_await InspectCaller(runtime_, [thread_id] { return ReadSystemCall(thread_id); });
+  co_return co_await CallOnWorker(runtime_, kInspectionTimeout, [thread_id] { return ReadSystemCall(thread_id); });
 }
 
 Task<CallLayout> ProcInspector::FindReadLayout(pid_t thread_id, size_t request_page_count) {
-  return InspectCaller(runtime_, [=] { return ReadCallLayout(thread_id, CallKind::kRead, request_page_count); });
+  return CallOnWorker(runtime_, kInspectionTimeout, [=] { return ReadCallLayout(thread_id, CallKind::kRead, request_page_count); });
 }
 
 Task<std::optional<Buffer>> ProcInspector::FindLaterParts(CallPart write, bool may_be_continuation,
                                                           size_t request_page_count) {
-  return InspectCaller(runtime_, [=] { return ReadLaterParts(write, may_be_continuation, request_page_count); });
+  return CallOnWorker(runtime_, kInspectionTimeout, [=] { return ReadLaterParts(write, may_be_continuation, request_page_count); });
 }
 
 }  // namespace rowan

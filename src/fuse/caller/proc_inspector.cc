@@ -1,8 +1,6 @@
 #include "fuse/caller/proc_inspector.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -35,16 +33,7 @@ bool ListsSharedWritableMapping(std::string_view maps_text, uint64_t node) {
   return false;
 }
 
-Task<Status> RunOnWorker(PosixRuntime& runtime, std::function<void()> function) {
-  co_await runtime.RunBlocking(std::move(function));
-  co_return Status{};
-}
-
 }  // namespace
-
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout) {
-  co_return (co_await RunWithTimeout(runtime, timeout, RunOnWorker(runtime, std::move(function)))).ok();
-}
 
 ProcInspector::ProcInspector(PosixRuntime& runtime)
     : runtime_(runtime),
@@ -85,14 +74,7 @@ uint64_t ProcInspector::FindSignals(pid_t thread_id) {
 bool ProcInspector::IsBeingKilled(pid_t thread_id) {
   // Reading `stat` takes a lock that execve holds while it waits for a FLUSH. A thread that has no address space is
   // exiting, so its process is not in that part of execve.
-  if (!ReadProcessFile(thread_id, "statm").starts_with("0 ")) return false;
-  const std::string stat = ReadProcessFile(thread_id, "stat");
-  // The exit code is field 52. Field 2 is the name, in parentheses, which may contain any character.
-  constexpr size_t kExitCodeIndex = 50;
-  const std::vector<std::string> fields = absl::StrSplit(stat.substr(std::min(stat.rfind(')'), stat.size())), ' ');
-  int exit_code = 0;
-  return fields.size() > kExitCodeIndex && absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code) &&
-         WIFSIGNALED(exit_code);
+  return ReadProcessFile(thread_id, "statm").starts_with("0 ") && ReadExitSignal(thread_id) != 0;
 }
 
 // Signal 0 only tests whether the thread is the first of its process, which spares most callers a read of /proc.
@@ -104,7 +86,7 @@ pid_t ProcInspector::FindProcess(pid_t thread_id) {
 bool ProcInspector::IsUnmountCommand(pid_t thread_id) { return ReadProcessFile(thread_id, "comm") == "umount\n"; }
 
 Task<bool> ProcInspector::MayHaveSharedWritableMapping(pid_t thread_id, uint64_t node) {
-  const bool is_unmapped = co_await InspectCaller(runtime_, [thread_id, node] {
+  const bool is_unmapped = co_await CallOnWorker(runtime_, kInspectionTimeout, [thread_id, node] {
     const std::string text = ReadProcessFile(thread_id, "maps");
     return !text.empty() && !ListsSharedWritableMapping(text, node);
   });

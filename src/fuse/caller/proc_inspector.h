@@ -4,24 +4,13 @@
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
 #include "runtime/batcher.h"
-#include "runtime/posix_runtime.h"
+#include "runtime/worker_call.h"
 #include "runtime/process_status.h"
 
 namespace rowan {
 
+// For a worker's read of /proc that takes a kernel lock which the caller's process may hold until it gets a reply.
 inline constexpr Duration kInspectionTimeout = 1s;
-
-// Runs `function` on a worker thread. Returns false after `timeout`, while it may still be running.
-Task<bool> RunInspection(PosixRuntime& runtime, std::function<void()> function, Duration timeout);
-
-// For a read of /proc that takes a kernel lock which the caller's process may hold until it gets a reply. Returns the
-// result of `inspect`, which owns what it uses, or T() after `timeout`.
-template <typename Function, typename T = std::invoke_result_t<Function>>
-Task<T> InspectCaller(PosixRuntime& runtime, Function inspect, Duration timeout = kInspectionTimeout) {
-  const auto result = std::make_shared<T>();
-  const bool is_complete = co_await RunInspection(runtime, [result, inspect] { *result = inspect(); }, timeout);
-  co_return is_complete ? std::move(*result) : T();
-}
 
 // Parses the text of /proc/PID/mountinfo: whether `name` is on the path from the root of any Rowan mount to a mount
 // point within it.

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 
 #include "base/log.h"
 #include "fuse/caller/proc_inspector.h"
@@ -21,22 +20,20 @@ bool IsSambaServer(pid_t process_id) {
 }
 
 // Returns 0 unless `link`, an entry of /proc/PID/fd, refers to a socket.
-uint64_t ReadSocketInode(const std::filesystem::path& link) {
+uint64_t ReadSocketInode(const std::string& link) {
   constexpr std::string_view kPrefix = "socket:[";
-  std::error_code error;
-  const std::string target = std::filesystem::read_symlink(link, error);
+  const std::string target = ReadLink(link);
   return target.starts_with(kPrefix) ? ParseNumbers(target.substr(kPrefix.size()), 10).front() : 0;
 }
 
 std::set<uint64_t> ListTcpSockets(pid_t process_id) {
   std::set<uint64_t> inodes;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error), end; entry != end;
-       entry.increment(error)) {
-    const uint64_t inode = ReadSocketInode(entry->path());
+  for (const int descriptor : ListNumericEntries(fmt::format("/proc/{}/fd", process_id))) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
+    const uint64_t inode = ReadSocketInode(path);
     if (inode == 0) continue;
     // The process may reuse the descriptor for a file of this mount, for which getxattr would wait for this thread.
-    const FileDescriptor socket(open(entry->path().c_str(), O_PATH | O_CLOEXEC));
+    const FileDescriptor socket(open(path.c_str(), O_PATH | O_CLOEXEC));
     const std::string link = fmt::format("/proc/self/fd/{}", socket.get());
     std::array<char, 32> protocol{};
     if (ReadSocketInode(link) == inode &&

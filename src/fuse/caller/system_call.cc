@@ -22,12 +22,6 @@ constexpr Duration kMaxRetryDelay = 500ms;
 
 using Arguments = std::array<uint64_t, 6>;
 
-SystemCall DescribeTransfer(CallKind kind, const Arguments& arguments, bool is_vectored, bool has_offset, int flags) {
-  const bool uses_position = !has_offset || arguments[3] == UINT64_MAX;
-  return {kind,         flags,        is_vectored,
-          arguments[1], arguments[2], uses_position ? std::nullopt : std::optional(arguments[3])};
-}
-
 // No number here may be a rename as an i386 call, which a 64-bit process can make too.
 bool IsOtherPathCall(int64_t number) {
   constexpr int64_t kFchmodat2 = 452;  // Newer than Debian 12's headers.
@@ -46,8 +40,9 @@ bool IsOtherPathCall(int64_t number) {
 
 SystemCall DescribeCall(int64_t number, const Arguments& arguments) {
   const auto describe_transfer = [&](int64_t read_number, bool is_vectored, bool has_offset, int flags = 0) {
-    return DescribeTransfer(number == read_number ? CallKind::kRead : CallKind::kWrite, arguments, is_vectored,
-                            has_offset, flags);
+    const CallKind kind = number == read_number ? CallKind::kRead : CallKind::kWrite;
+    const auto offset = has_offset && arguments[3] != UINT64_MAX ? std::optional(arguments[3]) : std::nullopt;
+    return SystemCall{kind, flags, is_vectored, arguments[1], arguments[2], offset};
   };
   switch (number) {
     case SYS_read:

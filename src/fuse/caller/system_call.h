@@ -42,7 +42,7 @@ struct SystemCall {
 
 SystemCall ParseSystemCall(std::string_view text);
 
-// These take kernel locks that the thread's process may hold until it gets a reply: use InspectCaller.
+// These take kernel locks that the thread's process may hold until it gets a reply: see kInspectionTimeout.
 // `file` is a /proc/TID/syscall. Empty while the thread is running.
 std::optional<SystemCall> TryReadSystemCall(const FileDescriptor& file);
 SystemCall ReadSystemCall(pid_t thread_id);

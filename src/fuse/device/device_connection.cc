@@ -158,7 +158,7 @@ Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> not
 }
 
 Task<std::string> DeviceConnection::FindInodeLink(uint64_t node, pid_t thread_id) {
-  return InspectCaller(runtime_,
+  return CallOnWorker(runtime_, kInspectionTimeout,
                        [probe = MakeProbe(node), thread_id] { return probe.FindLink(std::to_string(thread_id)); });
 }
 

@@ -13,6 +13,8 @@
 #include <cerrno>
 #include <tuple>
 
+#include "runtime/process_status.h"
+
 namespace rowan {
 namespace {
 
@@ -23,16 +25,8 @@ struct NodeHandle {
   std::array<uint32_t, 3> words{};  // The node's upper and lower half, and its generation.
 };
 
-// Reads the kernel's copy, without a request. Empty unless the file is on `device_number`.
-std::optional<struct statx> ReadCachedStatus(int directory, const char* path, dev_t device_number) {
-  struct statx status{};
-  const bool is_found = statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0 &&
-                        makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
-  return is_found ? std::optional(status) : std::nullopt;
-}
-
 long OpenByHandle(const std::string& mount_point, dev_t device_number, uint64_t node) {
-  if (!ReadCachedStatus(AT_FDCWD, mount_point.c_str(), device_number) || unshare(CLONE_FS) != 0 ||
+  if (FindDeviceNumber(mount_point) != device_number || unshare(CLONE_FS) != 0 ||
       chdir(mount_point.c_str()) != 0) {
     return -1;
   }
@@ -42,10 +36,14 @@ long OpenByHandle(const std::string& mount_point, dev_t device_number, uint64_t 
   return descriptor;
 }
 
+// Reads the kernel's copy, without a request. Empty unless the file is the probe's inode.
 std::optional<InodeStatus> ReadNodeStatus(int directory, const char* path, const InodeProbe& probe) {
-  const auto status = ReadCachedStatus(directory, path, probe.device_number);
-  if (!status || status->stx_ino != probe.node) return std::nullopt;
-  return InodeStatus{status->stx_mode, status->stx_uid, status->stx_gid, status->stx_nlink, status->stx_size};
+  struct statx status{};
+  if (statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != probe.device_number || status.stx_ino != probe.node) {
+    return std::nullopt;
+  }
+  return InodeStatus{status.stx_mode, status.stx_uid, status.stx_gid, status.stx_nlink, status.stx_size};
 }
 
 }  // namespace

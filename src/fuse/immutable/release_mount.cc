@@ -5,23 +5,15 @@
 #include "fuse/immutable/release_file_system.h"
 
 namespace rowan {
-namespace {
-
-Task<Result<LocalEndpoint>> FindLocalEndpointOnWorker(PosixRuntime* runtime, Address site) {
-  const auto endpoint = std::make_shared<Result<LocalEndpoint>>();
-  co_await runtime->RunBlocking([endpoint, site] { *endpoint = FindLocalEndpoint(site); });
-  co_return *endpoint;
-}
-
-}  // namespace
 
 Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, ServerPool& sites,
                                ReleaseMountOptions options, SupervisorLink& supervisor) {
   const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, options.disk_cache);
   std::optional<CacheGroup> cache_group;
   if (options.shares_cache) {
+    const auto find_endpoint = [&](const Address& site) { return CallOnWorker(runtime, std::bind_front(FindLocalEndpoint, site)); };
     cache_group.emplace(sites, CacheGroupOptions{options.source_name, options.share_address,
-                                                 std::bind_front(FindLocalEndpointOnWorker, &runtime)});
+                                                 find_endpoint});
     if (const Status status = co_await cache_group->Start(); !status.ok()) {
       const Status error = MakeError(ErrorCode::kInvalidArgument, "cannot share the cache: {}", status);
       // After a crash, the mount must serve its open files even if it cannot listen yet.

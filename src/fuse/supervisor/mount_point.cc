@@ -7,15 +7,14 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mount.h>
-#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <cerrno>
 #include <memory>
-#include <optional>
 
 #include "base/log.h"
+#include "runtime/process_status.h"
 
 namespace rowan {
 namespace {
@@ -24,12 +23,6 @@ void LogLibraryMessage(fuse_log_level /*level*/, const char* format, va_list arg
   std::array<char, 512> message{};
   vsnprintf(message.data(), message.size(), format, arguments);
   LogWarning("{}", std::string(absl::StripSuffix(message.data(), "\n")));
-}
-
-std::optional<dev_t> FindDeviceNumber(const std::string& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return std::nullopt;
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 // A user other than root needs the setuid helper.

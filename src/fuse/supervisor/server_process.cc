@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
-#include <sstream>
 #include <thread>
 
 #include "base/units.h"
@@ -36,18 +35,6 @@ void DisableCoreDumps() {
   }
 }
 
-// The wait status of a process that has begun to exit, which can take long on a busy host. 0 if it is unknown.
-int ReadExitStatus(pid_t process_id) {
-  constexpr int kFirstIndexAfterName = 3;
-  constexpr int kExitCodeIndex = 52;  // As in proc_pid_stat(5).
-  std::string line = ReadProcessFile(process_id, "stat");
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int index = kFirstIndexAfterName; index < kExitCodeIndex; ++index) fields >> line;
-  int status = 0;
-  fields >> status;
-  return status;
-}
-
 }  // namespace
 
 Result<ServerProcess> ServerProcess::Start(const std::function<Status(ControlChannel)>& run) {
@@ -71,8 +58,7 @@ int ServerProcess::ReapProcess() const {
     if (reaped_id == id || reaped_id < 0) return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     std::this_thread::sleep_for(2ms);
   }
-  const int status = ReadExitStatus(id);
-  return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  return ReadExitSignal(id);  // An exit can take long on a busy host.
 }
 
 }  // namespace rowan
