@@ -1,4 +1,4 @@
-// The time until which a client may use its leases.
+// The time until which a client may use its leases. Any thread may check it.
 #pragma once
 
 #include "client/server_pool.h"

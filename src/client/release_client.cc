@@ -1,6 +1,7 @@
 #include "client/release_client.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 
 #include "base/log.h"
@@ -36,7 +37,7 @@ BatcherOptions MakeResolutionOptions(const ServerPoolOptions& pool_options) {
   return {.timeout = pool_options.io_timeout == Duration::zero() ? kUnboundedTimeout : pool_options.io_timeout};
 }
 
-class SiteReleaseClient final : public ReleaseClient {
+class SiteReleaseClient final : public ReleaseClient, private ExternalCache {
  public:
   SiteReleaseClient(ServerPool& pool, ReleaseClientOptions options)
       : pool_(pool),
@@ -44,7 +45,9 @@ class SiteReleaseClient final : public ReleaseClient {
         floor_key_{options_.cluster_id, options_.channel},
         session_(pool.runtime().GetRandom() | 1),
         resolutions_(pool.runtime(), MakeResolutionOptions(pool.options()),
-                     [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {}
+                     [this](std::vector<Empty> items, Duration) { return RunResolution(items.size()); }) {
+    leases_.SetExternalCache(this);
+  }
 
   Task<Status> Start() {
     co_await LoadFloor();
@@ -67,7 +70,16 @@ class SiteReleaseClient final : public ReleaseClient {
     if (leased_release_ != floor_ || !leases_.CanAnswer(leases_.BeginRead(), ticket_)) {
       co_return co_await resolutions_.Submit({});
     }
+    shared_release_ = floor_.value();
+    shared_expiry_time_ = leases_.expiry().time;
+    shared_hypervisor_time_ = leases_.expiry().hypervisor_time;
     co_return floor_;
+  }
+
+  ReleaseNumber FindLeasedCurrent() const override {
+    const bool is_leased =
+        !LeaseExpiry{shared_expiry_time_, shared_hypervisor_time_}.HasPassed(pool_, kUsableLeaseDuration);
+    return ReleaseNumber(is_leased ? shared_release_.load() : 0);
   }
 
   Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) override {
@@ -108,6 +120,15 @@ class SiteReleaseClient final : public ReleaseClient {
   }
 
  private:
+  bool TryDrop(LeaseKey /*key*/) override {
+    shared_expiry_time_ = TimePoint::min();
+    return true;
+  }
+  Task<> Drop(std::vector<LeaseKey> /*keys*/) override {
+    TryDrop(kAllLeaseKeys);
+    co_return;
+  }
+
   Status MakeNoReleaseError() const {
     return MakeError(ErrorCode::kNotFound, "channel {:?} has no release", options_.channel);
   }
@@ -230,6 +251,10 @@ class SiteReleaseClient final : public ReleaseClient {
   // The current release for as long as `ticket_` is held. It is used only once it is the durable floor.
   ReleaseNumber leased_release_;
   LeaseTicket ticket_;
+  // Their copy for other threads. The release only grows, and is written before the times and read after them.
+  std::atomic<uint64_t> shared_release_ = 0;
+  std::atomic<WallTime> shared_hypervisor_time_{};
+  std::atomic<TimePoint> shared_expiry_time_ = TimePoint::min();
 
   ChannelState state_;                        // The newest seen.
   std::vector<ReleaseNumber> used_releases_;  // As of the last report.

@@ -29,6 +29,8 @@ class ReleaseClient {
 
   // A fresh read, never below the floor; a higher floor is saved, as by StateFile::Save, before this completes (I11).
   virtual Task<Result<ReleaseNumber>> ResolveCurrent() = 0;
+  // For any thread: the result of ResolveCurrent while the lease of an earlier call lasts, and else ReleaseNumber().
+  virtual ReleaseNumber FindLeasedCurrent() const = 0;
   // kNotFound if the release is not active yet or is retired, or if it is retiring and the host would start to use it.
   virtual Task<Result<Release>> GetRelease(ReleaseNumber number, bool is_in_use) = 0;
   Task<Result<Release>> GetRelease(ReleaseNumber number) { return GetRelease(number, /*is_in_use=*/false); }

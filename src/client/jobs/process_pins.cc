@@ -48,6 +48,7 @@ Task<> ProcessPins::Load() {
     Binding binding{OpenProcessDirectory(root_id), pin.release, ReadProcessIdentity(root_id)};
     if (binding.identity == pin.identity) pins_.insert_or_assign(root_id, std::move(binding));
   }
+  has_pins_ = !pins_.empty();
   tasks_.Spawn(SavePins());  // Reserves the disk space.
 }
 
@@ -59,7 +60,11 @@ Task<Status> ProcessPins::AddPin(pid_t root_id, ReleaseNumber release) {
   // The id is 0 for a process outside this one's PID namespace.
   if (binding.identity.empty()) co_return MakeError(ErrorCode::kNotSupported);
   pins_.insert_or_assign(root_id, std::move(binding));
-  known_threads_.Erase(root_id);
+  has_pins_ = true;
+  {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Erase(root_id);
+  }
   co_await SavePins();
   co_return {};
 }
@@ -70,10 +75,21 @@ Task<> ProcessPins::SavePins() {
   co_await file_.Save(saved_pins);
 }
 
+std::optional<ReleaseNumber> ProcessPins::FindKnownRelease(pid_t thread_id) {
+  if (!has_pins_) return ReleaseNumber();
+  std::unique_lock lock(mutex_);
+  const auto* found = known_threads_.Find(thread_id);
+  const std::shared_ptr<const Binding> known = found != nullptr ? *found : nullptr;
+  lock.unlock();
+  return known && known->IsAlive() ? std::optional(known->release) : std::nullopt;
+}
+
 ReleaseNumber ProcessPins::FindPinnedRelease(pid_t thread_id) {
-  if (pins_.empty()) return {};
-  if (const Binding* known = known_threads_.Find(thread_id); known != nullptr && known->IsAlive()) return known->release;
-  return known_threads_.Insert(thread_id, {OpenProcessDirectory(thread_id), SearchAncestors(thread_id)}).release;
+  if (const std::optional<ReleaseNumber> release = FindKnownRelease(thread_id)) return *release;
+  const auto binding =
+      std::make_shared<const Binding>(Binding{OpenProcessDirectory(thread_id), SearchAncestors(thread_id)});
+  const std::lock_guard lock(mutex_);
+  return known_threads_.Insert(thread_id, binding)->release;
 }
 
 ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
@@ -94,7 +110,10 @@ ReleaseNumber ProcessPins::SearchAncestors(pid_t thread_id) const {
 
 std::vector<ReleaseNumber> ProcessPins::ListPinnedReleases() {
   std::erase_if(pins_, [](const auto& pin) { return !pin.second.IsAlive(); });
-  if (pins_.empty()) known_threads_.Clear();
+  if (pins_.empty() && has_pins_.exchange(false)) {
+    const std::lock_guard lock(mutex_);
+    known_threads_.Clear();
+  }
   std::vector<ReleaseNumber> releases;
   for (const auto& [id, pin] : pins_) releases.push_back(pin.release);
   return releases;

@@ -6,7 +6,10 @@
 #include <sys/ioctl.h>
 #include <sys/types.h>
 
+#include <atomic>
 #include <map>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +17,7 @@
 #include "base/status.h"
 #include "client/state_file.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/spin_mutex.h"
 
 namespace rowan {
 
@@ -30,6 +34,8 @@ class ProcessPins {
   Task<Status> AddPin(pid_t root_id, ReleaseNumber release);
   // The release of the nearest pinned ancestor, or ReleaseNumber().
   ReleaseNumber FindPinnedRelease(pid_t thread_id);
+  // The same for any thread. Empty if only FindPinnedRelease can tell.
+  std::optional<ReleaseNumber> FindKnownRelease(pid_t thread_id);
   std::vector<ReleaseNumber> ListPinnedReleases();
 
  private:
@@ -46,7 +52,9 @@ class ProcessPins {
   Task<> SavePins();
 
   std::map<pid_t, Binding> pins_;
-  LruCache<pid_t, Binding> known_threads_;
+  std::atomic<bool> has_pins_ = false;
+  SpinMutex mutex_;  // Guards `known_threads_`.
+  LruCache<pid_t, std::shared_ptr<const Binding>> known_threads_;
   StateFile file_;
   TaskGroup tasks_;
 };

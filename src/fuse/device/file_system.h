@@ -20,6 +20,12 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual fuse_lowlevel_ops GetOperations() const;
+  virtual bool HasConcurrentLookups() const { return false; }
+  // On any thread, concurrently with the handlers. Returns the reply to a LOOKUP that needs no handler.
+  virtual std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t /*directory*/, std::string_view /*name*/,
+                                                              pid_t /*thread_id*/) {
+    return std::nullopt;
+  }
   // The file system whose libfuse callback is running, if this one forwards to others.
   virtual FileSystem& GetCallbackTarget() { return *this; }
   virtual bool ReceivesWrites() const { return false; }

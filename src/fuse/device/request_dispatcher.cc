@@ -13,10 +13,6 @@ constexpr uint32_t kFirstMinorVersionWithInterruptBit = 28;
 constexpr uint64_t kInterruptBit = 1;
 // The kernel cannot be stopped amid the copy of a request that lies in the first page of its slot.
 constexpr size_t kMaxAtomicRequestBytes = 4096 - offsetof(RequestSlot, header);
-// The loop handles other events after this much input. A small request costs 1.
-constexpr size_t kMaxBatchCost = 256;
-constexpr ssize_t kLargeRequestBytes = 128 * kKiB;
-constexpr size_t kLargeRequestCost = 32;
 
 bool ExpectsReply(uint32_t opcode) {
   return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_NOTIFY_REPLY &&
@@ -26,13 +22,14 @@ bool ExpectsReply(uint32_t opcode) {
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, FuseConnection& connection)
-    : runtime_(runtime), supervisor_(supervisor),
+    : supervisor_(supervisor),
       connection_(connection),
       file_system_(connection.file_system()),
       device_(supervisor.mount().device.get()),
       request_count_(runtime.metrics().GetValue("fuse_requests_total")),
       init_record_(&supervisor.retained_memory(), RecordKind::kFuseConnection),
-      slots_(supervisor.request_file(), file_system_.ReceivesWrites()) {}
+      slots_(supervisor.request_file(), file_system_.ReceivesWrites()),
+      threads_(runtime, device_, slots_, *this) {}
 
 RequestDispatcher::~RequestDispatcher() { file_system_.SetRequestFilter(nullptr); }
 
@@ -42,33 +39,7 @@ void RequestDispatcher::Start(std::function<void()> on_ready) {
   if (const auto message = init_record_.Inherit<std::string>()) HandleInit(*message);
   for (RequestSlot* request : slots_.TakeInheritedSlots()) RepeatRequest(*request);
   file_system_.SetRequestFilter([this](uint64_t id) { return requests_.contains(id); });
-  reading_.Spawn(ReadRequests());
-}
-
-void RequestDispatcher::Stop() {
-  reading_.Cancel();
-  ReadBatch(16 * kMaxBatchCost);  // A file may have been closed just now.
-}
-
-Task<> RequestDispatcher::ReadRequests() {
-  const auto watcher = runtime_.Watch(device_);
-  while (!disconnection_.is_set()) co_await (ReadBatch(kMaxBatchCost) ? runtime_.Yield() : watcher->WaitUntilReadable());
-}
-
-bool RequestDispatcher::ReadBatch(size_t max_cost) {
-  for (size_t cost = 0; cost < max_cost;) {
-    const ssize_t size = read(device_, receive_slot_.GetBuffer().data(), RequestSlot::kCapacity);
-    if (size < 0 && (errno == EINTR || errno == ENOENT)) continue;
-    if (size < 0) {
-      const bool is_unmounted = errno == ENODEV || errno == ECONNABORTED;
-      if (errno != EAGAIN) disconnection_.Set(is_unmounted ? Status() : MakeSystemError(errno, "cannot read /dev/fuse"));
-      return false;
-    }
-    receive_slot_.is_complete = true;
-    HandleRequest(slots_.MoveRequest(receive_slot_));
-    cost += size < kLargeRequestBytes ? 1 : kLargeRequestCost;
-  }
-  return true;
+  threads_.Start(/*has_permanent_thread=*/file_system_.HasConcurrentLookups());
 }
 
 void RequestDispatcher::RepeatRequest(RequestSlot& request) {
@@ -104,6 +75,20 @@ bool RequestDispatcher::WriteError(uint64_t id, int error_number) const {
   return write(device_, &reply, sizeof(reply)) > 0;
 }
 
+bool RequestDispatcher::TryAnswerConcurrently(RequestSlot& request) {
+  const fuse_in_header& header = request.header;
+  if (header.opcode != FUSE_LOOKUP) return false;
+  const auto entry =
+      file_system_.TryLookUpConcurrently(header.nodeid, request.arguments, static_cast<pid_t>(header.pid));
+  if (!entry) return false;
+  const struct {
+    fuse_out_header header;
+    fuse_entry_out entry;
+  } reply{{sizeof(reply), 0, header.unique}, *entry};
+  std::ignore = write(device_, &reply, sizeof(reply));
+  return true;
+}
+
 void RequestDispatcher::HandleRequest(RequestSlot& request) {
   ++request_count_;
   const fuse_in_header header = request.header;  // A reply frees the slot.
@@ -128,7 +113,11 @@ void RequestDispatcher::HandleInit(std::string message) {
 
 void RequestDispatcher::HandleInterrupt(uint64_t interrupt_id, uint64_t request_id) {
   const auto found = requests_.find(request_id);
-  if (found == requests_.end()) return;
+  if (found == requests_.end()) {
+    // Another thread may still have the request. Unless it has been answered, the kernel sends the interrupt again.
+    WriteError(interrupt_id, EAGAIN);
+    return;
+  }
   found->second->is_interrupted = true;
   struct {
     fuse_in_header header;
@@ -146,6 +135,11 @@ std::vector<uint64_t> RequestDispatcher::ListNodesOfRequests() const {
   return nodes;
 }
 
+void RequestDispatcher::HandleDisconnection(int error_number) {
+  const bool is_unmounted = error_number == ENODEV || error_number == ECONNABORTED;
+  disconnection_.Set(is_unmounted ? Status() : MakeSystemError(error_number, "cannot read /dev/fuse"));
+}
+
 void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate) {
   const uint64_t id = static_cast<const fuse_out_header*>(parts.front().iov_base)->unique;
   const auto request = requests_.extract(id);
@@ -154,9 +148,9 @@ void RequestDispatcher::SendReply(std::span<const iovec> parts, BufferList data,
   const bool has_mutations = journal != nullptr && journal->HasEntries(id);
   const auto watched_reply = watched_replies_.extract(id);
   if (!is_immediate && !has_mutations && watched_reply.empty()) {
-    return writers_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
+    return threads_.SendReply(*request.mapped(), parts, std::move(data), requests_.size());
   }
-  writers_.WriteReply(*request.mapped(), parts);
+  threads_.WriteReply(*request.mapped(), parts);
   if (has_mutations) journal->FinishRequest(id);
   if (!watched_reply.empty()) watched_reply.mapped()->is_written = true;
 }

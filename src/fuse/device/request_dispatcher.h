@@ -4,25 +4,24 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fuse/device/reply_writers.h"
+#include "fuse/device/device_threads.h"
 #include "fuse/device/fuse_connection.h"
 #include "fuse/supervisor/supervisor_link.h"
 
 namespace rowan {
 
-class RequestDispatcher {
+class RequestDispatcher final : private DeviceThreads::Handler {
  public:
   RequestDispatcher(PosixRuntime& runtime, SupervisorLink& supervisor, FuseConnection& connection);
-  ~RequestDispatcher();
+  ~RequestDispatcher() override;
 
   // Calls `on_ready` after INIT, and before any other request.
   void Start(std::function<void()> on_ready);
   // Completes at an unmount, forced or not.
   Task<Status> WaitForDisconnection() const { return disconnection_.Get(); }
-  // Handles the requests that the kernel has queued, and reads no later ones. Replies can still be sent.
-  void Stop();
+  void Stop() { threads_.Stop(); }
 
-  // As ReplyWriters::SendReply. With `is_immediate`, the kernel has the reply when this returns.
+  // As DeviceThreads::SendReply. With `is_immediate`, the kernel has the reply when this returns.
   void SendReply(std::span<const iovec> parts, BufferList data, bool is_immediate);
 
   // As in Kernel.
@@ -33,10 +32,10 @@ class RequestDispatcher {
   std::vector<uint64_t> ListNodesOfRequests() const;
 
  private:
-  Task<> ReadRequests();
-  // Returns false if the device has become empty.
-  bool ReadBatch(size_t max_cost);
-  void HandleRequest(RequestSlot& request);
+  bool TryAnswerConcurrently(RequestSlot& request) override;
+  void HandleRequest(RequestSlot& request) override;
+  void HandleDisconnection(int error_number) override;
+
   void HandleInit(std::string message);
   void HandleInterrupt(uint64_t interrupt_id, uint64_t request_id);
   void RepeatRequest(RequestSlot& request);
@@ -45,7 +44,6 @@ class RequestDispatcher {
   // Returns false if the kernel does not know `id`.
   bool WriteError(uint64_t id, int error_number) const;
 
-  PosixRuntime& runtime_;
   SupervisorLink& supervisor_;
   FuseConnection& connection_;
   FileSystem& file_system_;
@@ -58,9 +56,7 @@ class RequestDispatcher {
   absl::flat_hash_map<uint64_t, RequestSlot*> requests_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<WatchedReply>> watched_replies_;  // Of some of `requests_`.
   RequestSlots slots_;
-  RequestSlot& receive_slot_ = slots_.AllocateReceiveSlot();
-  ReplyWriters writers_{device_, slots_};
-  TaskGroup reading_;
+  DeviceThreads threads_;
 };
 
 }  // namespace rowan

@@ -37,7 +37,7 @@ fuse_lowlevel_ops ImmutableFileSystem::GetOperations() const {
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
     static_cast<Self&>(FuseConnection::FromRequest(request).file_system().GetCallbackTarget())
-        .Forget(node, lookup_count);
+        .Forget(node, static_cast<int64_t>(lookup_count));
     fuse_reply_none(request);
   };
   return operations;
@@ -161,10 +161,10 @@ bool ImmutableFileSystem::UpdateListing(fuse_ino_t directory, std::string_view l
   return true;
 }
 
-void ImmutableFileSystem::Forget(fuse_ino_t id, uint64_t lookup_count) {
+void ImmutableFileSystem::Forget(fuse_ino_t id, int64_t lookup_count) {
   const auto found = nodes_.find(id);
   if (found == nodes_.end() || id == FUSE_ROOT_ID || IsAlreadyCounted(found->second)) return;
-  if (found->second.lookup_count > lookup_count) {
+  if (std::cmp_greater(found->second.lookup_count, lookup_count)) {
     found->second.lookup_count -= lookup_count;
     RetainNode(id, found->second);
   } else {

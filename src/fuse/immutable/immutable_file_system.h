@@ -72,7 +72,8 @@ class ImmutableFileSystem : public FileSystem {
 
   // Of the name that leads to the node `key`, in seconds.
   virtual double GetEntryTimeout(const NodeKey& /*key*/) const { return kUnlimitedCacheTimeout; }
-  void Forget(fuse_ino_t node, uint64_t lookup_count);
+  // A negative `lookup_count` adds lookups.
+  virtual void Forget(fuse_ino_t node, int64_t lookup_count);
   virtual Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name);
   virtual Task<Status> GetAttributes(fuse_req_t request, fuse_ino_t node, fuse_file_info file);
   virtual Task<Status> ListDirectory(fuse_ino_t directory, DirectoryReply reply);

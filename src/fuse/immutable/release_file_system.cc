@@ -113,7 +113,24 @@ Task<Status> ReleaseFileSystem::LookUpCurrent(fuse_req_t request) {
       MakeVirtualAttributes(S_IFLNK | ACCESSPERMS, mount_time_, FormatLinkTarget(number).size());
   fuse_entry_param entry = AddLookup(FUSE_ROOT_ID, MakeKey(NodeKind::kCurrentLink, number), attributes, nullptr);
   entry.entry_timeout = 0;
+  current_links_.AddLink(number, entry);
   co_return ReplyEntry(request, entry);
+}
+
+// It need not set `last_lookup_time`: only LookUpCurrent extends FindLeasedCurrent, by less than kLookupHoldTime.
+std::optional<fuse_entry_out> ReleaseFileSystem::TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                                       pid_t thread_id) {
+  if (directory != FUSE_ROOT_ID || name != kCurrentName) return std::nullopt;
+  const std::optional<ReleaseNumber> pinned_release = pins_.FindKnownRelease(thread_id);
+  if (!pinned_release || (!*pinned_release && HasJobTag(thread_id, job_tag_))) return std::nullopt;
+  return current_links_.LookUpLink(*pinned_release ? *pinned_release : client_.FindLeasedCurrent());
+}
+
+void ReleaseFileSystem::Forget(fuse_ino_t node, int64_t lookup_count) {
+  if (const auto description = DescribeNode(node); description && description->first == NodeKind::kCurrentLink) {
+    lookup_count -= static_cast<int64_t>(current_links_.RemoveLink(description->second));
+  }
+  ImmutableFileSystem::Forget(node, lookup_count);
 }
 
 // An absent release may appear later, so the kernel must not cache that answer.

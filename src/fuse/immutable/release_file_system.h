@@ -12,6 +12,7 @@
 #include "client/release_client.h"
 #include "client/release_prefetcher.h"
 #include "fuse/device/device_connection.h"
+#include "fuse/immutable/current_links.h"
 #include "fuse/immutable/immutable_file_system.h"
 
 namespace rowan {
@@ -29,6 +30,9 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   void EnableOverflow(std::string channel) { content_.EnableOverflow(std::move(channel)); }
   void SetCacheGroup(CacheGroup& group) { content_.SetCacheGroup(group); }
   fuse_lowlevel_ops GetOperations() const override;
+  bool HasConcurrentLookups() const override { return true; }
+  std::optional<fuse_entry_out> TryLookUpConcurrently(fuse_ino_t directory, std::string_view name,
+                                                      pid_t thread_id) override;
 
  private:
   // The second part of the NodeKey of a node above the volumes; the third is its release.
@@ -47,6 +51,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   // Empty for a node of a volume.
   std::optional<std::pair<NodeKind, ReleaseNumber>> DescribeNode(fuse_ino_t node) const;
 
+  void Forget(fuse_ino_t node, int64_t lookup_count) override;
   Task<Status> Lookup(fuse_req_t request, fuse_ino_t directory, std::string name) override;
   Task<Status> LookUpCurrent(fuse_req_t request);
   Task<Status> LookUpRelease(fuse_req_t request, fuse_ino_t directory, std::string name);
@@ -75,6 +80,7 @@ class ReleaseFileSystem final : public ImmutableFileSystem {
   ProcessPins pins_;
   const uint32_t job_tag_;
   OpenReleaseFinder open_releases_;
+  CurrentLinks current_links_;
   TaskGroup invalidations_;
 };
 
