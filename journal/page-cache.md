@@ -129,6 +129,10 @@ The request does not carry the flag, so two hosts that took turns kept `135` of 
 every write would cost a thread hop. Instead, a write at the kernel's size is conditional on replacing no data, and only a
 conflict looks at the call.
 
+AIO and io_uring hide the flag, and still lost those appends. Such a write now fails with EINTR if the conflict has revealed a larger size,
+which the kernel has for the repetition. Failing at every conflict would also refuse a host's overwrites of its own data after a takeover,
+when any offset may be the kernel's size.
+
 ## A growth that never finished
 
 The test of copies beside page faults once hung for minutes, with every open and lookup of the file waiting. A growth repeats its drop

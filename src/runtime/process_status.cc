@@ -101,7 +101,8 @@ std::string ReadStatField(pid_t thread_id, size_t number) {
 int ReadExitSignal(pid_t thread_id) {
   constexpr size_t kExitCodeField = 52;
   int status = 0;
-  return absl::SimpleAtoi(ReadStatField(thread_id, kExitCodeField), &status) && WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  return absl::SimpleAtoi(ReadStatField(thread_id, kExitCodeField), &status) && WIFSIGNALED(status) ? WTERMSIG(status)
+                                                                                                    : 0;
 }
 
 bool HasThreadExited(pid_t thread_id) { return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH; }

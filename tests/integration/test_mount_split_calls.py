@@ -18,7 +18,7 @@ from mount_support import MIB, acquire_leases, requires_root, run_concurrently
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IO_SETUP, IO_SUBMIT, IO_GETEVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
-IOCB_CMD_PREADV = 7
+IOCB_CMD_PREADV, IOCB_CMD_PWRITEV = 7, 8
 WRITE_COUNT = 30
 PAGE_LIMIT_PATH = "/proc/sys/fs/fuse/max_pages_limit"
 # The offset within a page, the length and the count of a call's buffers.
@@ -41,22 +41,22 @@ def read_at_position(descriptor, buffers):
     return os.readv(descriptor, buffers)
 
 
-def create_asynchronous_reader():
-    """Returns a function that reads through io_submit, whose buffers /proc does not show."""
+def create_asynchronous_call(command=IOCB_CMD_PREADV, flags=0):
+    """Returns a function that reads or writes through io_submit, whose buffers and flags /proc does not show."""
     context, one = ctypes.c_ulong(), ctypes.c_long(1)
     assert LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) == 0
 
-    def read_asynchronously(descriptor, buffers):
+    def submit_call(descriptor, buffers):
         vectors = ctypes.create_string_buffer(b"".join(
             struct.pack("PN", ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)) for buffer in buffers))
         request = ctypes.create_string_buffer(
-            struct.pack("16xH2xIQQ", IOCB_CMD_PREADV, descriptor, ctypes.addressof(vectors), len(buffers)), 64)
+            struct.pack("12xIH2xIQQ", flags, command, descriptor, ctypes.addressof(vectors), len(buffers)), 64)
         event = (ctypes.c_int64 * 4)()
         assert LIBC.syscall(IO_SUBMIT, context, one, ctypes.byref(ctypes.pointer(request))) == 1
         assert LIBC.syscall(IO_GETEVENTS, context, one, one, event, None) == 1
         return event[2]
 
-    return read_asynchronously
+    return submit_call
 
 
 def race_reads_with_writes(mounts, shape, read_functions):
@@ -90,7 +90,7 @@ def race_reads_with_writes(mounts, shape, read_functions):
 
 def check_racing_calls_are_atomic(mounts):
     read_functions = [lambda descriptor, buffers: os.preadv(descriptor, buffers, 0), read_at_position,
-                      create_asynchronous_reader()]
+                      create_asynchronous_call()]
     for shape, (_, length, count) in SHAPES.items():
         # Only an asynchronous read may be short.
         assert race_reads_with_writes(mounts, shape, read_functions)[:2] == [{length * count}] * 2, shape
@@ -114,7 +114,7 @@ def check_first_change_of_a_leased_file_shortens_no_read(mounts):
 
 def check_next_call_is_fresh(mounts):
     """A call that looks like the second part of the previous one must see a write between the two."""
-    read_asynchronously = create_asynchronous_reader()
+    read_asynchronously = create_asynchronous_call()
     memory = allocate_buffers("unaligned")[0]
     head, tail = memory[:-100], memory[-100:]
     (mounts[1] / "file").write_bytes(memory)
@@ -148,6 +148,31 @@ def test_split_calls_are_atomic_and_fresh(mounts):
     check_racing_calls_are_atomic(mounts)
     check_next_call_is_fresh(mounts)
     check_appends_do_not_interleave(mounts)
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+def test_hidden_append_flag_overwrites_nothing(shots_cluster, options):
+    paths = [shots_cluster.mount("shots", *options).path / "log" for _ in range(2)]
+    append_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV, os.RWF_APPEND)
+    with open(paths[0], "wb", 0) as first, open(paths[1], "r+b", 0) as second:
+        for index, file in enumerate([first, second] * 3):
+            buffers = [bytearray(b"%d" % index)]
+            if (result := append_buffers(file.fileno(), buffers)) == -errno.EINTR:
+                result = append_buffers(file.fileno(), buffers)
+            assert result == 1
+    assert paths[0].read_bytes() == b"012345"
+
+
+@pytest.mark.parametrize("options", [[], ["--write-back"]])
+def test_hidden_call_overwrites_the_data_of_its_own_host(shots_cluster, options):
+    client = shots_cluster.mount("shots", *options)
+    write_buffers = create_asynchronous_call(IOCB_CMD_PWRITEV)
+    with open(client.path / "image", "wb", 0) as file:
+        for size in range(1, 7):
+            assert write_buffers(file.fileno(), [bytearray([size] * size)]) == size
+            if size == 3:
+                client.start()
+    assert (client.path / "image").read_bytes() == bytes([6] * 6)
 
 
 def build_page_limit_script(cluster, page_count, command):

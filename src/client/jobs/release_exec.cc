@@ -42,7 +42,8 @@ Status PinDescendants(const FileDescriptor& release_directory, const std::string
 Result<std::optional<PinnedNamespace>> EnterNamespace(const FileDescriptor& release_directory,
                                                       const std::string& mount_point) {
   // While the mount invalidates a retiring release, " (deleted)" follows the number.
-  const std::string name = std::filesystem::path(ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get()))).filename();
+  const std::string name =
+      std::filesystem::path(ReadLink(fmt::format("/proc/self/fd/{}", release_directory.get()))).filename();
   const std::string link_target = "releases/" + name.substr(0, name.find(' '));
   std::optional<PinnedNamespace> entered = PinnedNamespace::TryEnter(mount_point, link_target);
   const std::string actual_target = ReadLink(mount_point + "/current");

@@ -110,12 +110,14 @@ Task<SystemCall> ProcInspector::FindSystemCall(pid_t thread_id, WaitingRequest r
 }
 
 Task<CallLayout> ProcInspector::FindReadLayout(pid_t thread_id, size_t request_page_count) {
-  return CallOnWorker(runtime_, kInspectionTimeout, [=] { return ReadCallLayout(thread_id, CallKind::kRead, request_page_count); });
+  return CallOnWorker(runtime_, kInspectionTimeout,
+                      [=] { return ReadCallLayout(thread_id, CallKind::kRead, request_page_count); });
 }
 
 Task<std::optional<Buffer>> ProcInspector::FindLaterParts(CallPart write, bool may_be_continuation,
                                                           size_t request_page_count) {
-  return CallOnWorker(runtime_, kInspectionTimeout, [=] { return ReadLaterParts(write, may_be_continuation, request_page_count); });
+  return CallOnWorker(runtime_, kInspectionTimeout,
+                      [=] { return ReadLaterParts(write, may_be_continuation, request_page_count); });
 }
 
 }  // namespace rowan

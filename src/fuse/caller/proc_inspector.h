@@ -4,8 +4,8 @@
 #include "base/lru_cache.h"
 #include "fuse/caller/caller_inspector.h"
 #include "runtime/batcher.h"
-#include "runtime/worker_call.h"
 #include "runtime/process_status.h"
+#include "runtime/worker_call.h"
 
 namespace rowan {
 

@@ -159,7 +159,7 @@ Task<> DeviceConnection::SendNotification(std::function<void(fuse_session*)> not
 
 Task<std::string> DeviceConnection::FindInodeLink(uint64_t node, pid_t thread_id) {
   return CallOnWorker(runtime_, kInspectionTimeout,
-                       [probe = MakeProbe(node), thread_id] { return probe.FindLink(std::to_string(thread_id)); });
+                      [probe = MakeProbe(node), thread_id] { return probe.FindLink(std::to_string(thread_id)); });
 }
 
 // If this process is killed, the thread stays in the kernel until a successor has answered its request.

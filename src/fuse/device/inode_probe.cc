@@ -26,8 +26,7 @@ struct NodeHandle {
 };
 
 long OpenByHandle(const std::string& mount_point, dev_t device_number, uint64_t node) {
-  if (FindDeviceNumber(mount_point) != device_number || unshare(CLONE_FS) != 0 ||
-      chdir(mount_point.c_str()) != 0) {
+  if (FindDeviceNumber(mount_point) != device_number || unshare(CLONE_FS) != 0 || chdir(mount_point.c_str()) != 0) {
     return -1;
   }
   NodeHandle handle{.words = {static_cast<uint32_t>(node >> 32), static_cast<uint32_t>(node)}};

@@ -11,9 +11,10 @@ Task<Status> ServeReleaseMount(PosixRuntime& runtime, ReleaseClient& client, Ser
   const std::unique_ptr<DiskCache> disk_cache = co_await DiskCache::Open(runtime, options.disk_cache);
   std::optional<CacheGroup> cache_group;
   if (options.shares_cache) {
-    const auto find_endpoint = [&](const Address& site) { return CallOnWorker(runtime, std::bind_front(FindLocalEndpoint, site)); };
-    cache_group.emplace(sites, CacheGroupOptions{options.source_name, options.share_address,
-                                                 find_endpoint});
+    const auto find_endpoint = [&](const Address& site) {
+      return CallOnWorker(runtime, std::bind_front(FindLocalEndpoint, site));
+    };
+    cache_group.emplace(sites, CacheGroupOptions{options.source_name, options.share_address, find_endpoint});
     if (const Status status = co_await cache_group->Start(); !status.ok()) {
       const Status error = MakeError(ErrorCode::kInvalidArgument, "cannot share the cache: {}", status);
       // After a crash, the mount must serve its open files even if it cannot listen yet.

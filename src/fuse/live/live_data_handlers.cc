@@ -162,6 +162,7 @@ Task<Status> LiveFileSystem::Write(fuse_req_t request, fuse_ino_t node, Buffer d
 Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, bool is_deferred, Buffer data) {
   const auto open_file = FindOpenFile(write.inode.value());
   const bool may_be_append = page_cache_.MayBeKernelSize(write.inode, write.offset);
+  const std::optional<uint64_t> kernel_size = page_cache_.FindKernelSize(write.inode);
   bool needs_call_flags = write.is_append && !may_be_append;
   if (!write.is_append && may_be_append) {
     WriteData write_to_hole = write;
@@ -176,6 +177,9 @@ Task<Status> LiveFileSystem::WriteDirectly(pid_t thread_id, WriteData write, boo
     if (call.kind == CallKind::kWrite && (call.flags & (RWF_APPEND | kNoAppendFlag)) != 0) {
       write.is_append = (call.flags & RWF_APPEND) != 0;
     }
+    // A hidden RWF_APPEND would overwrite another host's append. If the call is repeated, the kernel has the new size.
+    const bool has_grown = kernel_size && page_cache_.FindKernelSize(write.inode) > kernel_size;
+    if (call.kind == CallKind::kUnknown && !write.is_append && has_grown) co_return MakeError(ErrorCode::kInterrupted);
   }
   co_return co_await open_file->Write(thread_id, write, std::move(data), is_deferred);
 }

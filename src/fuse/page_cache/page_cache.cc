@@ -126,6 +126,11 @@ std::optional<Attributes> PageCache::FindLastAttributes(InodeId inode) const {
   return file ? file->attributes : std::nullopt;
 }
 
+std::optional<uint64_t> PageCache::FindKernelSize(InodeId inode) const {
+  const auto file = FindFile(inode);
+  return file && file->attributes ? std::optional(file->size.bytes) : std::nullopt;
+}
+
 bool PageCache::MayBeKernelSize(InodeId inode, uint64_t size) const {
   const auto file = FindFile(inode);
   return !file || (size >= file->min_size && size <= file->size.max_bytes);
