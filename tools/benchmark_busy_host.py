@@ -99,7 +99,7 @@ def start_host(stack: ExitStack, cluster: Cluster, program: str, options: list[s
     cluster.command_prefix = ["sh", "-c", 'shift; exec "$0" "$@"', program]
     paths = cluster.mount_release("assets").path, cluster.mount("shots", *options).path
     cluster.command_prefix = []
-    stack.callback(subprocess.run, ["umount", "--lazy", *paths], check=True)
+    stack.callback(subprocess.check_call, ["umount", "--lazy", *paths])
     return paths[0] / "current/assets", paths[1]
 
 
